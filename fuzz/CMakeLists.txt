@@ -22,6 +22,7 @@ fuzzer(watcher tw_client)
 
 fuzzer(delta tw_protocol)
 fuzzer(down tw_protocol)
+fuzzer(game_jobs tw_match)
 fuzzer(link tw_protocol)
 fuzzer(recording tw_recording tw_skyline_brawl)
 fuzzer(ticket tw_protocol)

@@ -1,5 +1,6 @@
 #include "fuzz/small_mesh.h"
 
+#include "game/direct_host.h"
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
 #include "protocol/input_coding.h"
@@ -57,6 +58,7 @@ class SmallMesh::Host : public ShardHost {
     return mesh_.in_flight_.emplace_back(Datagram{address_of(id_), to, Bytes(size)}).bytes;
   }
   Instant now() override { return mesh_.now_; }
+  GameHost& game_host() override { return DirectHost::of_this_thread(); }
   void flush() override {}
   void report(Report report) override {
     mesh_.finished_ |= std::holds_alternative<report::Finished>(report);

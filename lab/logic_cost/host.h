@@ -1,6 +1,7 @@
 // One shard, and a stopwatch round the calls into it.
 #pragma once
 
+#include "game/direct_host.h"
 #include "lab/logic_cost/player.h"
 #include "net/clock.h"
 #include "shard/shard.h"
@@ -24,6 +25,7 @@ class Host final : public ShardHost {
     return sent_.emplace_back(endpoint_of(to), ByteSpan{out_}.subspan(offset, size)).second;
   }
   Instant now() override { return network_.now; }
+  GameHost& game_host() override { return DirectHost::of_this_thread(); }
   void flush() override {}
   void report(Report report) override {
     if (const auto* const load = std::get_if<report::Load>(&report)) counters = load->counters;

@@ -116,6 +116,16 @@ void await_play(World& world) {
                   Watchdog::kRecoveryMax + 500ms);
 }
 
+/// Whatever else is going on, so it has dice of its own.
+void plan_deaths_of_games(World& world, Dice dice, Duration length) {
+  for (auto left = dice.chance(0.25) ? 1 + dice.below(40) : 0; left > 0; --left) {
+    const auto relay = static_cast<Node>(dice.below(world.machines.size()));
+    const Duration span = dice.between({}, 20ms);
+    world.timeline.after(dice.between({}, length),
+                         [&world, relay, span] { fault::kill_games(world, relay, span); });
+  }
+}
+
 }  // namespace
 
 RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
@@ -163,6 +173,7 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
     storm.strike_once();
     world.run_for(Watchdog::kResumeMax + 300ms);
   } else {
+    plan_deaths_of_games(world, Dice(~seed), length);
     storm.rage_until(world.timeline.now() + length);
     world.run_for(length);
   }

@@ -148,6 +148,14 @@ void crowd(World& world, Node relay, Duration span) {
   world.timeline.after(span, [&machine] { machine.crowding = 0; });
 }
 
+void kill_games(World& world, Node relay, Duration span) {
+  Machine& machine = *world.machines[relay];
+  ++machine.game_processes.deaths;
+  machine.game_processes.are_slow = true;
+  world.timeline.note("{} loses its games for {} ms", machine.relay().name, to_ms(span));
+  world.timeline.after(span, [&machine] { machine.game_processes.are_slow = false; });
+}
+
 void starve(World& world, Node relay, Starvation starvation, Duration span) {
   Machine& machine = *world.machines[relay];
   machine.starvation = starvation;

@@ -33,6 +33,8 @@ void strain(World& world, Node relay, Duration work_per_reading, Duration span);
 void starve(World& world, Node relay, Starvation starvation, Duration span);
 /// The game is costly and the relay so full that its standbys stop replaying. This excuses nothing.
 void crowd(World& world, Node relay, Duration span);
+/// The processes that run its games die, and the next ones take `span` to start. This excuses nothing.
+void kill_games(World& world, Node relay, Duration span);
 /// The relay's site is cut off and dropped from the others' mesh files, one by one, which moves homes. Does
 /// nothing if another is out, or if too few would be left for a whole group.
 void retire_site(World& world, Node relay, Duration span);

@@ -310,9 +310,14 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   [[nodiscard]] Instant clock_after_work() const { return machine_.clock.read(timeline_.now() + worked_); }
 
+  Instant clock_after_steps() {
+    worked_ += machine_.step_cost * take_step_count();
+    return clock_after_work();
+  }
+
   /// The thread stops after it has read the clock, so what it gets is stale.
   Instant now() override {
-    worked_ += machine_.step_cost * take_step_count();
+    clock_after_steps();
     const bool constructed = process_.shards.size() == process_.threads;
     if (machine_.work_per_reading > 0ns && constructed && timeline_.may_suspend()) {
       timeline_.suspend_action_until(timeline_.now() + machine_.dice_.exponential(machine_.work_per_reading));
@@ -333,6 +338,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     return hold(to, size, not_after);
   }
   void flush() override { send_held(); }
+  GameHost& game_host() override { return game_host_; }
   std::span<std::byte> will_memory() override { return will_memory_; }
   void keep_company(const Company& company) override { company_ = company; }
   void thin_inputs(double share) override { sieve_ = input_sieve(share); }
@@ -352,6 +358,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   Instant finished_ = kLongAgo;
   Duration meant_to_sleep_{};
   std::vector<std::byte> will_memory_ = std::vector<std::byte>(Wills::bytes_for(kWillsMax));
+  FallibleHost game_host_{machine_.game_processes, [this] { return clock_after_steps(); }};
   Shard shard_;
   std::size_t relays_known_;
 };

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "control/control_plane.h"
+#include "lab/sim/fallible_host.h"
 #include "lab/sim/memory_recordings.h"
 #include "lab/sim/network.h"
 #include "store/memory_store.h"
@@ -111,6 +112,7 @@ class Machine : public Host {
   std::optional<PortIndex> closed_port;  ///< A firewall drops what comes to it.
   /// What a step of the game takes.
   Duration step_cost{};
+  GameProcesses game_processes;
   /// The share of a shard's spare time that other matches would fill. It counts as load, and delays nothing.
   double crowding = 0;
   /// What its seats cut of recordings goes no further, as if each offer and spare of it were lost.

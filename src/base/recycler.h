@@ -25,6 +25,11 @@ class Recycler {
     size_ -= count;
   }
 
+  void pop_back(std::size_t count) {
+    TW_CHECK(count <= size_);
+    size_ -= count;
+  }
+
   /// Copies only what is in the queue.
   void assign(std::span<const T> values) {
     size_ = 0;

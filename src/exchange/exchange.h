@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/outlet.h"
-#include "game/game.h"
+#include "game/game_host.h"
 #include "mesh/mesh.h"
 #include "protocol/down.h"
 #include "recording/terms.h"
@@ -322,6 +322,8 @@ class ShardHost : public Outlet {
   virtual Instant now() = 0;
   /// Of the time that the thread has meant to be awake since the last call, the share that it did not run.
   virtual double take_waiting_share() { return 0; }
+  /// Where the shard's games run. It outlives the shard.
+  virtual GameHost& game_host() = 0;
   /// Sends what the outlet holds.
   virtual void flush() = 0;
   /// The same, but frames may wait for a cheaper way out until `latest`.

@@ -10,8 +10,10 @@ std::uint64_t hash(ByteView bytes) {
 }
 
 /// Blocks that change places must change the sum. Recordings hold these hashes, so this is fixed for good.
-std::uint32_t hash_block(ByteView bytes, std::uint64_t number) {
+std::uint32_t hash_block(ByteView state, std::uint64_t number) {
   constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
+  const ByteView rest = state.subspan(number * TW_BLOCK_BYTES);
+  const ByteView bytes = rest.first(std::min<std::size_t>(rest.size(), TW_BLOCK_BYTES));
   return static_cast<std::uint32_t>((hash(bytes) | 1) * (2 * number + 1) * kOdd >> 32);
 }
 
@@ -26,15 +28,20 @@ ByteSpan StateHash::marks(const Game& game) {
 }
 
 std::uint32_t StateHash::of(const Game& game, ByteView state) {
-  if (!game.marks_writes()) return static_cast<std::uint32_t>(hash(state));
+  if (!game.marks_writes()) return of_whole(game, state);
   for_each_marked(marks(game), [&](std::size_t block) {
-    const ByteView rest = state.subspan(block * TW_BLOCK_BYTES);
     sum_ -= blocks_[block];
-    sum_ += blocks_[block] =
-        hash_block(rest.first(std::min<std::size_t>(rest.size(), TW_BLOCK_BYTES)), block);
+    sum_ += blocks_[block] = hash_block(state, block);
   });
   std::ranges::fill(marks_, 0);
   return sum_;
+}
+
+std::uint32_t StateHash::of_whole(const Game& game, ByteView state) {
+  if (!game.marks_writes()) return static_cast<std::uint32_t>(hash(state));
+  std::uint32_t sum = 0;
+  for (std::size_t block = 0; block < game.block_count(); ++block) sum += hash_block(state, block);
+  return sum;
 }
 
 }  // namespace tw

@@ -29,6 +29,8 @@ class StateHash {
   [[nodiscard]] ByteSpan marks(const Game& game);
   /// It clears the marks.
   [[nodiscard]] std::uint32_t of(const Game& game, ByteView state);
+  /// The same hash, from every byte.
+  [[nodiscard]] static std::uint32_t of_whole(const Game& game, ByteView state);
 
  private:
   Bytes marks_;

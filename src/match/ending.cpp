@@ -29,8 +29,16 @@ void Referee::conclude(entry::Ending ending, std::string outcome) {
   ledger_.write(0, entry::Concluded{ending, std::move(outcome)}, draft_.entries);
 }
 
-void Referee::blame_game(const tw_tick* failed_step) {
-  abort(EndReason::kGameFault, fault_report(Game::last_failure(), failed_step));
+void Referee::handle_failure() {
+  using Kind = HostedStates::Failure::Kind;
+  const auto [kind, cause, step] = rollback_.take_failure();
+  if (kind == Kind::kFault) {
+    const std::optional<tw_tick> given = step ? std::optional(ledger_.tick(*step)) : std::nullopt;
+    abort(EndReason::kGameFault, fault_report(cause, given ? &*given : nullptr));
+  } else if (kind == Kind::kDiverged) {
+    note_divergence();
+    fit_ = false;
+  }
 }
 
 /// Whatever was acknowledged is in the history of the last record, through its head and but for the deferred

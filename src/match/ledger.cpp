@@ -299,24 +299,33 @@ tw_tick Ledger::tick(Tick number) const {
 }
 
 void Ledger::seal_next(std::span<const tw_game_event> emitted) {
+  const std::vector<tw_presence> presence = seal_next_without_events();
+  add_events(sealed_, presence, emitted);
+}
+
+std::vector<tw_presence> Ledger::seal_next_without_events() {
   ++sealed_;
+  if (open_.size() == 0) return {};
+  std::vector<tw_presence> presence = open_[0].presence;
+  open_.pop_front();
+  if (!orders_.open.empty()) orders_.seal(sealed_);
+  return presence;
+}
+
+void Ledger::add_events(Tick tick, std::span<const tw_presence> presence,
+                        std::span<const tw_game_event> emitted) {
   const EventNumber first = next_event_;
   const auto add = [&](MatchEvent::Kind kind, PlayerIndex player, ByteView bytes, tw_audience audience) {
-    events_.push_back({{next_event_, sealed_, kind, player, {bytes.begin(), bytes.end()}}, audience});
+    events_.push_back({{next_event_, tick, kind, player, {bytes.begin(), bytes.end()}}, audience});
     ++next_event_;
   };
-  if (open_.size() > 0) {
-    for (const tw_presence& presence : open_[0].presence) {
-      add(static_cast<MatchEvent::Kind>(presence.kind), presence.player, {}, {TW_SCOPE_EVERYONE});
-    }
-    open_.pop_front();
-    if (!orders_.open.empty()) orders_.seal(sealed_);
-  }
+  for (const auto [player, kind] : presence)
+    add(static_cast<MatchEvent::Kind>(kind), player, {}, {TW_SCOPE_EVERYONE});
   for (const tw_game_event& event : emitted)
     add(MatchEvent::Kind::kGame, 0, {event.bytes, event.size}, event.audience);
   if (next_event_ == first) return;
 
-  const Tick oldest = sealed_ - std::int64_t{kEventsKeptSeconds} * tick_rate_;
+  const Tick oldest = tick - std::int64_t{kEventsKeptSeconds} * tick_rate_;
   const EventNumber wanted =
       keeps_all_recent_events_ ? EventNumber{} : std::min(next_event_ - kEventsKeptForAll, heard_until_);
   const auto within_bound = events_.end() - std::min(std::ssize(events_), next_event_ - wanted);

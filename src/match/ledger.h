@@ -95,6 +95,9 @@ class Ledger {
   [[nodiscard]] tw_tick tick(Tick number) const;
   /// Seals the next tick, in which the game emitted these events.
   void seal_next(std::span<const tw_game_event> emitted);
+  /// The same in two parts, between which more may be read and sealed. Returns that tick's presence.
+  [[nodiscard]] std::vector<tw_presence> seal_next_without_events();
+  void add_events(Tick tick, std::span<const tw_presence> presence, std::span<const tw_game_event> emitted);
   void reach(Tick head) {
     head_ = head;
     within_reach_ = std::max(within_reach_, head + reach_ticks_);

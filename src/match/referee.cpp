@@ -58,13 +58,14 @@ std::int64_t states_max(const tw_game& table) {
 
 }  // namespace
 
-Referee::Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now)
-    : game_(game),
-      window_ticks_(window_ticks(game.table().tick_rate)),
+Referee::Referee(const HostedGame& hosted, Replica replica, Succession succession, MatchClock clock,
+                 Instant now)
+    : game_(*hosted.game),
+      window_ticks_(window_ticks(game_.table().tick_rate)),
       clock_(clock),
       ledger_(std::move(replica.ledger)),
-      rollback_(game, ledger_.sealed(), replica.state),
-      deferral_(game.table().tick_rate),
+      rollback_(hosted, ledger_.sealed(), replica.state),
+      deferral_(game_.table().tick_rate),
       gate_(least_head_after(ledger_, succession.published_max), ledger_),
       fit_(replica.fit && has_state_to_show(ledger_)),
       knows_the_events_(replica.fit &&
@@ -192,7 +193,7 @@ void Referee::end(EndReason reason) {
   ledger_.write(0, entry::Ending{reason, final_tick}, draft_.entries);
 }
 
-Referee::Progress Referee::advance(Instant heard_until, const std::function<bool()>& has_time) {
+bool Referee::begin_turn(Instant heard_until) {
   keep_time(heard_until);
   if (has_backlog()) admit_backlog();
   // A later successor would take the windows that a new head had ended for closed.
@@ -204,6 +205,24 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
     if (const std::optional<Tick> from = deferral_.release(due_, draft_.seated != 0 || ledger_.ending()))
       rollback_.change(*from);
   }
+  return plays;
+}
+
+void Referee::prepare(Instant heard_until) {
+  is_prepared_ = begin_turn(heard_until) && rollback_.first_wrong() <= goal();
+  if (!is_prepared_) return;
+  rewinding_ = true;
+  rollback_.queue_replay(ledger_, goal());
+}
+
+Referee::Progress Referee::advance(Instant heard_until, const std::function<bool()>& has_time) {
+  const bool waits = is_prepared_ && rollback_.is_delayed();
+  if (!is_prepared_) {
+    prepare(heard_until);
+    rollback_.await();
+  }
+  is_prepared_ = false;
+  const bool plays = begin_turn(heard_until) && !waits;
   const Tick first_wrong = rollback_.first_wrong();
   const Tick old_head = ledger_.head();
   if (plays) simulate(has_time);
@@ -230,20 +249,22 @@ void Referee::fit_reach() {
   if (wanted != ledger_.reach_ticks()) ledger_.write(0, entry::Reach{wanted}, draft_.entries);
 }
 
-void Referee::simulate(const std::function<bool()>& has_time) {
+Tick Referee::goal() const {
   const std::int64_t states = stands_still_ ? 0 : states_max(game_.table());
   const Tick room = std::max(ledger_.head(), rollback_.oldest() + states);
-  const Tick goal = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
+  return std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
+}
+
+void Referee::simulate(const std::function<bool()>& has_time) {
+  const Tick last = goal();
   const Tick old_head = ledger_.head();
-  Tick head = std::min(goal, has_time ? rollback_.first_wrong() : ledger_.head() + 1);
-  bool stepped = rollback_.replay(ledger_, head);
-  while (stepped && head < goal && (!has_time || has_time())) stepped = rollback_.replay(ledger_, ++head);
-  rewinding_ = stepped && head < ledger_.head();
-  if (!stepped) {
-    const tw_tick failed = ledger_.tick(rollback_.first_wrong());
-    return blame_game(&failed);
-  }
+  Tick head = std::min(last, std::max(rollback_.first_wrong(), rollback_.ready_until()));
+  bool stepped = !rollback_.has_failed() && rollback_.replay(ledger_, head);
+  while (stepped && head < last && (!has_time || has_time())) stepped = rollback_.replay(ledger_, ++head);
+  rewinding_ = !stepped || head < ledger_.head();
+  if (!stepped) handle_failure();
   if (rewinding_) return log_deferrals(false);
+  if (!stepped) return;
   ledger_.reach(head);
   log_deferrals(true);
 
@@ -271,16 +292,15 @@ void Referee::seal_through(Tick tick) {
 
 /// Only sealed state is asked, because a rewind could undo the winning shot.
 void Referee::look_for_the_end() {
-  const ByteView sealed = rollback_.state(ledger_.sealed());
   if (ledger_.ending()) {
     if (ledger_.outcome() || ledger_.sealed() < ledger_.ending()->final_tick || result_held_) return;
-    std::optional<std::string> outcome = game_.outcome(sealed);
-    if (!outcome) return blame_game();
+    std::optional<std::string> outcome = rollback_.outcome(ledger_.sealed());
+    if (!outcome) return handle_failure();
     compare_outcome(*outcome);
     return conclude(*ledger_.ending(), *std::move(outcome));
   }
-  const std::optional<bool> over = game_.is_over(sealed);
-  if (!over) return blame_game();
+  const std::optional<bool> over = rollback_.is_over(ledger_.sealed());
+  if (!over) return handle_failure();
   if (*over) {
     end(EndReason::kFinished);
   } else if (unattended_ticks(ledger_) > clock_.ticks_in(kUnattendedMax)) {
@@ -323,9 +343,7 @@ bool Referee::seal_flows() const {
 void Referee::copy_to(Replica& replica) const {
   TW_CHECK(draft_.entries.empty());
   replica.ledger = ledger_;
-  const ByteView state = rollback_.state(ledger_.sealed());
-  replica.state.assign(state.begin(), state.end());
-  replica.hash = {};
+  replica.state = rollback_.copy_of(ledger_.sealed());
   // A state that is never shown again need not be right. Any other may be shown, by a later authority or to
   // spectators. One whose view has failed is right all the same.
   replica.fit = fit_ || !has_state_to_show(ledger_) || (ledger_.cut_short() && knows_the_events_);

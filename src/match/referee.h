@@ -40,7 +40,7 @@ class Referee {
 
   /// `replica` has every record in the log. `clock` is the last authority's, as well as it is known. Frames
   /// wait until the head has reached any that an earlier authority can have published.
-  Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now);
+  Referee(const HostedGame& hosted, Replica replica, Succession succession, MatchClock clock, Instant now);
 
   /// Judges the player's next input, by when it arrived.
   void admit(PlayerIndex player, const Input& input, Instant arrival);
@@ -84,12 +84,22 @@ class Referee {
   /// Ends the match on what the game has stepped, and refuses the rest. If the result is fixed already, the
   /// game is called no more.
   void abort(EndReason reason, std::string outcome = {});
-  /// The same, just after a call into the game has failed on this thread.
-  void blame_game(const tw_tick* failed_step = nullptr);
+  /// After the states have failed to give something. If that was the game's fault, it aborts.
+  void handle_failure();
 
   /// The clock runs only so far ahead of what is committed. Slips it to keep it so, and says by how many
   /// ticks.
   std::int64_t keep_time(Instant now);
+
+  /// Puts the steps that advance() will make in the game host's next batch. If that leaves them unmade, the
+  /// record steps nothing. Without this call, advance() waits for the host.
+  void prepare(Instant heard_until);
+  /// What those steps took, between the batch and advance().
+  [[nodiscard]] Duration time_in_batch() const {
+    return is_prepared_ ? rollback_.last_job_took() : Duration{};
+  }
+  /// The host has lost them, and prepare() would queue them again.
+  [[nodiscard]] bool has_lost_steps() const { return is_prepared_ && rollback_.is_lost(); }
 
   struct Progress {
     ByteView payload;
@@ -120,7 +130,7 @@ class Referee {
     footprint.add_elements(payload_);
     footprint.add_elements(uncommitted_);
     ledger_.trace(footprint);
-    rollback_.trace(footprint, ledger_.sealed());
+    rollback_.trace(footprint);
   }
 
   [[nodiscard]] const Game& game() const { return game_; }
@@ -133,8 +143,16 @@ class Referee {
   [[nodiscard]] std::uint8_t lag() const {
     return static_cast<std::uint8_t>(std::max<std::int64_t>(0, std::max(due_, slipped_to_) - ledger_.head()));
   }
-  /// From the confirmed tick to the head.
-  [[nodiscard]] ByteView state(Tick tick) const { return rollback_.state(tick); }
+  /// From the confirmed tick to the head. Good until the next call. If there is none, handle_failure().
+  [[nodiscard]] std::optional<ByteView> view(Tick tick, Viewer viewer) const {
+    return rollback_.view(tick, viewer);
+  }
+  /// Nothing if it has none that is right, or would have to wait for it.
+  [[nodiscard]] std::optional<ByteView> sealed_state() const {
+    return fit_ && !rollback_.is_delayed() ? rollback_.state(ledger_.sealed()) : std::nullopt;
+  }
+  /// Its host keeps losing the states, so the match stands still here.
+  [[nodiscard]] bool cannot_run_game() const { return rollback_.is_unavailable(); }
   /// The player's last join, leave or command is committed.
   [[nodiscard]] bool is_settled(PlayerIndex player) const;
   /// The inputs whose verdicts would be lost if the seat left office now.
@@ -161,6 +179,9 @@ class Referee {
   [[nodiscard]] Tick clock_limit() const;
   void admit_backlog();
   void fit_reach();
+  /// Brings the clock and the deferred inputs up to date. Whether the game may be stepped.
+  bool begin_turn(Instant heard_until);
+  [[nodiscard]] Tick goal() const;
   void simulate(const std::function<bool()>& has_time);
   void seal_through(Tick tick);
   void look_for_the_end();
@@ -181,7 +202,8 @@ class Referee {
   Gate gate_;
   bool fit_;
   bool knows_the_events_;
-  bool rewinding_ = false;  ///< The last turn ran out of time before it was back at the head.
+  bool rewinding_ = false;  ///< The states may not reach the head: steps are queued, late, or found no time.
+  bool is_prepared_ = false;  ///< The next advance() has steps to make, and they have been queued.
   bool result_held_ = false;
   bool stands_still_ = false;
   bool slipped_ = false;              ///< Since the last record.

@@ -2,71 +2,85 @@
 #pragma once
 
 #include <algorithm>
-#include <variant>
 
+#include "match/hosted_states.h"
 #include "match/ledger.h"
-#include "match/state_changes.h"
-#include "match/state_copies.h"
 
 namespace tw {
 
+/// Whatever returns false or nothing has left a failure to take.
 class Rollback {
  public:
-  Rollback(const Game& game, Tick tick, ByteView state)
-      : oldest_(tick),
-        right_until_(tick),
-        states_(game.marks_writes() ? States(StateChanges(game, state)) : States(StateCopies(game, state))) {}
+  /// `states` has one, which is that tick's.
+  Rollback(const HostedGame& hosted, Tick tick, const HostedStates& states);
 
   /// An entry has been made for this tick. Nothing is simulated until the next replay, so any number of
   /// late inputs cost one rewind between them.
-  void change(Tick tick) { right_until_ = std::min(right_until_, tick - 1); }
+  void change(Tick tick) {
+    right_until_ = std::min(right_until_, tick - 1);
+    queued_until_ = std::min(queued_until_, tick - 1);
+  }
 
   [[nodiscard]] Tick oldest() const { return oldest_; }
   /// The first tick that a replay would step.
   [[nodiscard]] Tick first_wrong() const { return right_until_ + 1; }
 
-  /// False if the game failed. States from first_wrong() on are then garbage.
-  [[nodiscard]] bool replay(const Ledger& ledger, Tick head) {
-    for (; right_until_ < head; ++right_until_) {
-      const auto step = [&](auto& states) {
-        return states.step(place(first_wrong()), ledger.tick(first_wrong()));
-      };
-      if (!std::visit(step, states_)) return false;
-    }
-    return true;
-  }
-
-  /// What the next step will touch, and the next seal.
-  void trace(Footprint& footprint, Tick sealed) const {
-    std::visit([&](const auto& states) { states.trace(footprint, place(sealed + 1)); }, states_);
-  }
+  /// Puts the steps of a replay, and the views that frames will want of them, in the host's next batch.
+  void queue_replay(const Ledger& ledger, Tick head);
+  /// The batch has run, but the host is still at work on that replay or has lost it.
+  [[nodiscard]] bool is_delayed() const { return states_.is_busy() || states_.losses() > 0; }
+  [[nodiscard]] bool is_lost() const { return !states_.is_busy() && states_.losses() > 0; }
+  /// The host has lost one job after another.
+  [[nodiscard]] bool is_unavailable() const { return states_.losses() >= GameHost::kLossesMax; }
+  void await() { states_.await(); }
+  /// The states up to this tick reflect every entry, though replay() may not have taken them yet.
+  [[nodiscard]] Tick ready_until() const { return std::max(right_until_, std::min(queued_until_, newest())); }
+  /// Takes the steps that were queued and are still right, and makes the others at once. If it fails, there
+  /// are no states from first_wrong() on.
+  [[nodiscard]] bool replay(const Ledger& ledger, Tick head);
 
   void forget_before(Tick tick) {
-    std::visit([&](auto& states) { states.forget(place(tick)); }, states_);
+    states_.forget(place(tick));
     oldest_ = tick;
   }
 
-  /// Good until the next call of any kind.
-  [[nodiscard]] ByteView state(Tick tick) const {
-    return std::visit([&](const auto& states) { return states.state(place(tick)); }, states_);
-  }
-  [[nodiscard]] std::uint32_t hash(Tick tick) const {
-    return std::visit([&](const auto& states) { return states.hash(place(tick)); }, states_);
-  }
+  [[nodiscard]] std::uint32_t hash(Tick tick) const { return states_.hash(place(tick)); }
   [[nodiscard]] std::span<const tw_game_event> emitted(Tick tick) const {
-    return std::visit([&](const auto& states) { return states.emitted(place(tick)); }, states_);
+    return states_.emitted(place(tick));
   }
+  /// These two are good until the next call of any kind.
+  [[nodiscard]] std::optional<ByteView> view(Tick tick, Viewer viewer) const;
+  [[nodiscard]] std::optional<ByteView> state(Tick tick) const { return states_.state(place(tick)); }
+  [[nodiscard]] std::optional<bool> is_over(Tick tick) const { return states_.is_over(place(tick)); }
+  [[nodiscard]] std::optional<std::string> outcome(Tick tick) const { return states_.outcome(place(tick)); }
+  [[nodiscard]] HostedStates copy_of(Tick tick) const;
+
+  struct Failure {
+    HostedStates::Failure::Kind kind{};
+    std::string cause;
+    std::optional<Tick> step;  ///< If the game failed in one.
+  };
+  [[nodiscard]] bool has_failed() const { return states_.failure().has_value(); }
+  /// The steps that a queued replay made before it count as replayed.
+  Failure take_failure();
+
+  [[nodiscard]] Duration last_job_took() const {
+    return states_.is_busy() ? Duration{} : states_.last_job_took();
+  }
+  /// What the next step will touch, and the next seal.
+  void trace(Footprint& footprint) const { states_.trace(footprint); }
 
  private:
-  /// Both number their states from the oldest. Finding a change costs more than copying over it, unless the
-  /// game says where to look.
-  using States = std::variant<StateCopies, StateChanges>;
-
   [[nodiscard]] std::size_t place(Tick tick) const { return static_cast<std::size_t>(tick - oldest_); }
+  [[nodiscard]] Tick newest() const { return oldest_ + static_cast<std::int64_t>(states_.newest()); }
 
   Tick oldest_;
-  Tick right_until_;  ///< States up to this tick reflect every entry.
-  States states_;
+  Tick right_until_;   ///< States up to this tick reflect every entry.
+  Tick queued_until_;  ///< The queued steps up to this tick were given every entry.
+  int viewers_max_;
+  /// Asking a question changes only what is at hand, and what the next job will fetch.
+  mutable std::uint32_t viewers_ = 0;
+  mutable HostedStates states_;
 };
 
 }  // namespace tw

@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/wire.h"
-#include "tidewater/game.h"
 
 namespace tw {
 namespace {
@@ -57,7 +56,7 @@ std::uint8_t* room(Bytes& buffer, std::size_t size) {
 
 }  // namespace
 
-void StateDelta::apply(ByteSpan state, ByteSpan marks) const {
+void StateDelta::apply(ByteSpan state) const {
   const std::uint8_t* next = words.data();
   for_each_line(lines, state.size(), [&](std::size_t at, Mask mask) {
     Line line = load(state, at);
@@ -67,7 +66,6 @@ void StateDelta::apply(ByteSpan state, ByteSpan marks) const {
       line[std::countr_zero(mask)] ^= word;
     }
     store(line, state, at);
-    if (!marks.empty()) marks[at / TW_BLOCK_BYTES] = 1;
   });
 }
 

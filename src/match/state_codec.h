@@ -17,8 +17,7 @@ struct StateDelta {
   ByteView words;
 
   /// Turns either state into the other. The state has the size that unpack() was told.
-  /// `marks`, unless empty, has a byte for each block of a state, and those that change are set.
-  void apply(ByteSpan state, ByteSpan marks = {}) const;
+  void apply(ByteSpan state) const;
 };
 
 /// Keeps its buffers from call to call. What a call returns is good until the next.

@@ -24,18 +24,19 @@ Replica first_state(const Opening& opening, const Game& game) {
       !std::ranges::all_of(opening.setup.players, is_allowed)) {
     throw ReplayError(Kind::kDamaged, "it is damaged: its game could not have hosted the match it describes");
   }
-  Replica replica{Ledger(players, opening.tick_rate)};
-  if (const std::optional<std::string> complaint = game.init(opening.setup, replica.state))
+  Bytes state;
+  if (const std::optional<std::string> complaint = game.init(opening.setup, state))
     throw ReplayError(Kind::kDiffers,
                       fmt::format("tick 0 differs: the game refused its setup: {}", *complaint));
-  return replica;
+  return {Ledger(players, opening.tick_rate), std::move(state)};
 }
 
 /// `stepped` is the last tick that the game stepped without failing.
-[[noreturn]] void fail_between(Tick agreed, Tick stepped, Tick sealed) {
+[[noreturn]] void fail_between(Tick agreed, Tick stepped, const Replica& replica) {
+  const Tick sealed = replica.ledger.sealed();
   if (stepped < sealed) {
     throw ReplayError(Kind::kDiffers, fmt::format("tick {} is the first that differs: {}", stepped.value + 1,
-                                                  Game::last_failure()));
+                                                  replica.state.take_failure().cause));
   }
   // The authority logs one hash for each record, and a record may seal several ticks.
   const std::string where =
@@ -60,7 +61,7 @@ void check_result(const MatchResult& result, const MatchResult& saved, const Rep
                       replica.ledger.sealed().value, saved.final_tick.value));
   // If the game failed, the outcome is the relay's report of that.
   if (!game_broke(result.reason)) {
-    require(game.outcome(replica.state) == saved.outcome, "the game's outcome is not the saved result's");
+    require(replica.state.outcome() == saved.outcome, "the game's outcome is not the saved result's");
   }
   require(encode(result) == encode(saved), "the log does not add up to the saved result");
 }
@@ -80,7 +81,7 @@ Replayed replay(FileReader& file, const Game& game) {
       throw ReplayError(Kind::kDamaged,
                         fmt::format("it is damaged: the record after tick {} is malformed", agreed.value));
     }
-    if (!replica.fit) fail_between(agreed, stepped, replica.ledger.sealed());
+    if (!replica.fit) fail_between(agreed, stepped, replica);
     replayed.hashes += *steps > 0 ? 1 : 0;
   }
   if (!replica.ledger.outcome())

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "game/direct_host.h"
 #include "net/core_times.h"
 #include "net/doorbell.h"
 #include "net/port.h"
@@ -41,6 +42,7 @@ class ShardThread final : private ShardHost {
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
   Instant now() override;
   double take_waiting_share() override;
+  GameHost& game_host() override { return game_host_; }
   void flush() override;
   Lingering flush_by(Instant latest) override;
   Instant left_at(Lingering frames) override;
@@ -71,6 +73,7 @@ class ShardThread final : private ShardHost {
   std::atomic<double> sleep_taken_{0};
   Precedence precedence_;
   ShardHeap heap_;
+  DirectHost game_host_{[this] { return now(); }};
   std::jthread thread_;
 };
 

@@ -87,28 +87,30 @@ std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape
 std::optional<down::Scene> FrameBodies::final_scene(PlayerIndex player) {
   const Tick tick = referee_.ledger().sealed();
   Bytes view(view_bytes_);
-  if (!referee_.game().view(referee_.state(tick), audiences_[audience_of_[player]].who, view))
-    return std::nullopt;
+  if (!copy_view(tick, audience_of_[player], view)) return std::nullopt;
   return down::Scene{
       .tick = tick,
       .final = true,
       .delta = write_delta(ByteView{scratch_.zeros}.first(view_bytes_), view, scratch_.head_delta)};
 }
 
+bool FrameBodies::copy_view(Tick tick, std::uint8_t audience, ByteSpan padded) const {
+  const std::optional<ByteView> made = referee_.view(tick, audiences_[audience].who.index);
+  if (made) std::fill(std::ranges::copy(*made, padded.begin()).out, padded.end(), 0);
+  return made.has_value();
+}
+
 bool FrameBodies::view_confirmed(std::uint8_t audience) {
   if (!claim(confirmed_viewed_, audience)) return true;
   Bytes& confirmed = scratch_.confirmed_views[audience];
   confirmed.resize(view_bytes_);
-  return referee_.game().view(referee_.state(frame_.confirmed), audiences_[audience].who, confirmed);
+  return copy_view(frame_.confirmed, audience, confirmed);
 }
 
 bool FrameBodies::encode_body(Scratch::Body& made) {
   const Shape& shape = made.shape;
-  const Game& game = referee_.game();
-  const tw_audience who = audiences_[made.audience].who;
   const ByteSpan head_view = view(made.audience, frame_.number);
-  if (claim(head_viewed_, made.audience) && !game.view(referee_.state(frame_.head), who, head_view))
-    return false;
+  if (claim(head_viewed_, made.audience) && !copy_view(frame_.head, made.audience, head_view)) return false;
 
   down::FrameBody body = frame_;
   body.number = shape.number;

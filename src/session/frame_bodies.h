@@ -103,6 +103,7 @@ class FrameBodies {
     return number.value % kFramesRemembered * view_bytes_;
   }
   ByteSpan view(std::uint8_t audience, FrameNumber number);
+  [[nodiscard]] bool copy_view(Tick tick, std::uint8_t audience, ByteSpan padded) const;
   [[nodiscard]] bool view_confirmed(std::uint8_t audience);
   [[nodiscard]] bool encode_body(Scratch::Body& made);
 

@@ -90,7 +90,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     session.detour.reset();
     const std::optional<ByteView> body = make_body(player, *shape);
     if (!body) {
-      referee_.blame_game();
+      referee_.handle_failure();
       break;
     }
     const ByteView tail = encode_tail(player, *shape, body->size(), now);
@@ -214,7 +214,7 @@ void Sessions::tell_final_state(PlayerIndex player) {
   if (std::optional<down::Scene> scene = bodies_.final_scene(player)) {
     tell(sessions_[player].path, *std::move(scene));
   } else {
-    referee_.blame_game();
+    referee_.handle_failure();
   }
 }
 

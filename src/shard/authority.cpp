@@ -37,6 +37,11 @@ Referee::Succession succession_of(const Group& group, const CommittedState& stat
           state.replica().ledger.head()};
 }
 
+GameHost::Group beat_of(const MatchClock& clock, Instant now) {
+  static_assert(kBeatsPerCycle == GameHost::kOffBeat);
+  return static_cast<GameHost::Group>(beat_in_cycle(clock.due(clock.tick_at(now) + 1)));
+}
+
 }  // namespace
 
 Authority::Authority(ShardContext& context, const Charter& charter, Group& group, Inheritance inheritance,
@@ -49,8 +54,9 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       accession_(accession_of(group)),
       predecessor_(group.last_authority().id.relay),
       released_head_(succession_of(group, state, {}).published_max.value_or(Tick{})),
-      referee_(*charter.game, std::move(inheritance.replica),
-               succession_of(group, state, inheritance.kept.all()), inheritance.clock, moment.heard_until),
+      referee_({*charter.game, context.host.game_host(), beat_of(inheritance.clock, moment.now)},
+               std::move(inheritance.replica), succession_of(group, state, inheritance.kept.all()),
+               inheritance.clock, moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),
       sessions_(referee_, inheritance.kept, charter.id, charter.spec.setup, epoch_, context.egress,
                 context.scratch, moment.now),
@@ -88,15 +94,30 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
   return {epoch_, published_max(), decision.cause};
 }
 
-std::optional<StepDown> Authority::tick(const Moment& moment) {
+Tick Authority::keep_time(const Moment& moment) {
   // A pause is slipped over at once, or each stretch of what came during it would be an outage of its own.
   const std::int64_t slip = referee_.keep_time(std::max(moment.heard_until, context_.awake_since));
   for (Tick* const tick : {&last_due_, &last_frame_, &frame_due_}) *tick = *tick - slip;
-  const Tick due = referee_.clock().tick_at(moment.heard_until);
+  return referee_.clock().tick_at(moment.heard_until);
+}
+
+bool Authority::lags() const {
+  return referee_.ledger().head() < last_frame_ && !referee_.ledger().ending();
+}
+
+void Authority::prepare(const Moment& moment) {
+  const Tick due = keep_time(moment);
+  if (due <= last_due_ || !(pace.will_frame_be_due(due - last_due_) || lags())) return;
+  // What players sent while this thread slept may have been dropped.
+  if (moment.heard_until >= context_.awake_since + kPlayerTimeout) sessions_.time_out(moment.heard_until);
+  referee_.prepare(moment.heard_until);
+}
+
+std::optional<StepDown> Authority::tick(const Moment& moment) {
+  const Tick due = keep_time(moment);
   if (due <= last_due_) return std::nullopt;
   if (!leader_.review(moment)) return StepDown{};
-  const bool lags = referee_.ledger().head() < last_frame_ && !referee_.ledger().ending();
-  if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags) make_frame(moment);
+  if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags()) make_frame(moment);
   if (last_due_ >= frame_due_ && context_.egress.congested) publish_or_hold(moment.now);
   tally_.report_if_due(context_.host, moment.now);
   return serving_since_ && moment.now >= next_duties_ ? attend_to_duties(moment) : std::nullopt;
@@ -107,8 +128,6 @@ void Authority::make_frame(const Moment& moment) {
   const std::int64_t ticks = last_due_ + 1 - first;
   const bool counts = serving_since_ && !referee_.aborted() && !referee_.ledger().ending();
 
-  // What players sent while this thread slept may have been dropped.
-  if (moment.heard_until >= context_.awake_since + kPlayerTimeout) sessions_.time_out(moment.heard_until);
   const Referee::Progress progress = write_record(moment);
   take_commits(moment.now);
   // A slowed match that the gate holds waits for the commit, and does not pay for two frames.
@@ -138,11 +157,12 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   sessions_.keep_unheard_events();
   if (referee_.ledger().ending()) verification_.review(moment.now);
   const Duration turn_max = std::max(kTurnMax, Duration{1s} / clock().tick_rate);
-  const auto has_time = [&] { return context_.host.now() - moment.now < turn_max; };
+  const Instant start = moment.now - referee_.time_in_batch();
+  const auto has_time = [&] { return context_.host.now() - start < turn_max; };
   const Referee::Progress progress = referee_.advance(moment.heard_until, has_time);
   if (progress.steps > 0)
     referee_.limit_seal_gain(turn_max * progress.steps /
-                             std::max<Duration>(context_.host.now() - moment.now, 1us));
+                             std::max<Duration>(context_.host.now() - start, 1us));
   const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
                                         progress.holds_gate, progress.slipped, referee_.lag());
   holds_gate_ = progress.holds_gate;
@@ -244,8 +264,10 @@ bool Authority::wants_packing(Instant now) const {
 void Authority::pack(Instant now) {
   if (!wants_packing(now)) return;
   if (!wants_snapshot()) return state_.send_checkpoint(referee_);
+  std::optional<Snapshot> snapshot = state_.snapshot(leader_.saw_divergence());
+  if (!snapshot) return;
   ++context_.counters.snapshots_sent;
-  leader_.send_snapshot(state_.snapshot(leader_.saw_divergence()), now);
+  leader_.send_snapshot(*std::move(snapshot), now);
 }
 
 }  // namespace tw

@@ -43,7 +43,12 @@ class Authority {
     membership_.hear_reply(from, reply, now);
   }
 
-  /// Does what a due tick asks, and says if it should now leave office.
+  /// Puts the steps of a due tick in the game host's next batch. Once that has run, tick() is next.
+  void prepare(const Moment& moment);
+  /// What those steps took.
+  [[nodiscard]] Duration time_in_batch() const { return referee_.time_in_batch(); }
+  [[nodiscard]] bool has_lost_steps() const { return referee_.has_lost_steps(); }
+  /// Does the rest of what that tick asks, and says if it should now leave office.
   [[nodiscard]] std::optional<StepDown> tick(const Moment& moment);
   [[nodiscard]] Instant next_tick() const { return referee_.clock().due(last_due_ + 1); }
   /// The frames of the tick that was due then have left, too late.
@@ -91,6 +96,10 @@ class Authority {
 
  private:
   // authority.cpp: ticks and frames.
+  /// Returns the newest tick that is due.
+  Tick keep_time(const Moment& moment);
+  /// The head is short of the tick of the last frame.
+  [[nodiscard]] bool lags() const;
   void make_frame(const Moment& moment);
   Referee::Progress write_record(const Moment& moment);
   void take_commits(Instant now);

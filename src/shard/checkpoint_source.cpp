@@ -53,12 +53,12 @@ bool CheckpointSource::is_owed_one(const Standby& standby) const {
 }
 
 void CheckpointSource::send_one(const Referee& referee) {
-  if (referee.aborted()) return ledger_.clear();
+  const std::optional<ByteView> state = referee.sealed_state();
+  if (!state) return ledger_.clear();
   Standby& standby = *std::ranges::find_if(standbys_, [&](const Standby& each) { return is_owed_one(each); });
   standby.name = {epoch_, index_, standby.state.empty() ? LogIndex{} : standby.name.index};
   ByteView ledger = ledger_;
-  const ByteView frame = context_.packer.pack(context_.host, standby.state,
-                                              referee.state(referee.ledger().sealed()), Rest{ledger});
+  const ByteView frame = context_.packer.pack(context_.host, standby.state, *state, Rest{ledger});
   standby.frame.assign(frame.begin(), frame.end());
   standby.wants_new = false;
   owe(standby, {});

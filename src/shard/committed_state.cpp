@@ -1,5 +1,6 @@
 #include "shard/committed_state.h"
 
+#include "game/state_hash.h"
 #include "group/timing.h"
 #include "mesh/placement.h"
 
@@ -16,7 +17,10 @@ constexpr std::int64_t kRecordsKept = 96;
 constexpr std::int64_t kRecordsPerCopy = 64;
 /// A word of what it has checked is not acknowledged, so it is said after so many batches.
 constexpr int kTestimonyRepeats = 3;
-/// A game with such steps is replayed a record at a time, so that its shard can turn to others in between.
+constexpr std::size_t kRecordsPerJobMax = 32;
+/// A standby replays about so much at a time, so that its shard can turn to others in between.
+constexpr Duration kJobTime = call::Yield::kAfter / 4;
+/// With such steps it does not wait for a batch of records to fill.
 constexpr Duration kSlowStep = 4ms;
 /// After a checkpoint has failed to come, or to fit.
 constexpr Duration kHotAfterFailure = 2s;
@@ -40,9 +44,9 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
   Reader reader(contents ? contents->header : ByteView{});
   charter_.spec = reader.read<MatchSpec>();
-  replica_ = {
-      .ledger = reader.read<Ledger>(), .state = StateBytes(table.state_bytes), .fit = reader.read<bool>()};
-  if (contents) contents->delta.apply(replica_.state);
+  Bytes state(table.state_bytes);
+  if (contents) contents->delta.apply(state);
+  replica_ = {.ledger = reader.read<Ledger>(), .state = std::move(state), .fit = reader.read<bool>()};
   if (reader.read<bool>()) hot_until_ = kNever;
   const std::size_t players = charter_.spec.setup.players.size();
   broken_ = !reader.ok() || replica_.ledger.players().size() != players || players > table.players_max;
@@ -84,9 +88,13 @@ void CommittedState::testify() {
   if (group_.leads() || broken_ || authority.relay == kNoRelay || authority == group_.self()) return;
   checkpoint::Verified said{checked_after_, replica_.ledger.sealed(), has_diverged() || !fit()};
   if (is_verified() && fit()) {
-    // If the game fails here and not at the authority, that is a difference like any other.
-    if (!outcome_hash_)
-      outcome_hash_ = hash_of_outcome(charter_.game->outcome(replica_.state).value_or("failed"));
+    if (!outcome_hash_) {
+      replica_.state.run_in(hosted_game());
+      const std::optional<std::string> outcome = replica_.state.outcome();
+      if (!outcome && replica_.state.take_failure().kind == HostedStates::Failure::Kind::kUnavailable) return;
+      // If the game fails here and not at the authority, that is a difference like any other.
+      outcome_hash_ = hash_of_outcome(outcome.value_or("failed"));
+    }
     said.outcome = outcome_hash_;
   }
   context_.egress.send(authority.relay, charter_.id, Traffic::kLog,
@@ -105,7 +113,7 @@ void CommittedState::hear(SeatId seat, const checkpoint::Verified& said) {
 
 LogIndex CommittedState::spent(const Leader* leader) const {
   const LogIndex own = index_ - kRecordsKept;
-  return leader != nullptr ? leader->unwanted(own, {kBacklogMax, replica_.state.size()}) : own;
+  return leader != nullptr ? leader->unwanted(own, {kBacklogMax, replica_.state.state_bytes()}) : own;
 }
 
 bool CommittedState::is_behind() const {
@@ -129,7 +137,8 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
 bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
   if (broken_) return false;
   fetch_.reset();
-  advance_to(std::min(log().committed(), index_ + (is_slow_ ? 1 : records_max)), now);
+  const auto records = std::clamp<std::int64_t>(kJobTime / step_time_, 1, records_max);
+  advance_to(std::min(log().committed(), index_ + records), now);
   return !broken_ && index_ < log().committed();
 }
 
@@ -170,23 +179,20 @@ bool CommittedState::take_checkpoint() {
   const checkpoint::Name name = fetch_->name();
   const Record record = log().record(name.index);
   if (record.epoch != name.epoch) return false;
-  const auto contents = context_.packer.codec.unpack(fetch_->frame(), replica_.state.size());
+  const auto contents = context_.packer.codec.unpack(fetch_->frame(), replica_.state.state_bytes());
   std::optional<Ledger> ledger = contents ? decode<Ledger>(contents->header) : std::nullopt;
   const auto summary = Reader(record.payload).read<Summary>();
   if (!ledger || ledger->sealed() != summary.sealed ||
       ledger->players().size() != replica_.ledger.players().size())
     return false;
 
-  const Game& game = *charter_.game;
-  Replica whole{.state = StateBytes(name.base == LogIndex{} ? replica_.state.size() : 0)};
-  Replica& next = whole.state.empty() ? replica_ : whole;
-  contents->delta.apply(next.state, next.hash.marks(game));
-  if (next.hash.of(game, next.state) != summary.state_hash) {
-    contents->delta.apply(next.state, next.hash.marks(game));
-    return false;
-  }
-  if (&next == &whole) replica_ = std::move(whole);
-  replica_.ledger = *std::move(ledger);
+  const std::optional<ByteView> base = name.base == LogIndex{} ? ByteView{} : replica_.state.state();
+  if (!base) return false;
+  Bytes state(base->begin(), base->end());
+  state.resize(replica_.state.state_bytes());
+  contents->delta.apply(state);
+  if (StateHash::of_whole(*charter_.game, state) != summary.state_hash) return false;
+  replica_ = {*std::move(ledger), std::move(state)};
   index_ = name.index;
   begin_checking_after(summary.sealed);
   return true;
@@ -202,7 +208,7 @@ void CommittedState::advance_to(LogIndex index, Instant now) {
     testimonies_owed_ = kTestimonyRepeats;
   if (!replay(replica_, index_, index)) return;
   index_ = index;
-  next_turn_ = index_ + (is_slow_ || (final_tick_ && !is_verified()) ? 1 : kRecordsPerBatch);
+  next_turn_ = index_ + (step_time_ > kSlowStep || (final_tick_ && !is_verified()) ? 1 : kRecordsPerBatch);
   if (testimonies_owed_ > 0 || (is_verified() && !was_verified)) testify();
   testimonies_owed_ = std::max(testimonies_owed_ - 1, 0);
   if (!was_fit || replica_.fit) return;
@@ -214,8 +220,11 @@ void CommittedState::advance_to(LogIndex index, Instant now) {
 
 std::optional<Replica> CommittedState::inherit(Instant now) {
   catch_up_fully(now);
+  // Each state is fetched so that its next slot has no ticks to step again.
+  static_cast<void>(replica_.state.state());
   Replica replica = replica_;
   if (!replay(replica, index_, log().last())) return std::nullopt;
+  static_cast<void>(replica.state.state());
   return replica;
 }
 
@@ -223,17 +232,21 @@ bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) 
   if (after >= through) return !broken_;
   const Instant start = context_.host.now();
   const Tick first = replica.ledger.sealed();
-  for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
-    const Record record = log().record(index);
-    if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
-    context_.egress.lookahead.sip();
-    broken_ = !replica.replay(*charter_.game, record.payload);
+  for (LogIndex index = after + 1; index <= through && !broken_;) {
+    std::array<ByteView, kRecordsPerJobMax> payloads;
+    std::size_t count = 0;
+    for (; index <= through && count < payloads.size(); ++index) {
+      const Record record = log().record(index);
+      if (record.kind == Record::Kind::kPlay && !record.payload.empty()) payloads[count++] = record.payload;
+      context_.egress.lookahead.sip();
+    }
+    broken_ = !replica.replay(hosted_game(), std::span(payloads).first(count));
   }
   const std::int64_t steps = replica.ledger.sealed() - first;
   context_.counters.standby_steps += steps;
   const Duration took = context_.host.now() - start;
   context_.replay_budget.charge(*charter_.game, steps, took);
-  if (steps > 0) is_slow_ = took > kSlowStep * steps;
+  if (steps > 0) step_time_ = std::max<Duration>(took / steps, 1ns);
   return !broken_;
 }
 
@@ -256,11 +269,15 @@ void CommittedState::take_commits() {
   index_ = std::exchange(draft_index_, LogIndex{});
 }
 
-Snapshot CommittedState::snapshot(bool diverged) {
-  Bytes zeros;
-  const ByteView content = context_.packer.pack(context_.host, zeros, replica_.state, charter_.spec,
-                                                replica_.ledger, replica_.fit, diverged);
-  return {index_, log().epoch_at(index_), log().seating_at(index_), {content.begin(), content.end()}};
+std::optional<Snapshot> CommittedState::snapshot(bool diverged) {
+  const std::optional<ByteView> state = replica_.state.state();
+  if (!state && replica_.state.take_failure().kind == HostedStates::Failure::Kind::kUnavailable)
+    return std::nullopt;
+  // If the game cannot make the state again, the ledger is still of use.
+  Bytes zeros(replica_.state.state_bytes());
+  const ByteView content = context_.packer.pack(context_.host, zeros, state.value_or(zeros), charter_.spec,
+                                                replica_.ledger, replica_.fit && state, diverged);
+  return Snapshot{index_, log().epoch_at(index_), log().seating_at(index_), {content.begin(), content.end()}};
 }
 
 void CommittedState::leave_office(Tick sealed) {
@@ -277,7 +294,7 @@ void CommittedState::trace(Footprint& footprint) const {
   footprint.add_object(replica_);
   footprint.add_elements(log().run_from(index_ + 1, Footprint::kStretchBytesMax).bytes);
   replica_.ledger.trace(footprint);
-  footprint.add_elements(replica_.state);
+  replica_.state.trace(footprint);
 }
 
 }  // namespace tw

@@ -30,7 +30,7 @@ class CommittedState {
   void adopt(const Snapshot& snapshot, Instant now);
 
   [[nodiscard]] bool seeded() const { return seeded_; }
-  /// The log made no sense. The group will replace this seat.
+  /// The log made no sense, or this relay cannot run the game. The group will replace this seat.
   [[nodiscard]] bool broken() const { return broken_; }
   /// It has a state, which has matched every hash that it was compared with.
   [[nodiscard]] bool fit() const { return seeded_ && replica_.fit; }
@@ -71,7 +71,8 @@ class CommittedState {
   /// The log's commit has moved.
   void take_commits();
   /// Once any seat has `diverged`, the receiver always replays: nothing else can show that it agrees.
-  [[nodiscard]] Snapshot snapshot(bool diverged);
+  /// Nothing if the state cannot be had from the game's host just now.
+  [[nodiscard]] std::optional<Snapshot> snapshot(bool diverged);
   /// The furthest that each standby has said that it replayed.
   [[nodiscard]] std::span<const Testimony> testimony() const { return testimony_; }
   void leave_office(Tick sealed);
@@ -83,6 +84,7 @@ class CommittedState {
 
  private:
   [[nodiscard]] const Log& log() const { return group_.log(); }
+  [[nodiscard]] HostedGame hosted_game() const { return {*charter_.game, context_.host.game_host()}; }
   /// Whether it does without replay for now.
   bool keep_warm(Instant now);
   [[nodiscard]] bool take_checkpoint();
@@ -110,7 +112,7 @@ class CommittedState {
   Instant hot_until_ = kLongAgo;
   Instant adopted_at_ = kLongAgo;
   Tick checked_after_;
-  bool is_slow_ = false;
+  Duration step_time_ = 60us;  ///< In the last replay, or a guess.
   int testimonies_owed_ = 0;
   std::optional<Tick> final_tick_;  ///< Once it has been asked to verify.
   std::optional<std::uint64_t> outcome_hash_;

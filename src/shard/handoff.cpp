@@ -41,7 +41,7 @@ std::optional<StepDown> HandoffPolicy::decide(const Moment& moment, Duration ten
   stalling_ = is_line_stalling();
   restless_ = is_line_poor() || stalling_ || referee_.needs_heir();
   end_if_heirless(now_);
-  const bool troubled = is_in_trouble(moment, behind);
+  const bool troubled = is_in_trouble(moment, behind) || referee_.cannot_run_game();
   const Ledger& ledger = referee_.ledger();
   const bool passes_its_state =
       context_.draining && ledger.diverged() && !referee_.aborted() && !ledger.outcome();

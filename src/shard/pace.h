@@ -18,10 +18,13 @@ class Pace {
   /// Once for each run of ticks that has come due. Matches that are thinned together must not make their
   /// frames together, so each has a phase of its own, which a change of stride keeps.
   [[nodiscard]] bool is_frame_due(std::int64_t ticks) {
-    const std::int64_t reached = phase_ + ticks * kCycle / stride;
+    const std::int64_t reached = phase_after(ticks);
     phase_ = static_cast<std::uint16_t>(reached % kCycle);
     return reached >= kCycle;
   }
+
+  /// What that would say.
+  [[nodiscard]] bool will_frame_be_due(std::int64_t ticks) const { return phase_after(ticks) >= kCycle; }
 
   void made_frame(std::int64_t steps, std::int64_t replayed) {
     unpaid_steps_ = steps;
@@ -56,6 +59,10 @@ class Pace {
   static constexpr Duration kKernelFrameCost = 20us;
   /// Every stride divides it.
   static constexpr std::int64_t kCycle = 420;
+
+  [[nodiscard]] std::int64_t phase_after(std::int64_t ticks) const {
+    return phase_ + ticks * kCycle / stride;
+  }
 
   std::uint16_t phase_;
   Duration step_cost_{};

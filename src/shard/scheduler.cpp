@@ -19,8 +19,6 @@ constexpr Duration kYieldingStartMax = 3ms;
 /// When a group has changed its seats, its players go on meeting the new ones for this long.
 constexpr Duration kSettlingTime = 250ms;
 constexpr Duration kHalfBeat = 1ms;
-/// A standby looks at the clock this often, so that a heavy game's batch does not hold up the next beat.
-constexpr std::int64_t kRecordsPerLook = 4;
 constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
@@ -64,31 +62,31 @@ void Scheduler::run_due(Duration reading) {
   const Instant slice_end = moment_.now + std::clamp(reading, kTickSliceMin, kWaitMax);
   agenda_.line_up(moment_.heard_until);
   look_ahead(agenda_.line());
-  while (!agenda_.line().empty() && moment_.now < slice_end) {
+  while (!agenda_.line().empty() && can_start_before(slice_end)) {
     if (!yielding_.empty() && agenda_.line().front().when > yielding_.front().when + kHalfBeat)
       run_yielding(reading);
     const Appointment appointment = agenda_.serve();
     look_ahead(agenda_.line());
+    const bool in_time = flooded_ || can_start_before(appointment.when + kStartMax);
     LocalMatch* const local = matches_.find(appointment.seat);
     if (local == nullptr || local->scheduled != appointment.when) continue;
     local->scheduled = kNever;
     note_lag(appointment.when);
-    keep(appointment, *local);
+    keep(appointment, *local, in_time);
     if (appointment.presses && (agenda_.line().empty() || !agenda_.line().front().presses)) flush_all();
   }
   run_yielding(reading);
 }
 
-void Scheduler::keep(const Appointment& appointment, LocalMatch& local) {
+void Scheduler::keep(const Appointment& appointment, LocalMatch& local, bool in_time) {
   const Authority* const authority = local.seat->authority();
   if (authority == nullptr) {
     // Taking office is long work, and a death brings many at once.
     return local.seat->is_candidate() ? wait_for_spare_time(local, local.chore_deadline, {})
-                                      : run_seat(local);
+                                      : begin_turn(local);
   }
   if (local.stormy || moment_.now < local.unsettled_until) return yielding_.push_back(appointment);
-  if (local.is_passed_over() || flooded_ || moment_.now < appointment.when + kStartMax)
-    return run_seat(local);
+  if (local.is_passed_over() || in_time) return begin_turn(local);
   // It is late already, and need not make others so. At worst its next tick's frame serves for both.
   pass_over(local);
   schedule(local, authority->clock().due(authority->clock().tick_at(appointment.when) + 1));
@@ -99,10 +97,10 @@ void Scheduler::keep(const Appointment& appointment, LocalMatch& local) {
 void Scheduler::run_yielding(Duration reading) {
   const Duration start_max = std::min(kYieldingStartMax, kStartMax - reading);
   for (const Appointment& appointment : yielding_) {
+    const bool in_time = can_start_before(appointment.when + start_max);
     LocalMatch* const local = matches_.find(appointment.seat);
     if (local == nullptr) continue;
-    const bool in_time = moment_.now < appointment.when + start_max;
-    in_time && (local->stormy || !is_waiting_overdue()) ? run_seat(*local) : pass_over(*local);
+    in_time && (local->stormy || !is_waiting_overdue()) ? begin_turn(*local) : pass_over(*local);
   }
   yielding_.clear();
 }
@@ -118,16 +116,18 @@ void Scheduler::run_waiting(Duration fair_share) {
     const Waiter waiter = waiting_.front();
     waiting_.pop_front();
     look_ahead(waiting_);
+    const LocalMatch* const next = matches_.find(waiter.seat);
+    if (next != nullptr && waiter.deadline == next->chore_deadline) finish_batch();
     LocalMatch* const local = matches_.find(waiter.seat);
     if (local != nullptr) serve(waiter, *local, slice_end);
-  } while (!waiting_.empty() && moment_.now < slice_end);
+  } while (!waiting_.empty() && can_start_before(slice_end));
   flush();
 }
 
 void Scheduler::serve(const Waiter& waiter, LocalMatch& local, Instant until) {
   if (waiter.deadline == local.frame_deadline) {
     note_lag(waiter.since);
-    return run_seat(local);
+    return begin_turn(local);
   }
   if (waiter.deadline != local.chore_deadline) return;
   if (local.seat->authority() != nullptr) {
@@ -138,18 +138,18 @@ void Scheduler::serve(const Waiter& waiter, LocalMatch& local, Instant until) {
   if (replay(local, until) && local.seat->is_candidate())
     return moment_.now > until + kFrameWait ? waiting_.push_back(waiter) : waiting_.push_front(waiter);
   local.chore_deadline = kNever;
-  run_seat(local);
+  begin_turn(local);
 }
 
 /// Says whether there is more.
 bool Scheduler::replay(LocalMatch& local, Instant until) {
   const Instant start = moment_.now;
-  bool more = true;
-  for (std::int64_t records = 0; more && records < kRecordsPerSlice; records += kRecordsPerLook) {
-    more = local.seat->catch_up(kRecordsPerLook);
+  const LogIndex last = local.seat->state().index() + kRecordsPerSlice;
+  bool more = false;
+  do {
+    more = local.seat->catch_up(last - local.seat->state().index());
     read_clock();
-    if (moment_.now >= until) break;
-  }
+  } while (more && local.seat->state().index() < last && moment_.now < until);
   local.meter.replay += moment_.now - start;
   return more;
 }
@@ -170,10 +170,68 @@ void Scheduler::note_lag(Instant due) {
   moment_.lag = lag_.at(moment_.now);
 }
 
-void Scheduler::run_seat(LocalMatch& local) {
+bool Scheduler::can_start_before(Instant deadline) {
+  // The batch's cost is only a guess, so it is run whenever the answer depends on that.
+  if (moment_.now < deadline && moment_.now + batch_cost_ >= deadline) finish_batch();
+  return moment_.now < deadline;
+}
+
+void Scheduler::begin_turn(LocalMatch& local) {
   const Instant start = moment_.now;
   local.frame_deadline = kNever;
   ingress_.empty_inbox(local);
+  Authority* const authority = local.seat->authority();
+  if (authority == nullptr) return finish_turn(local, {});
+  authority->prepare(moment_);
+  read_clock();
+  batch_.push_back({local.seat->group().self().token, moment_.now - start});
+  batch_cost_ += authority->pace.time_per_tick();
+  if (batch_cost_ >= kHalfBeat) finish_batch();
+}
+
+/// Steps that were lost with their process get one more try in the same beat.
+void Scheduler::step_batch() {
+  GameHost& host = context_.host.game_host();
+  host.run();
+  bool again = false;
+  for (const Begun& turn : batch_) {
+    Authority* const authority = authority_of(turn.seat);
+    if (authority == nullptr || !authority->has_lost_steps()) continue;
+    authority->prepare(moment_);
+    again = true;
+  }
+  if (again) host.run();
+}
+
+Authority* Scheduler::authority_of(SeatToken seat) {
+  const LocalMatch* const local = matches_.find(seat);
+  return local != nullptr ? local->seat->authority() : nullptr;
+}
+
+void Scheduler::finish_batch() {
+  if (batch_.empty()) return;
+  const Instant start = moment_.now;
+  step_batch();
+  read_clock();
+  // Each match pays for its own steps, and they share the cost of handing them over.
+  Duration shared = moment_.now - start;
+  for (Begun& turn : batch_) {
+    const Authority* const authority = authority_of(turn.seat);
+    const Duration own = authority != nullptr ? authority->time_in_batch() : Duration{};
+    turn.spent += own;
+    shared -= own;
+  }
+  const Duration share = std::max(shared, Duration{}) / std::ssize(batch_);
+  for (const Begun& turn : batch_) {
+    if (LocalMatch* const local = matches_.find(turn.seat)) finish_turn(*local, turn.spent + share);
+  }
+  batch_.clear();
+  batch_cost_ = {};
+}
+
+/// `spent` is what the turn has taken so far.
+void Scheduler::finish_turn(LocalMatch& local, Duration spent) {
+  const Instant start = moment_.now - spent;
   local.seat->run(moment_);
   read_clock();
   local.meter.turns += moment_.now - start;
@@ -228,10 +286,12 @@ void Scheduler::wait_for_spare_time(LocalMatch& local, Instant& deadline, Durati
 
 /// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
 void Scheduler::flush() {
+  finish_batch();
   waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod ? flush_all() : flush_frames();
 }
 
 void Scheduler::flush_all() {
+  finish_batch();
   context_.flush_trunks(moment_.now);
   trunks_flushed_ = moment_.now;
   flush_frames();
@@ -267,9 +327,7 @@ void Scheduler::judge_lingering() {
 
 void Scheduler::judge(const ShardContext::Departure& departure, Instant left) {
   if (left - departure.due <= Tally::kLateAfter) return;
-  LocalMatch* const local = matches_.find(departure.seat);
-  if (local != nullptr && local->seat->authority() != nullptr)
-    local->seat->authority()->left_late(departure.due);
+  if (Authority* const authority = authority_of(departure.seat)) authority->left_late(departure.due);
 }
 
 }  // namespace tw

@@ -13,6 +13,9 @@ namespace tw {
 /// lot or are short of a seat *yield* to the rest, so that one match's trouble is not another's. All else
 /// waits for spare time, again by deadline: taking office, frames that are late already, packing states, and
 /// standbys' replays.
+///
+/// Authorities' turns go in batches, of three passes: each judges its inputs and queues its steps; the game
+/// host makes them all; each logs its record and sends its frames.
 class Scheduler {
  public:
   /// It keeps `moment` up to date.
@@ -42,8 +45,14 @@ class Scheduler {
     SeatToken seat;
   };
 
+  /// An authority's turn, whose steps are in the game host's next batch.
+  struct Begun {
+    SeatToken seat;
+    Duration spent;
+  };
+
   void run_due(Duration reading);
-  void keep(const Appointment& appointment, LocalMatch& local);
+  void keep(const Appointment& appointment, LocalMatch& local, bool in_time);
   void run_yielding(Duration reading);
   void run_waiting(Duration fair_share);
   void serve(const Waiter& waiter, LocalMatch& local, Instant until);
@@ -51,7 +60,13 @@ class Scheduler {
   void pack(LocalMatch& local);
   void look_ahead(const auto& line);
   void note_lag(Instant due);
-  void run_seat(LocalMatch& local);
+  /// Whether the turns that have been begun leave time to start on another before then.
+  [[nodiscard]] bool can_start_before(Instant deadline);
+  void begin_turn(LocalMatch& local);
+  void step_batch();
+  [[nodiscard]] Authority* authority_of(SeatToken seat);
+  void finish_batch();
+  void finish_turn(LocalMatch& local, Duration spent);
   void schedule(LocalMatch& local, Instant when);
   void pass_over(LocalMatch& local);
   void wait_for_spare_time(LocalMatch& local, Instant& deadline, Duration patience);
@@ -78,6 +93,8 @@ class Scheduler {
   std::vector<Waiting> lingering_;
   std::vector<Appointment> yielding_;  ///< Of the beat that is being served.
   std::deque<Waiter> waiting_;         ///< For spare time, by deadline.
+  std::vector<Begun> batch_;
+  Duration batch_cost_{};  ///< What finishing those turns is likely to take.
   RecentPeak lag_;
   bool flooded_ = false;
   Instant flushed_ = kLongAgo;

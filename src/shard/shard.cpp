@@ -172,8 +172,8 @@ void Shard::Parts::found(order::Found order) {
   std::shared_ptr<const Game> game = context_.game(order.spec.game);
   if (!game) return refuse("the relay does not have this version of the game");
   Bytes state;
-  if (std::optional<std::string> complaint = game->init(order.spec.setup, state))
-    return refuse(*std::move(complaint), true);
+  if (auto refusal = HostedGame(*game, context_.host.game_host()).init(order.spec.setup, state))
+    return refuse(std::move(refusal->why), refusal->by_game);
   LocalMatch* const local = matches_.find_or_add(order.match);
   if (local == nullptr || local->seat) return refuse("the relay has no room for the match");
 

@@ -53,6 +53,7 @@ class ShardSpectators final : spectate::Host {
   bool admits(Peer to, std::size_t bytes) override {
     return context_.egress.admits(to, Traffic::kBulk, bytes);
   }
+  GameHost& game_host() override { return context_.host.game_host(); }
   void seek(const MatchId& match) override { context_.host.report(report::Seeking{match}); }
 
   [[nodiscard]] Peer self() const override { return context_.egress.self(); }

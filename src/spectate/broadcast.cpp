@@ -81,19 +81,20 @@ void Broadcast::start(ByteView key) {
   for (auto& [audience, stand] : stands) stand.channel.reset();
   key_ = Key::unpack(key);
   game_ = key_ ? host_.game(key_->game) : nullptr;
-  if (!game_ || key_->replica.state.size() != game_->table().state_bytes ||
+  if (!game_ || key_->replica.state.state_bytes() != game_->table().state_bytes ||
       key_->teams.size() != key_->replica.ledger.players().size() ||
       key_->teams.size() > game_->table().players_max) {
     failures_ = kFailuresMax;
     return stop();
   }
+  key_->replica.state.run_in({*game_, host_.game_host()});
   key_->replica.ledger.keep_all_recent_events();
   for (auto& [audience, stand] : stands) tune(audience, stand);
 }
 
 void Broadcast::replay(ByteView payload) {
   Replica& replica = key_->replica;
-  if (!replica.replay(*game_, payload, [this] { capture(true); }) || !replica.fit) {
+  if (!replica.replay({*game_, host_.game_host()}, payload, [this] { capture(true); }) || !replica.fit) {
     ++failures_;
     return stop();
   }

@@ -7,10 +7,11 @@ namespace tw::spectate {
 Bytes Key::pack(const MatchSpec& spec, const Replica& replica, const std::vector<Ledger::Event>& earlier) {
   Bytes teams(spec.setup.players.size());
   std::ranges::transform(spec.setup.players, teams.begin(), &GameSetup::Player::team);
+  const ByteView state = replica.state.state().value();
   Bytes zeros;
   StateCodec codec;
-  ByteView frame = codec.pack(encode(spec.game, teams, replica.ledger, earlier), zeros, replica.state);
-  return encode(replica.state.size(), Rest{frame});
+  ByteView frame = codec.pack(encode(spec.game, teams, replica.ledger, earlier), zeros, state);
+  return encode(state.size(), Rest{frame});
 }
 
 std::optional<Key> Key::unpack(ByteView packed) {
@@ -20,8 +21,9 @@ std::optional<Key> Key::unpack(ByteView packed) {
   StateCodec codec;
   const auto contents = codec.unpack(outer.rest(), state_bytes);
   if (!contents) return std::nullopt;
-  Key key{.replica = {.state = StateBytes(state_bytes)}};
-  contents->delta.apply(key.replica.state);
+  Bytes state(state_bytes);
+  contents->delta.apply(state);
+  Key key{.replica = {.state = std::move(state)}};
   Reader header(contents->header);
   std::vector<Ledger::Event> earlier;
   header(key.game, key.teams, key.replica.ledger, earlier);

@@ -10,7 +10,8 @@ struct Key {
   Bytes teams;  ///< By player.
   Replica replica;
 
-  /// Compressed. The replica is fit. Its ledger will begin with the `earlier` events, once it is unpacked.
+  /// Compressed. The replica is fit, and its state can be had. Its ledger will begin with the `earlier`
+  /// events, once it is unpacked.
   static Bytes pack(const MatchSpec& spec, const Replica& replica,
                     const std::vector<Ledger::Event>& earlier = {});
   /// Nothing if it is malformed.

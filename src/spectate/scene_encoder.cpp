@@ -48,8 +48,10 @@ void SceneEncoder::capture() {
   const FrameNumber number = watch::scene_number(ledger.sealed(), stride_);
   Shot& shot = shots_[number.value % kViewsKept];
   shot.view.resize(zeros_.size());
-  failed_ = !(viewer_ ? game_->view(replica_->state, *viewer_, shot.view)
-                      : game_->public_view(replica_->state, shot.view));
+  HostedStates& state = replica_->state;
+  const std::optional<ByteView> view = state.view(state.newest(), viewer_ ? viewer_->index : kPublicViewer);
+  failed_ = !view;
+  if (view) std::ranges::copy(*view, shot.view.begin());
   shot.number = failed_ ? FrameNumber{} : number;
   shot.tick = ledger.sealed();
 }

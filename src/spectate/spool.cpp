@@ -40,7 +40,7 @@ void Spool::follow(const SeatView& seat, Duration span, Instant now) {
 }
 
 bool Spool::add_key(const SeatView& seat, Instant now) {
-  if (!is_sound(seat.replica)) return false;
+  if (!is_sound(seat.replica) || !seat.replica.state.state()) return false;
   Bytes key = Key::pack(seat.spec, seat.replica, events_.for_key());
   if (key.size() > kKeyBytesMax) return false;
   add(keys_, {seat.replayed, now, std::move(key), kLongAgo, events_.lacking_until()});

@@ -61,10 +61,10 @@ TEST_F(RefereeTest, TheWindowClosesAtExactly150Milliseconds) {
 
 TEST_F(RefereeTest, AnEmptyInputReachesTheGameAndAMissingOneDoesNot) {
   frames_through(30);
-  EXPECT_EQ(summing::state_of(standby.state).inputs, 0U);
+  EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 0U);
   referee->admit(0, {Tick{31}, IfLate::kRefuse, {}}, clock.due(Tick{30}));
   frames_through(60);
-  EXPECT_EQ(summing::state_of(standby.state).inputs, 1U);
+  EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 1U);
 }
 
 TEST_F(RefereeTest, ARefusedStampDoesNotCount) {
@@ -79,7 +79,7 @@ TEST_F(RefereeTest, AnyNumberOfLateInputsCostOneReplay) {
   for (std::uint32_t stamp = 1; stamp <= 28; ++stamp)
     send(0, stamp, clock.due(Tick{28}) + 1ms - clock.due(Tick{stamp}));
   EXPECT_EQ(frame(29).steps, kWindow + 1);
-  EXPECT_EQ(summing::state_of(referee->state(Tick{29})).inputs, kWindow);
+  EXPECT_EQ(summing::state_of(referee->view(Tick{29}, 0).value()).inputs, kWindow);
   EXPECT_EQ(frame(30).steps, 1);
 }
 
@@ -113,7 +113,7 @@ TEST_P(LatePlayer, ChangesNoTickBeforeTheWindowAndGetsNoVerdictAheadOfTheState) 
     EXPECT_GE(referee->ledger().sealed(), Tick{tick} - (kWindow + 1));
     const Gate::Mark& told = referee->gate().committed();
     EXPECT_EQ(told.next_seq[0], InputSeq{tick});
-    EXPECT_EQ(summing::state_of(referee->state(Tick{tick})).inputs, tick + told.next_seq[1].value);
+    EXPECT_EQ(summing::state_of(referee->view(Tick{tick}, 0).value()).inputs, tick + told.next_seq[1].value);
   }
 }
 
@@ -124,7 +124,7 @@ TEST_P(LatePlayer, LosesNothingInATakeoverAtAnyTick) {
   }
   for (std::uint32_t tick = 101; tick <= 120; ++tick) frame(tick);
   EXPECT_TRUE(standby.fit);
-  EXPECT_EQ(summing::state_of(standby.state).inputs, 100 + next_late - 1);
+  EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 100 + next_late - 1);
 }
 
 TEST_P(LatePlayer, HasEveryVerdictSettledByItsNextJoin) {
@@ -149,7 +149,7 @@ TEST_F(RefereeTest, AStepThatFailsEndsOnAStateThatHasTheDeferredInputs) {
   EXPECT_TRUE(standby.fit);
   EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{30});
   EXPECT_EQ(standby.ledger.ruling(1, InputSeq{0}).verdict.fate, Fate::kMatchOver);
-  EXPECT_EQ(summing::state_of(standby.state).inputs, 2U);
+  EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 2U);
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
@@ -248,7 +248,7 @@ TEST_F(RefereeTest, ASeatThatSucceedsItselfStillHasTheInputsThatItNeverLogged) {
   EXPECT_EQ(uncommitted.size(), 1U);
   succeed({.arrived = uncommitted}, clock.due(Tick{50}));
   frame(50);
-  EXPECT_EQ(summing::state_of(standby.state).inputs, 2U);
+  EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 2U);
   EXPECT_EQ(standby.ledger.ruling(0, InputSeq{0}).applied_at, Tick{31});
 }
 
@@ -277,7 +277,7 @@ TEST_F(RefereeTest, TheEndIsReadFromSealedStateAndWaitsForAcceptedInputs) {
   for (std::uint32_t tick = 15; tick < 30; ++tick) frame(tick);
   EXPECT_EQ(standby.ledger.sealed(), Tick{17});
   EXPECT_EQ(standby.ledger.outcome(), "1");
-  EXPECT_EQ(summing::state_of(standby.state).inputs, 3U);
+  EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 3U);
 }
 
 TEST_F(RefereeTest, ASuccessorWhoseGameFailsKeepsTheTicksThatItInherited) {
@@ -316,7 +316,7 @@ TEST_F(RefereeTest, AStepThatFailsEndsTheMatchWithItsInputsAndNeverReachesAStand
 
 TEST_F(RefereeTest, AWrongStateIsNotMadeFitByLeadingAMatchThatIsOver) {
   frames_through(12);
-  standby.state[0] ^= 1;
+  summing::damage(standby);
   referee->end(EndReason::kEndedByBackend);
   for (std::uint32_t tick = 13; tick < 30; ++tick) frame(tick);
   ASSERT_TRUE(standby.ledger.outcome());
@@ -328,7 +328,7 @@ TEST_F(RefereeTest, AWrongStateIsNotMadeFitByLeadingAMatchThatIsOver) {
 
 TEST_F(RefereeTest, AStandbyWhoseStateDiffersKnowsIt) {
   frames_through(12);
-  standby.state[0] ^= 1;
+  summing::damage(standby);
   frame(13);
   EXPECT_FALSE(standby.fit);
 }
@@ -353,7 +353,7 @@ TEST_F(RefereeTest, AStandbyAndASnapshotAgreeWithTheAuthorityOnRandomPlay) {
   Replica authority;
   referee->copy_to(authority);
   EXPECT_TRUE(standby.fit);
-  EXPECT_GT(summing::state_of(standby.state).inputs, 1000U);
+  EXPECT_GT(summing::state_of(standby.state.state().value()).inputs, 1000U);
   EXPECT_EQ(encode(standby), encode(authority));
 }
 

@@ -5,18 +5,19 @@
 #include <random>
 
 #include "game/module.h"
+#include "game/state_hash.h"
 
 namespace tw {
 namespace {
 
 constexpr std::uint32_t kStateBytes = 20 * TW_BLOCK_BYTES + 7;
-/// Stands for the inputs: another value makes a tick come out differently.
-std::uint32_t salt = 0;
+/// Stand for each tick's inputs: another value makes it come out differently.
+std::array<std::uint32_t, 500> salts{};
 bool fails = false;
 
 std::uint32_t scribble(void* state, const tw_tick* tick, tw_game_event* /*events*/, std::uint8_t* written) {
   auto* const bytes = static_cast<std::uint8_t*>(state);
-  std::minstd_rand dice(tick->number * 1000 + salt);
+  std::minstd_rand dice(tick->number * 1000 + salts.at(tick->number));
   for (int writes = 0; writes < 6; ++writes) {
     const std::size_t at = dice() % 4 == 0 ? kStateBytes - 1 : dice() % kStateBytes;
     bytes[at] = static_cast<std::uint8_t>(bytes[dice() % kStateBytes] + dice());
@@ -37,18 +38,19 @@ TEST(Rollback, OfAGameThatMarksItsWritesHasTheStatesAndHashesOfPlainCopies) {
     return static_cast<std::uint32_t>(oldest + dice() % (last + 1 - oldest));
   };
   const auto expect_right = [&](std::uint32_t tick) {
-    ASSERT_TRUE(std::ranges::equal(rollback.state(Tick{tick}), expected[tick])) << tick;
+    ASSERT_TRUE(std::ranges::equal(rollback.state(Tick{tick}).value(), expected[tick])) << tick;
     ASSERT_EQ(rollback.hash(Tick{tick}), StateHash().of(game, expected[tick])) << tick;
   };
   for (std::uint32_t head = 1; head < 500; ++head) {
-    salt = static_cast<std::uint32_t>(dice() % 1000);
+    const auto salt = static_cast<std::uint32_t>(dice() % 1000);
     const std::uint32_t right = dice() % 3 == 0 ? any_tick(head - 1) : head - 1;
+    std::fill(salts.begin() + right + 1, salts.end(), salt);
     rollback.change(Tick{right + 1});
     fails = dice() % 20 == 0;
     if (fails) {
       ASSERT_FALSE(rollback.replay(ledger, Tick{head}));
-      expect_right(right);
       fails = false;
+      expect_right(right);
     }
     ASSERT_TRUE(rollback.replay(ledger, Tick{head}));
     for (expected.resize(right + 1); expected.size() <= head;) {

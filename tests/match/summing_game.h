@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "game/game.h"
+#include "match/replica.h"
 
 namespace tw::summing {
 
@@ -18,6 +19,13 @@ inline constexpr std::uint8_t kWinningShot = 0xee;
 
 /// And one that starts with this makes the game break a limit.
 inline constexpr std::uint8_t kPoison = 0xdd;
+
+inline void damage(Replica& replica) {
+  const ByteView right = replica.state.state().value();
+  Bytes wrong(right.begin(), right.end());
+  wrong.at(0) ^= 1;
+  replica.state = std::move(wrong);
+}
 
 inline State state_of(ByteView bytes) {
   State state{};

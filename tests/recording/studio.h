@@ -62,7 +62,9 @@ class Studio {
 
   [[nodiscard]] Replica first_state() const {
     Replica replica{Ledger(spec_.player_names.size(), game_.table().tick_rate)};
-    TW_CHECK(!game_.init(spec_.setup, replica.state));
+    Bytes state;
+    TW_CHECK(!game_.init(spec_.setup, state));
+    replica.state = std::move(state);
     return replica;
   }
 

@@ -25,7 +25,7 @@ TEST(Spool, OffersNoStateOfASeatThatDivergedBeforeTheGameCrashed) {
     EXPECT_TRUE(standby.replay(summing::game(), authority.advance(clock.due(tick)).payload));
     authority.written(LogIndex{tick.value});
   };
-  standby.state[0] ^= 1;
+  summing::damage(standby);
   play(Tick{1});
   authority.join(0, ConnectionId{1});
   authority.admit(0, {Tick{2}, IfLate::kRefuse, {1, {summing::kPoison}}}, clock.due(Tick{1}));

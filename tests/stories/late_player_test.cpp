@@ -7,10 +7,10 @@ namespace tw::sim {
 namespace {
 
 /// What the simulator's check of recovery says after a drain, of a game with views of 9 kB.
-std::vector<std::string> shortfalls(double buffer_kb) {
+std::vector<std::string> shortfalls(double buffer_kb, std::uint64_t seed = 1) {
   Layout layout = region();
   layout.rules = {.tick_rate = 128, .ballast_bytes = 9000};
-  World world(layout, 1, nullptr);
+  World world(layout, seed, nullptr);
   world.run_for(1s);
   MatchPlan plan = wired(2);
   plan.entrants[1].habits.late_by = 149ms;
@@ -28,7 +28,8 @@ std::vector<std::string> shortfalls(double buffer_kb) {
 
 TEST(LatePlayer, GetsItsFramesBackThoughItsLineBuffersLittleMoreThanAView) {
   EXPECT_THAT(shortfalls(128), testing::IsEmpty());
-  const std::vector<std::string> lines = shortfalls(12);
+  std::vector<std::string> lines;
+  for (std::uint64_t seed = 1; seed <= 16 && lines.empty(); ++seed) lines = shortfalls(12, seed);
   KNOWN_BUG("K29") EXPECT_THAT(lines, testing::IsEmpty());
 }
 

@@ -8,7 +8,8 @@
 #include <limits>
 
 #include "game/check/stage.h"
-#include "match/rollback.h"
+#include "game/state_changes.h"
+#include "game/state_copies.h"
 #include "protocol/delta.h"
 
 namespace tw::rehearsal {
@@ -69,17 +70,15 @@ double time_in_a_crowd(const Game& game, const Recording& recording, std::span<c
   Bytes first;
   require(!game.init(recording.setup, first));
   Bytes view(game.table().view_bytes);
+  std::vector<tw_game_event> events;
   Timings timings(ticks);
   const auto play = [&](auto matches) {
     for (std::size_t tick = 0; tick < ticks; ++tick) {
       const std::size_t head = std::min(tick + 1, kStatesHeld);
       timings.time(tick, [&] {
         for (auto& states : matches) {
-          require(states.step(head, recording.turns[tick].plain()));
-          std::ignore = states.hash(head / 2);
-          for (const tw_audience audience : audiences)
-            require(game.view(states.state(head), audience, view) &&
-                    game.view(states.state(0), audience, view));
+          require(states.step(head, recording.turns[tick].plain(), events).has_value());
+          for (const tw_audience audience : audiences) require(game.view(states.state(head), audience, view));
           states.forget(head == kStatesHeld ? 1 : 0);
         }
       });

@@ -1,4 +1,4 @@
-#include "match/state_changes.h"
+#include "game/state_changes.h"
 
 namespace tw {
 namespace {
@@ -17,59 +17,56 @@ StateChanges::StateChanges(const Game& game, ByteView state)
     : game_(game), stepped_(game.block_count() * kLinesPerBlock) {
   static_assert(sizeof(Line) == kLineBytes);
   std::memcpy(stepped_.data(), state.data(), state.size());
-  before_.assign(stepped_.begin(), stepped_.end());
-  cursor_ = before_;
-  saved_.push_back().hash = hash_.of(game_, state);
+  cursor_ = before_ = stepped_;
+  changes_.push_back();
+  static_cast<void>(hash_.of(game_, state));  // Until then every block is marked.
 }
 
-bool StateChanges::step(std::size_t at, const tw_tick& tick) {
-  if (at <= head_) rewind_to(at - 1);
-  Saved& next = at == saved_.size() ? saved_.push_back() : saved_[at];
-  const ByteSpan state{reinterpret_cast<std::uint8_t*>(stepped_.data()), game_.table().state_bytes};
+std::optional<std::uint32_t> StateChanges::step(std::size_t at, const tw_tick& tick,
+                                                std::vector<tw_game_event>& events) {
   const ByteSpan marks = hash_.marks(game_);
-  if (!game_.step(stepped_, tick, next.emitted, marks)) {
-    std::ranges::copy(before_, stepped_.begin());
-    return false;
-  }
-  next.changes.clear();
-  for_each_marked(marks, [&](std::size_t block) { note_changes(block, next); });
-  next.hash = hash_.of(game_, state);
+  if (!game_.step(stepped_, tick, events, marks)) return std::nullopt;
+  Changes& changes = at == changes_.size() ? changes_.push_back() : changes_[at];
+  changes.clear();
+  for_each_marked(marks, [&](std::size_t block) { note_changes(block, changes); });
   head_ = at;
-  return true;
+  return hash_.of(game_, state(at));
 }
 
-void StateChanges::rewind_to(std::size_t at) {
+std::optional<std::uint32_t> StateChanges::rewind(std::size_t at) {
+  if (at == head_) return std::nullopt;
   move_cursor(std::min(cursor_at_, at));
   const ByteSpan marks = hash_.marks(game_);
   for (; head_ > at; --head_) {
-    for (const Change& change : saved_[head_].changes) {
+    for (const Change& change : changes_[head_]) {
       flip(before_[change.line], change.bits);
       stepped_[change.line] = before_[change.line];
       marks[change.line / kLinesPerBlock] = 1;
     }
   }
+  return hash_.of(game_, state(at));
 }
 
-void StateChanges::note_changes(std::size_t block, Saved& next) {
+void StateChanges::note_changes(std::size_t block, Changes& changes) {
   for (std::size_t line = block * kLinesPerBlock; line < (block + 1) * kLinesPerBlock; ++line) {
     const Line& now = stepped_[line];
     Line& before = before_[line];
     std::uint64_t any = 0;
     for (std::size_t word = 0; word < now.size(); ++word) any |= now[word] ^ before[word];
     if (any == 0) continue;
-    flip(next.changes.emplace_back(Change{line, before}).bits, now);
+    flip(changes.emplace_back(Change{line, before}).bits, now);
     before = now;
   }
 }
 
-void StateChanges::move_cursor(std::size_t at) const {
+void StateChanges::move_cursor(std::size_t at) {
   for (std::size_t each = std::min(at, cursor_at_) + 1; each <= std::max(at, cursor_at_); ++each) {
-    for (const Change& change : saved_[each].changes) flip(cursor_[change.line], change.bits);
+    for (const Change& change : changes_[each]) flip(cursor_[change.line], change.bits);
   }
   cursor_at_ = at;
 }
 
-ByteView StateChanges::state(std::size_t at) const {
+ByteView StateChanges::state(std::size_t at) {
   if (at < head_) move_cursor(at);
   return {reinterpret_cast<const std::uint8_t*>(at < head_ ? cursor_.data() : stepped_.data()),
           game_.table().state_bytes};
@@ -78,14 +75,9 @@ ByteView StateChanges::state(std::size_t at) const {
 void StateChanges::forget(std::size_t count) {
   TW_CHECK(count <= head_);
   move_cursor(std::max(cursor_at_, count));
-  saved_.pop_front(count);
+  changes_.pop_front(count);
   cursor_at_ -= count;
   head_ -= count;
-}
-
-void StateChanges::trace(Footprint& footprint, std::size_t sealing) const {
-  footprint.add_elements(saved_.items_and_next());
-  if (sealing <= head_) footprint.add_elements(saved_[sealing].changes);
 }
 
 }  // namespace tw

@@ -1,0 +1,73 @@
+// A game host that fails as child processes do.
+#pragma once
+
+#include "game/direct_host.h"
+
+namespace tw::sim {
+
+/// What has befallen the processes in which one machine runs its games.
+struct GameProcesses {
+  int deaths = 0;             ///< Each loses every state.
+  bool are_slow = false;      ///< Meanwhile a job has its reply only if somebody waits for it.
+  bool cannot_start = false;  ///< Meanwhile every job is lost.
+};
+
+class FallibleHost final : public GameHost {
+ public:
+  FallibleHost(const GameProcesses& processes, std::function<Instant()> now)
+      : processes_(processes), direct_(std::move(now)) {}
+
+  std::unique_ptr<Slot> open(const Game& game, Group /*group*/) override {
+    return std::make_unique<FallibleSlot>(*this, game);
+  }
+
+  void run() override {
+    while (!processes_.are_slow && !waiting_.empty()) waiting_.front()->start();
+    direct_.run();
+  }
+
+ private:
+  class FallibleSlot final : public Slot {
+   public:
+    FallibleSlot(FallibleHost& host, const Game& game) : host_(host), game_(game) {}
+    ~FallibleSlot() override { std::erase(host_.waiting_, this); }
+
+    void queue(ByteView calls, std::size_t answer_bytes_max, Receiver& receiver) override {
+      calls_.assign(calls.begin(), calls.end());
+      answer_bytes_max_ = answer_bytes_max;
+      receiver_ = &receiver;
+      host_.waiting_.push_back(this);
+    }
+
+    void await() override {
+      start();
+      host_.run();
+    }
+
+    void distrust() override {}
+
+    void start() {
+      if (std::erase(host_.waiting_, this) == 0) return;
+      const GameProcesses& processes = host_.processes_;
+      if (processes.cannot_start) return receiver_->take({Fate::kLost});
+      if (std::exchange(deaths_, processes.deaths) != processes.deaths || !inner_)
+        inner_ = host_.direct_.open(game_, kOffBeat);
+      inner_->queue(calls_, answer_bytes_max_, *receiver_);
+    }
+
+   private:
+    FallibleHost& host_;
+    const Game& game_;
+    std::unique_ptr<Slot> inner_;
+    int deaths_ = 0;  ///< When that was opened.
+    Bytes calls_;
+    std::size_t answer_bytes_max_ = 0;
+    Receiver* receiver_ = nullptr;
+  };
+
+  const GameProcesses& processes_;
+  DirectHost direct_;
+  std::vector<FallibleSlot*> waiting_;
+};
+
+}  // namespace tw::sim

@@ -1,0 +1,148 @@
+// What a job asks of a slot's executor, and what that answers. A slot numbers its states as it likes, one
+// more for each step.
+#pragma once
+
+#include "base/time.h"
+#include "base/wire.h"
+#include "game/game.h"
+
+namespace tw {
+
+using StateNumber = std::uint32_t;
+/// The index of an audience of the game's own scope, or kPublicViewer.
+using Viewer = std::uint8_t;
+inline constexpr Viewer kPublicViewer = TW_PLAYERS_MAX;
+
+namespace call {
+
+/// Answered by Refused or Saved. It leaves the slot's states alone.
+struct Init {
+  ByteView setup;  ///< An encoded GameSetup.
+  void fields(auto& io) { io(setup); }
+};
+
+/// Replaces all the slot's states.
+struct Load {
+  StateNumber number = 0;
+  ByteView state;
+  void fields(auto& io) { io(number, state); }
+};
+
+/// Comes before any other use of a state that an earlier job made.
+struct Check {
+  StateNumber number = 0;
+  std::uint32_t hash = 0;
+  void fields(auto& io) { io(number, Fixed<4>(hash)); }
+};
+
+/// Makes a state from the one before it, and drops any after it. Answered by Stepping, and then Stepped.
+struct Step {
+  StateNumber number = 0;
+  bool in_place = false;  ///< The one before is the only state, and is not kept.
+  ByteView tick;          ///< From write_tick().
+  void fields(auto& io) { io(number, in_place, tick); }
+};
+
+struct View {
+  StateNumber number = 0;
+  Viewer viewer = 0;
+  void fields(auto& io) { io(number, viewer); }
+};
+
+struct IsOver {
+  StateNumber number = 0;
+  void fields(auto& io) { io(number); }
+};
+
+struct Outcome {
+  StateNumber number = 0;
+  void fields(auto& io) { io(number); }
+};
+
+struct Save {
+  StateNumber number = 0;
+  void fields(auto& io) { io(number); }
+};
+
+struct ForgetBefore {
+  StateNumber number = 0;
+  void fields(auto& io) { io(number); }
+};
+
+/// Ends the job here, if kAfter has passed since its first such call. Other matches wait for the batch.
+struct Yield {
+  static constexpr Duration kAfter = 1ms;
+  void fields(auto& /*io*/) {}
+};
+
+using Any = std::variant<Init, Load, Check, Step, View, IsOver, Outcome, Save, ForgetBefore, Yield>;
+
+}  // namespace call
+
+namespace answer {
+
+/// If it is a job's last, the game failed in a step.
+struct Stepping {
+  void fields(auto& /*io*/) {}
+};
+
+struct Stepped {
+  StateNumber number = 0;
+  std::uint32_t hash = 0;
+  ByteView events;  ///< An array of tw_game_event.
+  void fields(auto& io) { io(number, Fixed<4>(hash), events); }
+};
+
+struct Viewed {
+  StateNumber number = 0;
+  Viewer viewer = 0;
+  ByteView view;
+  void fields(auto& io) { io(number, viewer, view); }
+};
+
+struct IsOver {
+  StateNumber number = 0;
+  bool over = false;
+  void fields(auto& io) { io(number, over); }
+};
+
+struct Outcome {
+  ByteView text;
+  void fields(auto& io) { io(text); }
+};
+
+struct Saved {
+  StateNumber number = 0;
+  ByteView state;
+  void fields(auto& io) { io(number, state); }
+};
+
+struct Refused {
+  ByteView complaint;
+  void fields(auto& io) { io(complaint); }
+};
+
+using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refused>;
+
+/// What one call's answers take, beyond the events, view, text or state in them.
+inline constexpr std::size_t kOverheadBytes = 16;
+
+}  // namespace answer
+
+/// Replaces the contents of `out`.
+ByteView write_tick(const tw_tick& tick, Encoder& out);
+
+/// Keeps its buffers from call to call.
+class TickReader {
+ public:
+  /// Good until the next call. Nothing if the bytes are malformed.
+  [[nodiscard]] std::optional<tw_tick> read(ByteView bytes);
+
+ private:
+  std::vector<tw_presence> presence_;
+  std::vector<tw_input> inputs_;
+  std::vector<tw_command> commands_;
+  std::vector<tw_order> orders_;
+};
+
+}  // namespace tw

@@ -1,0 +1,39 @@
+// Runs games on the caller's own thread, for the simulator and for tools.
+#pragma once
+
+#include <functional>
+
+#include "game/game_host.h"
+
+namespace tw {
+
+class DirectHost : public GameHost {
+ public:
+  /// Jobs are timed by `now`.
+  explicit DirectHost(std::function<Instant()> now = [] { return Instant{}; }) : now_(std::move(now)) {}
+  DirectHost(const DirectHost&) = delete;
+  DirectHost& operator=(const DirectHost&) = delete;
+
+  /// One in which no time passes.
+  static DirectHost& of_this_thread();
+
+  std::unique_ptr<Slot> open(const Game& game, Group group) override;
+  void run() override;
+
+ private:
+  class DirectSlot;
+  struct Queued {
+    DirectSlot* slot = nullptr;
+    Receiver* receiver = nullptr;
+    std::size_t calls_at = 0;
+    std::size_t call_bytes = 0;
+    std::size_t answer_bytes_max = 0;
+  };
+
+  std::function<Instant()> now_;
+  std::vector<Queued> queued_;
+  Bytes calls_;
+  Bytes answers_;
+};
+
+}  // namespace tw

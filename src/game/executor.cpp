@@ -1,0 +1,189 @@
+#include "game/executor.h"
+
+#include "game/calls.h"
+#include "game/state_changes.h"
+#include "game/state_copies.h"
+
+namespace tw {
+namespace {
+
+/// For the call in progress. A thread's slots share it, so that it stays in the cache.
+struct Scratch {
+  TickReader ticks;
+  std::vector<tw_game_event> events;
+  Bytes view;
+  Encoder encoder;
+};
+
+Scratch& scratch() {
+  thread_local Scratch own;
+  return own;
+}
+
+}  // namespace
+
+class Executor::Calls {
+ public:
+  explicit Calls(const Game& game) : game_(game) {}
+
+  Result execute(const Job& job) {
+    job_ = &job;
+    answered_ = 0;
+    yields_at_ = kNever;
+    job.answered.store(0, std::memory_order_release);
+    for (Reader calls(job.calls); !calls.empty();) {
+      const auto next = calls.read<call::Any>();
+      if (std::holds_alternative<call::Yield>(next) && is_out_of_time()) break;
+      const Result result =
+          calls.ok() ? std::visit([this](const auto& one) { return this->make_if_held(one); }, next)
+                     : Result::kDamaged;
+      if (result == Result::kDone) continue;
+      run_.reset();
+      only_ = StateBytes();
+      return result;
+    }
+    return Result::kDone;
+  }
+
+ private:
+  bool is_out_of_time() {
+    const Instant now = job_->now();
+    yields_at_ = std::min(yields_at_, now + call::Yield::kAfter);
+    return now >= yields_at_;
+  }
+
+  template <class Call>
+  Result make_if_held(const Call& call) {
+    if (!run_ && only_.empty()) return Result::kEmpty;
+    const StateNumber used = call.number - (std::is_same_v<Call, call::Step> ? 1 : 0);
+    return oldest_ <= used && used <= newest_ ? make(call) : Result::kDamaged;
+  }
+
+  static Result make_if_held(const call::Yield& /*yield*/) { return Result::kDone; }
+
+  Result make_if_held(const call::Init& init) {
+    const std::optional<GameSetup> setup = decode<GameSetup>(init.setup);
+    if (!setup) return Result::kDamaged;
+    Bytes first;
+    const std::optional<std::string> complaint = game_.init(*setup, first);
+    return complaint ? give(answer::Refused{bytes_of(*complaint)}) : give_state(0, first);
+  }
+
+  Result make_if_held(const call::Load& load) {
+    if (load.state.size() != game_.table().state_bytes) return Result::kDamaged;
+    run_.reset();
+    only_.resize(load.state.size());
+    std::ranges::copy(load.state, only_.data());
+    only_hash_ = {};
+    oldest_ = newest_ = load.number;
+    return Result::kDone;
+  }
+
+  Result make(const call::Check& check) {
+    checked_hash_ = check.hash;
+    if (!job_->checks_states) return Result::kDone;
+    if (!run_) only_hash_ = {};  // It is as easily damaged as the state.
+    const std::uint32_t hash =
+        run_ ? StateHash::of_whole(game_, state(check.number)) : only_hash_.of(game_, only_);
+    return hash == check.hash ? Result::kDone : Result::kDamaged;
+  }
+
+  Result make(const call::Step& step) {
+    std::vector<tw_game_event>& events = scratch().events;
+    const std::optional<tw_tick> tick = scratch().ticks.read(step.tick);
+    if (!tick || (step.in_place && run_) || give(answer::Stepping{}) != Result::kDone)
+      return Result::kDamaged;
+    std::optional<std::uint32_t> hash;
+    if (step.in_place) {
+      if (game_.step(only_, *tick, events, only_hash_.marks(game_))) hash = only_hash_.of(game_, only_);
+      oldest_ = step.number;
+    } else {
+      if (!run_) begin_run();
+      if (run_->rewind(step.number - 1 - oldest_).value_or(checked_hash_) != checked_hash_)
+        return Result::kDamaged;
+      hash = run_->step(step.number - oldest_, *tick, events);
+    }
+    newest_ = step.number;
+    if (!hash) return Result::kFailed;
+    const ByteView emitted{reinterpret_cast<const std::uint8_t*>(events.data()),
+                           std::span(events).size_bytes()};
+    return give(answer::Stepped{step.number, *hash, emitted});
+  }
+
+  /// Finding a change costs more than copying over it, unless the game says where to look and nothing else
+  /// has to read the whole state.
+  void begin_run() {
+    StateBytes first = std::exchange(only_, StateBytes());
+    if (game_.marks_writes() && !job_->checks_states) {
+      run_ = std::make_unique<StateChanges>(game_, first);
+    } else {
+      run_ = std::make_unique<StateCopies>(game_, std::move(first));
+    }
+  }
+
+  Result make(const call::View& asked) {
+    Bytes& view = scratch().view;
+    view.resize(game_.table().view_bytes);
+    const tw_audience audience{static_cast<std::uint8_t>(game_.table().view_scope), asked.viewer};
+    const bool made = asked.viewer == kPublicViewer ? game_.public_view(state(asked.number), view)
+                                                    : game_.view(state(asked.number), audience, view);
+    return made ? give(answer::Viewed{asked.number, asked.viewer, view}) : Result::kFailed;
+  }
+
+  Result make(const call::IsOver& asked) {
+    const std::optional<bool> over = game_.is_over(state(asked.number));
+    return over ? give(answer::IsOver{asked.number, *over}) : Result::kFailed;
+  }
+
+  Result make(const call::Outcome& asked) {
+    const std::optional<std::string> text = game_.outcome(state(asked.number));
+    return text ? give(answer::Outcome{bytes_of(*text)}) : Result::kFailed;
+  }
+
+  Result make(const call::Save& save) { return give_state(save.number, state(save.number)); }
+
+  Result make(const call::ForgetBefore& forget) {
+    if (run_) run_->forget(forget.number - oldest_);
+    oldest_ = forget.number;
+    return Result::kDone;
+  }
+
+  ByteView state(StateNumber number) { return run_ ? run_->state(number - oldest_) : ByteView{only_}; }
+
+  Result give(const answer::Any& answer) { return give(scratch().encoder(answer), {}); }
+
+  /// The same as giving Saved, with one copy less.
+  Result give_state(StateNumber number, ByteView bytes) {
+    const auto kind = static_cast<std::uint8_t>(answer::Any{answer::Saved{}}.index());
+    return give(scratch().encoder(kind, number, bytes.size()), bytes);
+  }
+
+  Result give(ByteView start, ByteView rest) {
+    if (answered_ + start.size() + rest.size() > job_->answers.size()) return Result::kDamaged;
+    std::ranges::copy(rest, std::ranges::copy(start, job_->answers.data() + answered_).out);
+    answered_ += static_cast<std::uint32_t>(start.size() + rest.size());
+    job_->answered.store(answered_, std::memory_order_release);
+    return Result::kDone;
+  }
+
+  const Game& game_;
+  StateNumber oldest_ = 0;
+  StateNumber newest_ = 0;
+  std::unique_ptr<StateRun> run_;  ///< From the first step that is not in place.
+  const Job* job_ = nullptr;
+  std::uint32_t answered_ = 0;
+  std::uint32_t checked_hash_ = 0;  ///< Of the state that the job goes on from.
+  Instant yields_at_;
+  StateBytes only_;  ///< Until there is a run.
+  StateHash only_hash_;
+};
+
+Executor::Executor(const Game& game) : calls_(std::make_unique<Calls>(game)) {}
+
+Executor::~Executor() = default;
+
+Executor::Result Executor::execute(const Job& job) {
+  return calls_->execute(job);
+}
+
+}  // namespace tw

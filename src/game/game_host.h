@@ -1,0 +1,74 @@
+// Where games run, as the logic sees it: in a relay's child processes, or in the caller's own.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/time.h"
+#include "game/game.h"
+
+namespace tw {
+
+/// Keeps matches' states, and runs jobs on them in batches. A job is a list of calls (game/calls.h) for one
+/// slot's Executor. A host carries calls and answers without reading them. It serves one thread.
+class GameHost {
+ public:
+  /// Neither the calls of one job nor its answers are longer.
+  static constexpr std::size_t kJobBytesMax = std::size_t{2} * TW_STATE_BYTES_MAX;
+  /// After so many of a slot's jobs are lost in a row, its match looks for another relay. Nobody is blamed.
+  static constexpr int kLossesMax = 8;
+
+  /// Slots of one group tend to have their jobs in the same batches. An authority's is its beat, from 0 to 7.
+  using Group = std::uint8_t;
+  static constexpr Group kOffBeat = 8;
+
+  enum class Fate : std::uint8_t {
+    kDone,
+    /// The slot's states are gone or damaged, and the job has no answers. Its owner restores them and asks
+    /// again, so a host that suspects the slot runs it alone from now on.
+    kLost,
+    /// The game failed with no other match near it, in the first call that has no answer. The slot is still
+    /// used afterwards, to end the match, and its next job may be lost.
+    kConvicted,
+  };
+
+  /// Its views are good only during Receiver::take().
+  struct Reply {
+    Fate fate = Fate::kDone;
+    ByteView answers{};        ///< As the executor wrote them: no other match has changed them.
+    std::string_view cause{};  ///< Of a conviction, such as "step divided by zero".
+    Duration took{};
+    bool alone = false;  ///< No other match can have touched the slot's states.
+  };
+
+  class Receiver {
+   public:
+    /// Calls nothing of the host or its slots.
+    virtual void take(const Reply& reply) = 0;
+
+   protected:
+    ~Receiver() = default;
+  };
+
+  /// The states of one copy of one match. Destroying it frees them and drops its job, if one is queued.
+  class Slot {
+   public:
+    virtual ~Slot() = default;
+    /// Copies the calls. The slot's last job has had its reply.
+    virtual void queue(ByteView calls, std::size_t answer_bytes_max, Receiver& receiver) = 0;
+    /// As run(), but it returns only when this slot's job has had its reply.
+    virtual void await() = 0;
+    /// Its last answers were wrong, and it was not alone. Its owner goes on as after a loss.
+    virtual void distrust() = 0;
+  };
+
+  virtual ~GameHost() = default;
+
+  /// The host outlives the slot. The game outlives the slot's last job, but perhaps not the slot.
+  [[nodiscard]] virtual std::unique_ptr<Slot> open(const Game& game, Group group) = 0;
+  /// Runs the queued jobs, each of which gets one reply. It need not wait for one that takes long: that
+  /// reply comes during a later run() or await().
+  virtual void run() = 0;
+};
+
+}  // namespace tw

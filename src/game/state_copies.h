@@ -1,0 +1,32 @@
+// A run of states, each kept whole.
+#pragma once
+
+#include "base/recycler.h"
+#include "game/state_hash.h"
+#include "game/state_run.h"
+
+namespace tw {
+
+class StateCopies final : public StateRun {
+ public:
+  StateCopies(const Game& game, StateBytes state) : game_(game) { states_.push_back() = std::move(state); }
+
+  std::optional<std::uint32_t> step(std::size_t at, const tw_tick& tick,
+                                    std::vector<tw_game_event>& events) override {
+    StateBytes& next = at == states_.size() ? states_.push_back() : states_[at];
+    next.resize(game_.table().state_bytes);
+    std::memcpy(next.data(), states_[at - 1].data(), next.size());
+    if (!game_.step(next, tick, events)) return std::nullopt;
+    return StateHash::of_whole(game_, next);
+  }
+
+  std::optional<std::uint32_t> rewind(std::size_t /*at*/) override { return std::nullopt; }
+  void forget(std::size_t count) override { states_.pop_front(count); }
+  ByteView state(std::size_t at) override { return states_[at]; }
+
+ private:
+  const Game& game_;
+  Recycler<StateBytes> states_;
+};
+
+}  // namespace tw

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "game/game.h"
+
+namespace tw {
+
+/// States of one match, each a step from the one before, and numbered from the oldest.
+class StateRun {
+ public:
+  virtual ~StateRun() = default;
+
+  /// Makes state `at` from the one before it, which is the newest. Returns its hash, or nothing if the
+  /// game failed, and the run is then of no use.
+  [[nodiscard]] virtual std::optional<std::uint32_t> step(std::size_t at, const tw_tick& tick,
+                                                          std::vector<tw_game_event>& events) = 0;
+  /// Drops the states after `at`. Returns the hash that that one then has, if it has been made from them.
+  [[nodiscard]] virtual std::optional<std::uint32_t> rewind(std::size_t at) = 0;
+  virtual void forget(std::size_t count) = 0;
+  /// Good until the next call of any kind.
+  [[nodiscard]] virtual ByteView state(std::size_t at) = 0;
+};
+
+}  // namespace tw

@@ -1,0 +1,275 @@
+#include "match/hosted_states.h"
+
+#include "game/state_hash.h"
+
+namespace tw {
+namespace {
+
+/// A new checkpoint is taken once a restoration would have so many ticks to step, or so many bytes of them,
+/// or would take this long.
+constexpr StateNumber kRestoredTicksMax = 128;
+constexpr std::size_t kRestoredBytesMax = 256 << 10;
+constexpr Duration kRestorationMax = 20ms;
+
+bool is_well_formed(const tw_game_event& event) {
+  return event.size <= TW_EVENT_BYTES_MAX && event.audience.scope <= TW_SCOPE_PLAYER;
+}
+
+}  // namespace
+
+/// A thread writes one job at a time.
+class HostedStates::JobWriter {
+ public:
+  explicit JobWriter(StateNumber first) : first_step(first) { calls.clear(); }
+
+  void add(const call::Any& call, std::size_t answer_bytes = 0) {
+    Writer{calls}(call);
+    answer_bytes_max += answer::kOverheadBytes + answer_bytes;
+  }
+  void add_step(StateNumber number, bool in_place, Reader& ticks) {
+    add(call::Step{number, in_place, ticks.read<ByteView>()}, TW_EVENTS_PER_TICK_MAX * sizeof(tw_game_event));
+  }
+
+  Bytes& calls = buffer();
+  std::size_t answer_bytes_max = 0;
+  StateNumber first_step;
+
+ private:
+  static Bytes& buffer() {
+    thread_local Bytes own;
+    return own;
+  }
+};
+
+void HostedStates::run_in(const HostedGame& hosted) {
+  if (hosted_ == hosted) return;
+  if (!hosted_) history_.facts(made_).hash = StateHash::of_whole(*hosted.game, *history_.checkpoint().state);
+  await();
+  hosted_ = hosted;
+  slot_.reset();
+  is_resident_ = false;
+}
+
+HostedStates HostedStates::copy_of(std::size_t at) const {
+  HostedStates copy(history_.of(number(at)));
+  copy.hosted_ = hosted_;
+  return copy;
+}
+
+void HostedStates::drop_after(std::size_t at) {
+  await();
+  made_ = number(at);
+  history_.drop_after(made_);
+}
+
+HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
+  JobWriter job((is_resident_ ? made_ : history_.checkpoint().number) + 1);
+  if (is_resident_) {
+    job.add(call::ForgetBefore{history_.oldest()});
+    job.add(call::Check{used, history_.facts(used).hash});
+  } else {
+    write_restoration(job);
+  }
+  return job;
+}
+
+void HostedStates::write_restoration(JobWriter& job) const {
+  const auto& [first, state] = history_.checkpoint();
+  job.add(call::Load{first, *state});
+  Reader ticks(history_.ticks_after(first));
+  for (StateNumber next = first + 1; next <= made_; ++next)
+    job.add_step(next, next <= history_.oldest(), ticks);
+}
+
+void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* questions) const {
+  if (wants_checkpoint()) job.add(call::Save{history_.oldest()}, state_bytes());
+  Reader ticks(history_.ticks_after(made_));
+  for (StateNumber next = made_ + 1; next <= history_.newest(); ++next) {
+    if (questions != nullptr && history_.newest() > made_ + 1) job.add(call::Yield{});
+    job.add_step(next, in_place, ticks);
+    if (questions == nullptr) continue;
+    job.add(call::IsOver{next});
+    for (std::uint32_t left = questions->viewers; left != 0; left &= left - 1) {
+      if (!std::has_single_bit(questions->viewers)) job.add(call::Yield{});
+      job.add(call::View{next, static_cast<Viewer>(std::countr_zero(left))}, game().table().view_bytes);
+    }
+  }
+}
+
+bool HostedStates::wants_checkpoint() const {
+  const StateNumber last = history_.checkpoint().number;
+  if (history_.awaits_checkpoint() || last == history_.oldest()) return false;
+  return history_.oldest() - last >= kRestoredTicksMax || since_saved_ >= kRestorationMax ||
+         history_.ticks_after(last).size() >= kRestoredBytesMax;
+}
+
+void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
+  job_ = {job.first_step, keeps_plan};
+  if (std::max(job.calls.size(), job.answer_bytes_max) > GameHost::kJobBytesMax)
+    return take({GameHost::Fate::kLost});
+  if (!slot_) slot_ = hosted_->host->open(game(), hosted_->group);
+  if (std::exchange(is_distrusted_, false)) slot_->distrust();
+  slot_->queue(job.calls, job.answer_bytes_max, *this);
+}
+
+void HostedStates::queue_steps(Questions questions) {
+  JobWriter job = begin_job(made_);
+  write_steps(job, false, &questions);
+  queue(job, false);
+}
+
+void HostedStates::await() {
+  if (is_busy()) slot_->await();
+}
+
+bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answered) {
+  if (is_answered()) return true;
+  await();
+  for (int tries = 0; tries < GameHost::kLossesMax; ++tries) {
+    JobWriter job = begin_job(used);
+    write(job);
+    queue(job, true);
+    await();
+    if (last_job_failed_) return false;
+    if (is_answered()) return true;
+  }
+  fail({Failure::Kind::kUnavailable});
+  return false;
+}
+
+bool HostedStates::make_planned(bool in_place) {
+  const StateNumber goal = history_.newest();
+  const bool stepped = ask(
+      made_, [&](JobWriter& job) { write_steps(job, in_place, nullptr); }, [&] { return made_ == goal; });
+  history_.drop_after(made_);
+  return stepped;
+}
+
+bool HostedStates::step() {
+  return make_planned(false);
+}
+
+bool HostedStates::step_in_place() {
+  return make_planned(true);
+}
+
+std::optional<ByteView> HostedStates::view(std::size_t at, Viewer viewer) {
+  const auto write = [&](JobWriter& job) {
+    job.add(call::View{number(at), viewer}, game().table().view_bytes);
+  };
+  if (!ask(number(at), write, [&] { return has_view(at, viewer); })) return std::nullopt;
+  return known_view(at, viewer);
+}
+
+std::optional<ByteView> HostedStates::state(std::size_t at) {
+  const auto write = [&](JobWriter& job) { job.add(call::Save{number(at)}, state_bytes()); };
+  if (!ask(number(at), write, [&] { return history_.saved(number(at)) != nullptr; })) return std::nullopt;
+  return *history_.saved(number(at));
+}
+
+std::optional<bool> HostedStates::is_over(std::size_t at) {
+  const std::optional<bool>& known = history_.facts(number(at)).is_over;
+  const auto write = [&](JobWriter& job) { job.add(call::IsOver{number(at)}); };
+  return ask(number(at), write, [&] { return known.has_value(); }) ? known : std::nullopt;
+}
+
+std::optional<std::string> HostedStates::outcome(std::size_t at) {
+  outcome_.reset();
+  const auto write = [&](JobWriter& job) { job.add(call::Outcome{number(at)}, TW_OUTCOME_BYTES_MAX); };
+  if (!ask(number(at), write, [&] { return outcome_.has_value(); })) return std::nullopt;
+  return std::exchange(outcome_, std::nullopt);
+}
+
+void HostedStates::take(const GameHost::Reply& reply) {
+  const StateNumber made_before = made_;
+  took_ = reply.took;
+  since_saved_ += reply.took;
+  Verdict verdict = Verdict::kSound;
+  bool in_step = false;
+  for (Reader answers(reply.answers); !answers.empty() && verdict == Verdict::kSound;) {
+    const auto given = answers.read<answer::Any>();
+    verdict = answers.ok() ? accept(given, reply.alone) : Verdict::kMalformed;
+    in_step = std::holds_alternative<answer::Stepping>(given) && job_->next_step > made_;
+  }
+  if (verdict != Verdict::kSound) made_ = made_before;
+
+  last_job_failed_ = false;
+  if (reply.fate == GameHost::Fate::kConvicted) {
+    fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
+  } else if (reply.alone && verdict == Verdict::kMalformed) {
+    fail({Failure::Kind::kFault, "the game wrote over memory that is not its own"});
+  } else if (reply.alone && verdict == Verdict::kDiffers) {
+    fail({Failure::Kind::kDiverged});
+  }
+  is_distrusted_ = verdict != Verdict::kSound && !reply.alone;
+  is_resident_ = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
+  losses_ = is_resident_ || last_job_failed_ ? 0 : losses_ + 1;
+  if (!job_->keeps_plan) history_.drop_after(made_);
+  job_.reset();
+}
+
+HostedStates::Verdict HostedStates::accept(const answer::Stepped& stepped) {
+  const std::size_t count = stepped.events.size() / sizeof(tw_game_event);
+  if (stepped.number != job_->next_step++ || stepped.number > history_.newest() ||
+      count > TW_EVENTS_PER_TICK_MAX)
+    return Verdict::kMalformed;
+  if (stepped.number < history_.oldest()) return Verdict::kSound;
+  StateHistory::Facts& facts = history_.facts(stepped.number);
+  if (stepped.number <= made_) return stepped.hash == facts.hash ? Verdict::kSound : Verdict::kDiffers;
+
+  static_assert(alignof(tw_game_event) == 1);
+  const std::span events(reinterpret_cast<const tw_game_event*>(stepped.events.data()), count);
+  facts.emitted.assign(events.begin(), events.end());
+  facts.hash = stepped.hash;
+  made_ = stepped.number;
+  return std::ranges::all_of(facts.emitted, is_well_formed) ? Verdict::kSound : Verdict::kMalformed;
+}
+
+/// A state may have been forgotten while its job ran.
+HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone) {
+  const auto about = [&](StateNumber state, bool fits, const auto& note) {
+    if (!fits || state > made_) return Verdict::kMalformed;
+    if (state >= history_.oldest()) note(history_.facts(state));
+    return Verdict::kSound;
+  };
+  using Facts = StateHistory::Facts;
+  return std::visit(
+      Overloaded{
+          [&](const answer::Stepping& /*stepping*/) { return Verdict::kSound; },
+          [&](const answer::Stepped& stepped) { return accept(stepped); },
+          [&](const answer::Viewed& viewed) {
+            return about(viewed.number, viewed.view.size() == game().table().view_bytes, [&](Facts& facts) {
+              facts.views.push_back(viewed.viewer);
+              facts.views.insert(facts.views.end(), viewed.view.begin(), viewed.view.end());
+            });
+          },
+          [&](const answer::IsOver& said) {
+            return about(said.number, true, [&](Facts& facts) { facts.is_over = said.over; });
+          },
+          [&](const answer::Outcome& outcome) {
+            return about(made_, outcome.text.size() <= TW_OUTCOME_BYTES_MAX,
+                         [&](Facts& /*facts*/) { outcome_ = text_of(outcome.text); });
+          },
+          [&](const answer::Saved& saved) {
+            // Alone, only a game that leaves writes unmarked can differ, and other seats will tell that.
+            const bool is_kept = history_.oldest() <= saved.number && saved.number <= made_;
+            const bool fits = saved.state.size() == state_bytes() &&
+                              (alone || !is_kept ||
+                               StateHash::of_whole(game(), saved.state) == history_.facts(saved.number).hash);
+            return about(saved.number, fits, [&](Facts& /*facts*/) {
+              history_.save(saved.number, saved.state);
+              since_saved_ = {};
+            });
+          },
+          [&](const answer::Refused& /*refused*/) { return Verdict::kMalformed; },
+      },
+      given);
+}
+
+/// The first that says something of the game stands until it is taken.
+void HostedStates::fail(Failure failure) {
+  last_job_failed_ = true;
+  if (!failure_ || failure_->kind == Failure::Kind::kUnavailable) failure_ = std::move(failure);
+}
+
+}  // namespace tw

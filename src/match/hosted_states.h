@@ -1,0 +1,134 @@
+// A run of one match's states, which live in a game host and outlast its losses.
+#pragma once
+
+#include "match/hosted_game.h"
+#include "match/state_history.h"
+
+namespace tw {
+
+/// Steps are planned, and then made by one job: in the host's next batch, or at once. A question is answered
+/// from what earlier jobs have brought back, or else by a job of its own. When the host has lost the states,
+/// the next job first makes them again from the history.
+///
+/// States are numbered from the oldest. Whatever returns false or nothing has left a failure().
+class HostedStates final : GameHost::Receiver {
+ public:
+  struct Failure {
+    enum class Kind : std::uint8_t {
+      kUnavailable,  ///< The host keeps losing the states. It may do better later.
+      kFault,        ///< The game failed, with no other match near it.
+      kDiverged,     ///< Made again from the same ticks, a state came out differently.
+    };
+    Kind kind = Kind::kUnavailable;
+    std::string cause{};
+    bool in_step = false;  ///< The one after newest().
+  };
+
+  /// What to ask of each new state, in the job that makes it.
+  struct Questions {
+    std::uint32_t viewers = 0;  ///< One bit for each.
+  };
+
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  HostedStates(Bytes state) : history_(std::move(state)) {}
+  HostedStates() : HostedStates(Bytes()) {}
+  /// A copy has the newest state alone, and takes nothing of the host until it is used.
+  HostedStates(const HostedStates& other) : HostedStates(other.copy_of(other.newest())) {}
+  HostedStates& operator=(const HostedStates& other) { return *this = other.copy_of(other.newest()); }
+  /// Not while it is_busy().
+  HostedStates(HostedStates&&) noexcept = default;
+  HostedStates& operator=(HostedStates&&) noexcept = default;
+  ~HostedStates() = default;
+
+  /// Before any use but state() and copies. It may be called again.
+  void run_in(const HostedGame& hosted);
+  [[nodiscard]] HostedStates copy_of(std::size_t at) const;
+
+  /// Of those that have been made.
+  [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
+  [[nodiscard]] std::size_t state_bytes() const { return history_.checkpoint().state->size(); }
+  void forget(std::size_t count) { history_.forget_before(number(count)); }
+  void drop_after(std::size_t at);
+
+  /// One more step. Nothing else may be asked until the planned steps are made or queued.
+  void plan(const tw_tick& tick) { history_.add(tick); }
+  [[nodiscard]] bool step();
+  /// Of the states before the newest, only the hashes and events are left. Forget them before the next job.
+  [[nodiscard]] bool step_in_place();
+  /// For the host's next batch. Steps that it loses, or finds no time for, are dropped.
+  void queue_steps(Questions questions);
+  /// That job has had no reply yet.
+  [[nodiscard]] bool is_busy() const { return job_.has_value(); }
+  void await();
+
+  [[nodiscard]] std::uint32_t hash(std::size_t at) const { return history_.facts(number(at)).hash; }
+  [[nodiscard]] std::span<const tw_game_event> emitted(std::size_t at) const {
+    return history_.facts(number(at)).emitted;
+  }
+  [[nodiscard]] bool has_view(std::size_t at, Viewer viewer) const { return !known_view(at, viewer).empty(); }
+  /// These two are good until the next job.
+  [[nodiscard]] std::optional<ByteView> view(std::size_t at, Viewer viewer);
+  [[nodiscard]] std::optional<ByteView> state(std::size_t at = 0);
+  [[nodiscard]] std::optional<bool> is_over(std::size_t at);
+  [[nodiscard]] std::optional<std::string> outcome(std::size_t at = 0);
+
+  [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
+  Failure take_failure() { return std::exchange(failure_, std::nullopt).value_or(Failure{}); }
+  /// How many of the last jobs were lost, in a row.
+  [[nodiscard]] int losses() const { return losses_; }
+  [[nodiscard]] Duration last_job_took() const { return took_; }
+
+  void trace(Footprint& footprint) const {
+    history_.trace(footprint);
+    footprint.add(slot_.get(), kCacheLineBytes);
+  }
+
+ private:
+  class JobWriter;
+  struct Job {
+    StateNumber next_step = 0;
+    bool keeps_plan = false;  ///< If it is lost.
+  };
+
+  explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}
+
+  [[nodiscard]] const Game& game() const { return *hosted_->game; }
+  [[nodiscard]] StateNumber number(std::size_t at) const {
+    return history_.oldest() + static_cast<StateNumber>(at);
+  }
+  [[nodiscard]] ByteView known_view(std::size_t at, Viewer viewer) const {
+    return history_.facts(number(at)).view(viewer, game().table().view_bytes);
+  }
+
+  /// Starts a job that will use that state.
+  JobWriter begin_job(StateNumber used);
+  void write_restoration(JobWriter& job) const;
+  void write_steps(JobWriter& job, bool in_place, const Questions* questions) const;
+  [[nodiscard]] bool wants_checkpoint() const;
+  void queue(const JobWriter& job, bool keeps_plan);
+  /// Runs a job that uses that state, and again while it is lost, until `is_answered`.
+  bool ask(StateNumber used, const auto& write, const auto& is_answered);
+  bool make_planned(bool in_place);
+
+  void take(const GameHost::Reply& reply) override;
+  enum class Verdict : std::uint8_t { kSound, kMalformed, kDiffers };
+  Verdict accept(const answer::Stepped& stepped);
+  Verdict accept(const answer::Any& given, bool alone);
+  void fail(Failure failure);
+
+  std::optional<HostedGame> hosted_;
+  std::unique_ptr<GameHost::Slot> slot_;
+  StateHistory history_;
+  StateNumber made_ = 0;        ///< Later states in the history are only planned.
+  std::optional<Job> job_;      ///< Until its reply.
+  bool is_resident_ = false;    ///< The slot is thought to hold the states.
+  bool is_distrusted_ = false;  ///< The slot has yet to be told that its last answers were wrong.
+  bool last_job_failed_ = false;
+  int losses_ = 0;
+  Duration took_{};
+  Duration since_saved_{};  ///< What jobs have taken.
+  std::optional<Failure> failure_;
+  std::optional<std::string> outcome_;  ///< On its way from a reply to whoever asked.
+};
+
+}  // namespace tw

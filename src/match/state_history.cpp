@@ -1,0 +1,73 @@
+#include "match/state_history.h"
+
+namespace tw {
+
+ByteView StateHistory::Facts::view(Viewer viewer, std::size_t view_bytes) const {
+  for (std::size_t at = 0; at < views.size(); at += 1 + view_bytes) {
+    if (views[at] == viewer) return ByteView{views}.subspan(at + 1, view_bytes);
+  }
+  return {};
+}
+
+StateHistory::StateHistory(Bytes state) : checkpoint_{0, std::make_shared<const Bytes>(std::move(state))} {
+  entries_.push_back();
+}
+
+void StateHistory::add(const tw_tick& tick) {
+  thread_local Encoder written;
+  thread_local Encoder with_length;
+  const ByteView bytes = with_length(write_tick(tick, written));
+  ticks_.insert(ticks_.end(), bytes.begin(), bytes.end());
+  Entry& entry = entries_.push_back();
+  entry.ticks_end = ticks_.size();
+  entry.facts.is_over.reset();
+  entry.facts.views.clear();
+}
+
+void StateHistory::drop_after(StateNumber number) {
+  entries_.pop_back(newest() - number);
+  ticks_.resize(ticks_end(number));
+  if (next_checkpoint_.number > number) next_checkpoint_ = {};
+}
+
+void StateHistory::forget_before(StateNumber number) {
+  if (awaits_checkpoint() && next_checkpoint_.number <= number) move_checkpoint();
+  entries_.pop_front(number - oldest_);
+  oldest_ = number;
+}
+
+StateHistory StateHistory::of(StateNumber number) const {
+  StateHistory copy;
+  copy.oldest_ = number;
+  copy.checkpoint_ =
+      awaits_checkpoint() && next_checkpoint_.number <= number ? next_checkpoint_ : checkpoint_;
+  copy.ticks_.assign(ticks_after(copy.checkpoint_.number).data(), ticks_after(number).data());
+  copy.entries_.push_back() = {copy.ticks_.size(), {.hash = facts(number).hash}};
+  return copy;
+}
+
+void StateHistory::save(StateNumber number, ByteView state) {
+  next_checkpoint_ = {number, std::make_shared<const Bytes>(state.begin(), state.end())};
+  if (number == oldest_) move_checkpoint();
+}
+
+const Bytes* StateHistory::saved(StateNumber number) const {
+  if (number == checkpoint_.number) return checkpoint_.state.get();
+  return number == next_checkpoint_.number ? next_checkpoint_.state.get() : nullptr;
+}
+
+void StateHistory::move_checkpoint() {
+  checkpoint_ = std::exchange(next_checkpoint_, {});
+  const std::size_t spent = ticks_end(checkpoint_.number);
+  ticks_.erase(ticks_.begin(), ticks_.begin() + static_cast<std::ptrdiff_t>(spent));
+  for (std::size_t at = checkpoint_.number - oldest_; at < entries_.size(); ++at)
+    entries_[at].ticks_end -= spent;
+}
+
+void StateHistory::trace(Footprint& footprint) const {
+  footprint.add_elements(entries_.items_and_next());
+  footprint.add_elements(entries_[0].facts.views);  // By then a commit has usually freed it.
+  footprint.add(std::to_address(ticks_.end()), 4 * kCacheLineBytes);
+}
+
+}  // namespace tw

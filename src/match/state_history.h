@@ -1,0 +1,79 @@
+// What a relay itself keeps of a run of states that live in a game host.
+#pragma once
+
+#include <memory>
+
+#include "base/footprint.h"
+#include "base/recycler.h"
+#include "game/calls.h"
+
+namespace tw {
+
+/// It is enough to make them all again: a checkpoint at or before the oldest, and the ticks since.
+class StateHistory {
+ public:
+  /// What the game has said of one state.
+  struct Facts {
+    std::uint32_t hash = 0;
+    std::optional<bool> is_over;
+    std::vector<tw_game_event> emitted;
+    Bytes views;  ///< Each follows a byte that names its viewer.
+
+    /// Empty if it has not been made.
+    [[nodiscard]] ByteView view(Viewer viewer, std::size_t view_bytes) const;
+  };
+
+  struct Checkpoint {
+    StateNumber number = 0;
+    std::shared_ptr<const Bytes> state;
+  };
+
+  /// Of one state, whose hash is for the caller to fill in.
+  explicit StateHistory(Bytes state);
+
+  [[nodiscard]] StateNumber oldest() const { return oldest_; }
+  [[nodiscard]] StateNumber newest() const { return oldest_ + static_cast<StateNumber>(entries_.size()) - 1; }
+  [[nodiscard]] Facts& facts(StateNumber number) { return entries_[number - oldest_].facts; }
+  [[nodiscard]] const Facts& facts(StateNumber number) const { return entries_[number - oldest_].facts; }
+
+  /// One more state, of which nothing is known yet but the tick that leads to it.
+  void add(const tw_tick& tick);
+  void drop_after(StateNumber number);
+  void forget_before(StateNumber number);
+  /// The history of that state alone.
+  [[nodiscard]] StateHistory of(StateNumber number) const;
+
+  /// It becomes the checkpoint once no earlier state is wanted.
+  void save(StateNumber number, ByteView state);
+  /// Null unless that state is the checkpoint, or the last that was saved.
+  [[nodiscard]] const Bytes* saved(StateNumber number) const;
+  [[nodiscard]] bool awaits_checkpoint() const { return next_checkpoint_.state != nullptr; }
+  [[nodiscard]] const Checkpoint& checkpoint() const { return checkpoint_; }
+  /// Those that lead on from the checkpoint or from a state that is kept. Each follows its length.
+  [[nodiscard]] ByteView ticks_after(StateNumber number) const {
+    return ByteView{ticks_}.subspan(number == checkpoint_.number ? 0 : ticks_end(number));
+  }
+
+  /// What the next step will touch.
+  void trace(Footprint& footprint) const;
+
+ private:
+  struct Entry {
+    std::size_t ticks_end = 0;  ///< Of its own tick, in ticks_.
+    Facts facts;
+  };
+
+  StateHistory() = default;
+  [[nodiscard]] std::size_t ticks_end(StateNumber number) const {
+    return entries_[number - oldest_].ticks_end;
+  }
+  void move_checkpoint();
+
+  StateNumber oldest_ = 0;
+  Recycler<Entry> entries_;
+  Bytes ticks_;
+  Checkpoint checkpoint_;
+  Checkpoint next_checkpoint_;  ///< After the oldest, if it has a state.
+};
+
+}  // namespace tw

@@ -1,0 +1,85 @@
+// The processes that run a relay's games die, are slow to start again, or cannot start at all.
+#include "lab/sim/onlooker.h"
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+MatchPlan with_rewinds() {
+  MatchPlan plan = wired(3);
+  plan.entrants[1].habits.late_by = 70ms;
+  return plan;
+}
+
+void expect_an_ordinary_end(Story& story, Fixture& match) {
+  story.conclude();
+  EXPECT_FALSE(game_broke(match.result().value().reason));
+  EXPECT_FALSE(match.result().value().diverged);
+}
+
+TEST(LostGames, AreRestoredOnEverySeatWithNoChangeOfAuthority) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Layout layout = region();
+    layout.rules.marks_writes = seed % 2 == 0;
+    Story story(layout, seed);
+    Fixture& match = story.play(with_rewinds());
+    Onlookers crowd(story, match, {});
+    const Onlookers::One& spectator = crowd.add(crowd.ticket());
+    for (int round = 0; round < 10; ++round) {
+      for (const auto& machine : story.machines) fault::kill_games(story, machine->node(), 20ms);
+      const Player::Experience seen = story.during(story.dice.between(300ms, 700ms), *match.players[0]);
+      EXPECT_GT(seen.verdicts, 10U);
+      EXPECT_EQ(seen.on_tick, seen.verdicts);
+      EXPECT_LE(seen.longest_gap, 100ms);
+    }
+    EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
+    expect_an_ordinary_end(story, match);
+    EXPECT_TRUE(match.result().value().checked);
+    EXPECT_EQ(spectator.tick, match.result().value().final_tick);
+  }
+}
+
+TEST(LostGames, ThatAreSlowToStartAgainHoldBackNoInputFromItsTick) {
+  Story story;
+  Fixture& match = story.play(with_rewinds());
+  fault::kill_games(story, match.authority(), 300ms);
+  const Player::Experience seen = story.during(2s, *match.players[0]);
+  EXPECT_GE(seen.longest_gap, 300ms);
+  EXPECT_EQ(seen.on_tick, seen.verdicts);
+  EXPECT_EQ(story.tally.takeovers, 0);
+  story.expect_smooth_play(*match.players[0]);
+  expect_an_ordinary_end(story, match);
+}
+
+TEST(LostGames, ThatCannotStartAgainSendTheMatchToAnotherRelay) {
+  Story story;
+  Fixture& match = story.play(with_rewinds());
+  const Node first = match.authority();
+  story.machines[first]->game_processes.cannot_start = true;
+  story.excuse_fault();
+  EXPECT_LE(story.during(3s, *match.players[0]).longest_gap, 1s);
+  EXPECT_NE(match.authority(), first);
+  story.expect_smooth_play(*match.players[0]);
+  expect_an_ordinary_end(story, match);
+}
+
+TEST(LostGames, DoNotHideAFaultOrMoveIt) {
+  for (Duration before = 0ms; before < 200ms; before += 15ms) {
+    Story story;
+    MatchPlan plan = wired(2);
+    plan.fails_at = 200;
+    Fixture& match = story.play(plan);
+    ASSERT_TRUE(story.run_until([&] { return match.players[0]->experience().frames >= 185; }, 5s));
+    story.run_for(before);
+    fault::kill_games(story, match.authority(), 40ms);
+    EXPECT_TRUE(story.run_until([&] { return match.is_settled(); }, 10s));
+    story.conclude();
+    EXPECT_EQ(match.result().value().reason, EndReason::kGameFault);
+    EXPECT_EQ(match.result().value().final_tick, Tick{199});
+    for (const auto& player : match.players) EXPECT_TRUE(player->experience().saw_final);
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
