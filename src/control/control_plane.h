@@ -91,7 +91,7 @@ class ControlPlane {
   void drain(Instant now);
   /// It is draining, and holds no seat and no unanswered request: the process may exit.
   [[nodiscard]] bool drained() const;
-  /// It has heard from every relay, or waited long enough for those that are up. Requests that come
+  /// It has heard from every relay, or from some and waited long enough for the rest. Requests that come
   /// sooner are held, not refused.
   [[nodiscard]] bool ready() const;
 

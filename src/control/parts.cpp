@@ -32,7 +32,10 @@ void Parts::beat() {
   const bool relays_changed = watch.view_is_outdated();
   if (relays_changed || context.now >= published_at_ + kViewPeriod) publish();
   if (relays_changed) leads_.remind_stand_ins();
-  ready |= watch.has_tried_everyone();
+  if (!ready && watch.has_tried_everyone()) {
+    const std::vector<RelayCondition>& relays = watch.view()->relays;
+    ready = relays.size() == 1 || std::ranges::count(relays, true, &RelayCondition::up) > 1;
+  }
   creations_.beat();
   births_.beat();
   leads_.beat();

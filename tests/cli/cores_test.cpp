@@ -6,6 +6,7 @@ namespace tw::cli {
 namespace {
 
 TEST_F(Program, EightThreadsOnOneCpuHaveLessThanACoreToSpare) {
+  file_.relays.resize(1);
   RelayEntry& relay = file_.relays.front();
   relay.threads = 8;
   relay.address.port = ports_.udp(relay.threads + 1);

@@ -32,6 +32,18 @@ TEST(Watch, ARelayThatOnlyHearsIsDown) {
   EXPECT_FALSE(world.sees_up(world.relay_at("paris"), world.relay_at("london")));
 }
 
+TEST(Watch, ARelayIsNotReadyUntilItHasHeardAnother) {
+  World world;
+  const RelayId paris = world.relay_at("paris");
+  world.kill(paris);
+  world.machine(paris).cut_off = true;
+  world.start(paris);
+  const auto is_ready = [&] { return world.machine(paris).plane->ready(); };
+  EXPECT_FALSE(world.run_until(is_ready, 10s));
+  world.machine(paris).cut_off = false;
+  EXPECT_TRUE(world.run_until(is_ready, 2s));
+}
+
 TEST(Watch, LossIsNotDeath) {
   World world;
   world.loss = 0.03;
