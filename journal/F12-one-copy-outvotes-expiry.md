@@ -1,4 +1,4 @@
-# F12: one live copy outvoted any number of expired marks (partly fixed)
+# F12: one live copy outvoted any number of expired marks
 
 **Found by** the independent tests of the operator's tools (`backup-revives-expired-results`) and of results (`shorter-retention-needs-all`).
 
@@ -18,7 +18,7 @@ I dropped, on paper, expiring copies by that date. A calendar that was wrong for
 
 **The third fix** was that of [F123](F123-backups-outnumber-marks.md). It needed no second mark, so it held with two homes, but it is undone.
 
-**Still wrong.** A mesh of two homes, where `Expiry.ABackupBringsNoResultBackInAMeshOfTwoHomes` is expected to fail. And a restored relay that has reached none that knows. Its disk and its file are then exactly those of a relay that was restored after every other disk was lost, with nothing expired, which is
+**What was still wrong,** until [the mesh file took the date](expiry-in-the-mesh-file.md). A mesh of two homes, where `Expiry.ABackupBringsNoResultBackInAMeshOfTwoHomes` is expected to fail. And a restored relay that has reached none that knows. Its disk and its file are then exactly those of a relay that was restored after every other disk was lost, with nothing expired, which is
 what a backup is for. No rule can give the result out in one case and not in the other. `Expiry.ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother` is expected to fail.
 
 **A fourth attempt** let one mark outweigh a copy that old. It cured the mesh of two homes, but [denied saved results](F123-backups-outnumber-marks.md), since one home alone can empty a result by mistake. It was left out.

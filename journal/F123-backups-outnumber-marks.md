@@ -1,4 +1,6 @@
-# F123: expired results come back when backups outnumber the marks (open)
+# F123: expired results come back when backups outnumber the marks
+
+These are the attempts that failed. It was fixed when [the mesh file took the date](expiry-in-the-mesh-file.md).
 
 **Found by** the independent test of the fixes to stored data, from reading that of F12.
 

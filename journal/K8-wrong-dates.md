@@ -22,9 +22,17 @@ Now there is no agreed date without a majority of all sites.
 
 **Its cost.** While half of the sites or more are down, nothing expires, and what is due is `unavailable`. What is saved meanwhile is kept longer, by up to that time.
 
-**Still open.** 0.2.1's dates have long been given new checksums, so they cannot be told from sound ones.
+**The last row.** 0.2.1's dates have long been given new checksums, so they cannot be told from sound ones.
 I tried letting a copy that was never due outweigh two marks. That passed the test of 0.2.1's dates, and failed `WrongDates.BackupsWithoutDates...`: such a backup is dated anew, and its expired result came back.
 Both cases leave two marks and three young copies, so no rule for reading serves both. The rule would also help only while a third home has a copy with the right date.
 
-**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`. The one for the second row failed before the first fix, and both `...WhileAllOthersAreDown` before the second. The one for 0.2.1 is expected to fail.
+**The third fix.** No rule for reading can work once the marks exist, so they are not made. The store only lists what is due. `Tidying` asks each result's homes for their dates, and gives the copy the latest, or empties it if that is due too.
+It does so for every row, since the wrong ones cannot be told. A read no longer empties anything: it calls a result expired if two homes find it due and none has a younger copy.
+
+I dropped waiting for *all* homes, on paper: one dead relay would stop a full mesh from freeing room. Most homes, and all that are up, must answer. So two wrong dates of five cannot do it, and two of three can only while the third is down, as two wrong calendars of three can anyway.
+A date in the future is not taken over.
+
+**Its cost.** Each home reads a result once more for each other home. A backlog is emptied at 256 to 511 results a round trip, and no longer at the speed of the disk. Reads say `result_expired` meanwhile.
+
+**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`. The one for the second row failed before the first fix, and both `...WhileAllOthersAreDown` before the second. The one for 0.2.1 failed before the third.
 `Expiry.AFewSitesThatAreCutOff...` relied on a minority to empty a result, and now puts that mark on the disk itself.

@@ -12,6 +12,8 @@
 #include <csignal>
 #include <fstream>
 #include <set>
+#include <thread>
+#include <utility>
 
 namespace audit {
 namespace fs = std::filesystem;
@@ -77,6 +79,7 @@ void Mesh::publish_file(const std::vector<uint32_t>& without) {
   std::ofstream file(draft);
   fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write);
   if (retention_ != kNever) file << fmt::format("retention_days = {:.9f}\n", retention_ / 86400.0s);
+  if (expired_through_ != 0) file << fmt::format("expired_through = {}\n", expired_through_);
   file << fmt::format("seats = {}\n{}[[games]]\npath = '{}'\noptions = '{}'\n", shape_.seats, keys_text(),
                       TRACER_MODULE, game_options_);
   std::set<std::string> sites;
@@ -112,7 +115,19 @@ void Mesh::set_keys(Keys keys) {
 }
 
 void Mesh::set_retention(Time period) {
-  retention_ = period;
+  const bool is_longer = period > std::exchange(retention_, period);
+  publish_file();
+  if (!is_longer) return;
+  // Relays refuse that file, and log the line that it needs.
+  std::this_thread::sleep_for(1s);
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
+    std::ifstream log(path_of(relay, "log"));
+    int64_t date = 0;
+    for (std::string word; log >> word;) {
+      if (word == "expired_through" && log >> word >> date)
+        expired_through_ = std::max(expired_through_, date);
+    }
+  }
   publish_file();
 }
 

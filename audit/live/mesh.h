@@ -76,6 +76,7 @@ class Mesh {
   Keys keys_ = Keys::kOld;
   std::string game_options_;
   Time retention_ = kNever;
+  int64_t expired_through_ = 0;
   std::string program_;
   std::vector<std::string> programs_;
   std::vector<uint32_t> ids_;  // The relay's number plus one, modulo kRelaysMax.

@@ -88,7 +88,9 @@ MockMesh::MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed, Geogra
 MockMesh::~MockMesh() = default;
 
 void MockMesh::rewrite_mesh(const std::vector<SitePlan>& plan) {
-  auto mesh = std::make_shared<Mesh>();
+  auto mesh = std::make_shared<Mesh>(mesh_ ? *mesh_ : Mesh{});
+  mesh->sites.clear();
+  mesh->relays.clear();
   std::vector<RelayId> added;
   for (const SitePlan& site : plan) {
     const std::optional<City> city = geography_.find(site.city);
@@ -149,6 +151,21 @@ void MockMesh::start(RelayId id) {
 void MockMesh::rewrite_retention(std::uint32_t retention_s) {
   auto mesh = std::make_shared<Mesh>(*mesh_);
   mesh->retention_s = retention_s;
+  mesh_ = std::move(mesh);
+}
+
+void MockMesh::add_expired_through(const std::vector<RelayId>& relays) {
+  constexpr std::string_view kKey = "expired_through = ";
+  auto mesh = std::make_shared<Mesh>(*mesh_);
+  for (const RelayId id : relays) {
+    const Expiry& expiry = machine(id).disk.lineage.expiry;
+    const std::string why = machine(id).plane
+                                ? offer_mesh(id).value_or(Refusal{}).why
+                                : expiry.objection_to(*mesh_, now().time_since_epoch() / 1s).value_or("");
+    if (const std::size_t at = why.find(kKey); at != std::string::npos)
+      mesh->expired_through_s =
+          std::max<std::int64_t>(mesh->expired_through_s, std::stoll(why.substr(at + kKey.size())));
+  }
   mesh_ = std::move(mesh);
 }
 

@@ -83,6 +83,9 @@ class MockMesh {
   /// others load it when told to.
   void rewrite_mesh(const std::vector<SitePlan>& plan);
   void rewrite_retention(std::uint32_t retention_s);
+  /// As an operator would: offers the file to these relays, or tries to start those that are down, and adds
+  /// the line that they ask for.
+  void add_expired_through(const std::vector<RelayId>& relays);
   std::optional<Refusal> offer_mesh(RelayId id, bool given_up = false);
   /// The relay must take it.
   void reload(RelayId id);

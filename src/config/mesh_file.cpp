@@ -45,6 +45,7 @@ std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesyst
 Mesh MeshFile::mesh() const {
   Mesh mesh{.secret = secret, .seats = seats, .other_secret = other_secret};
   mesh.retention_s = static_cast<std::uint32_t>(std::ceil(retention_days.value_or(0) * 24 * 3600));
+  mesh.expired_through_s = expired_through;
   for (const std::string& site : sites) mesh.sites.push_back({.name = site, .holds_seats = false});
   for (const RelayEntry& entry : relays) {
     const auto site = std::ranges::find(sites, entry.site);
@@ -66,7 +67,7 @@ Mesh MeshFile::mesh() const {
 
 std::string MeshFile::fingerprint() const {
   const Mesh shared = mesh();
-  Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s);
+  Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s, expired_through);
   for (const ScopedToken& entry : tokens)
     chain = derive(chain, "token", bytes_of(to_string(entry.scope)), entry.token);
   for (const GameEntry& game : games)

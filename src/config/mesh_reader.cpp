@@ -256,7 +256,8 @@ MeshFile read_mesh(const TomlTable& top) {
     top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
   }
   top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
-                  "token_file", "tokens", "seats", "retention_days", "games", "sites", "relays"});
+                  "token_file", "tokens", "seats", "retention_days", "expired_through", "games", "sites",
+                  "relays"});
   MeshFile file;
   read_secrets(top, file);
   read_tokens(top, file);
@@ -266,6 +267,7 @@ MeshFile read_mesh(const TomlTable& top) {
   if (top.has("retention_days")) file.retention_days = top.number("retention_days", 0, kRetentionDaysMax);
   if (file.retention_days == 0.0)
     top.fail("retention_days", "must be over 0; leave it out to keep results for ever");
+  file.expired_through = top.integer("expired_through", 0, UINT32_MAX, 0);
   for (const TomlTable& table : tables_up_to(top, "games", kGamesMax)) {
     table.allow_only({"path", "options"});
     file.games.push_back({.path = table.path("path"), .options = table.text("options", "")});

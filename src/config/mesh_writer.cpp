@@ -85,6 +85,7 @@ std::string to_toml(const MeshFile& file) {
   out.put_secret("token", file.token, file.token_file);
   out.put("seats", std::int64_t{file.seats});
   if (file.retention_days) out.line(fmt::format("retention_days = {}", *file.retention_days));
+  if (file.expired_through != 0) out.line(fmt::format("expired_through = {}", file.expired_through));
   for (const ScopedToken& token : file.tokens) {
     out.begin("tokens");
     out.put("name", token.name);

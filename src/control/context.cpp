@@ -26,6 +26,7 @@ Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const M
       now(start),
       next_question_(random() >> 8) {
   TW_CHECK(mesh->find(self) != nullptr);
+  calendar.set_own({mesh->retention_s, mesh->expired_through_s}, now);
 }
 
 void Context::send(RelayId to, const Message& message) {
@@ -54,7 +55,7 @@ void Context::finish(store::Outcome outcome) {
   const Waiting job = std::move(jobs_.front());
   jobs_.pop_front();
   disk_silent_for_ = {};
-  calendar.set_own({outcome.calendar_ms, mesh->retention_s}, now);
+  calendar.set_own(outcome.calendar_ms, now);
   const bool failed = std::holds_alternative<store::Failed>(outcome.answer);
   if (failed) ++counters.store_failures;
   if (failed || job.writes) note_write(outcome.answer);

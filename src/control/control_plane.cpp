@@ -82,6 +82,7 @@ std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, Ga
                                before.threads, after->threads)};
   }
   Custody& custody = parts_->context.custody;
+  if (std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up)) return refusal;
   if (std::optional<std::string> objection = custody.objection_to(*mesh)) {
     if (!given_up) return Refusal{std::move(*objection), true};
     custody.give_up_for(*mesh);

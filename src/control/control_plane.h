@@ -45,6 +45,7 @@ class ControlHost : public Outlet {
 struct Refusal {
   std::string why;
   bool for_results = false;  ///< It would be taken if the operator gave some results up.
+  bool for_expiry = false;   ///< It would be if the operator disowned what this relay has found due.
 };
 
 /// The host's loop is:
@@ -81,6 +82,7 @@ class ControlPlane {
 
   /// Takes a new mesh file, and passes it on to the shards. Changes nothing, and returns why, if the
   /// file drops this relay, changes its threads, or could lose results that the operator has not `given_up`.
+  /// So it does if expired results could come back, but then the longer retention applies meanwhile.
   [[nodiscard]] std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
                                               bool given_up = false);
 

@@ -197,12 +197,12 @@ struct Tell {
   bool leading = false;  ///< This relay is the match's authority.
   /// A seat or a home of the match is up, and goes by another layout. Its news may be going elsewhere.
   bool disputed = false;
-  Expiry expiry{};
+  bool due = false;  ///< The copy has expired by its own date, and has not been emptied.
 
   [[nodiscard]] bool has_read() const { return disk != Disk::kReading && disk != Disk::kFailed; }
 
   void fields(auto& io) {
-    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, expiry);
+    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, due);
   }
 };
 
@@ -238,6 +238,34 @@ struct Deliver {
   BackendOrder order;
 
   void fields(auto& io) { io(question, match, order); }
+};
+
+// ---- Expiry ----
+
+struct AskDates {
+  static constexpr std::size_t kIdsMax = 64;
+
+  Question question = 0;
+  std::vector<MatchId> ids;
+
+  void fields(auto& io) {
+    io(question, ids);
+    io.require(ids.size() <= kIdsMax);
+  }
+};
+
+struct Dates {
+  struct Held {
+    MatchId match;
+    std::int64_t stored_at_s = store::kUndated;
+
+    void fields(auto& io) { io(match, stored_at_s); }
+  };
+
+  Question question = 0;
+  std::vector<Held> held{};
+
+  void fields(auto& io) { io(question, held); }
 };
 
 // ---- The feed of endings ----
@@ -391,7 +419,7 @@ struct Detour {
 using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
                              Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
                              Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
-                             report::Obeyed, ReadLog, LogRead, Detour, Take, Taken>;
+                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Take, Taken>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

@@ -44,8 +44,9 @@ void Parts::beat() {
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();
-  if (std::optional<Lineage> lineage = context.custody.review()) context.host.remember(std::move(*lineage));
   upkeep_.beat();
+  if (std::optional<Lineage> lineage = context.custody.review()) context.host.remember(std::move(*lineage));
+  tidying_.beat();
   home_.beat();
   tails_.beat();
   silent_matches_.beat();

@@ -15,7 +15,7 @@
 #include "control/results/inquiries.h"
 #include "control/results/seat_copies.h"
 #include "control/results/silent_matches.h"
-#include "control/results/upkeep.h"
+#include "control/results/tidying.h"
 
 namespace tw::control {
 
@@ -34,6 +34,9 @@ class Parts {
   void damaged();
   Instant run();
   void reload(std::shared_ptr<const Mesh> mesh, GameList games);
+  std::optional<Refusal> check_retention(const Mesh& next, bool given_up) {
+    return upkeep_.check_retention(next, given_up);
+  }
   void drain();
   void set_cores(double cores) { capacity_.set_cores(cores); }
 
@@ -71,6 +74,7 @@ class Parts {
                    home_.on(report::Orphaned{match, context.now});
                  }};
   Upkeep upkeep_{context, watch, repair_};
+  Tidying tidying_{context, watch, upkeep_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};
   HandOver hand_over_{context, watch};
   Archive archive_{context, home_, hand_over_};

@@ -45,6 +45,8 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Fetch& fetch) { archive_.on(from, fetch, arrival); },
                  [&](Fetched& fetched) { repair_.on(from, std::move(fetched), arrival); },
                  [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
+                 [&](AskDates& ask) { tidying_.on(from, ask); },
+                 [&](Dates& dates) { tidying_.on(from, dates); },
                  [&](Take& take) { repair_.on(from, take); },
                  [&](Taken& taken) { hand_over_.on(from, taken); },
                  [&](Inspect& inspect) {

@@ -64,6 +64,8 @@ struct Mesh {
   /// While the secret is being rotated, the next or the last one. It is accepted, and never sent with.
   std::optional<Secret> other_secret;
   std::uint32_t retention_s = 0;  ///< How long results are kept. 0 is for ever.
+  std::int64_t expired_through_s =
+      0;  ///< Results up to this date expired under an earlier, shorter retention.
 
   [[nodiscard]] bool accepts(const Secret& candidate) const {
     return candidate == secret || candidate == other_secret;

@@ -1,7 +1,8 @@
 // Format 1 is a line for each relay: its id, name and site. Format 2 has such lines under headings:
 //
 //   layout 2 known whole        the format, Lineage::past, and `whole`, `refilling` or `stranded`
-//   expired 1790000005          Expiry::possible_s, unless it is 0
+//   expired 1790000005          Expiry::through_s, unless it is 0
+//   retention 86401             Expiry::retention_s, likewise
 //   met 4 1234                  each of Lineage::first_runs
 //   absence 4 1                 each of Lineage::absences
 //   roster 2                    the present one, with its number of copies
@@ -64,7 +65,8 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()),
                   .refilling = disk != "whole",
                   .stranded = disk == "stranded"};
-  if (words >> word && word == "expired") words >> lineage.expiry.possible_s >> word;
+  if (words >> word && word == "expired") words >> lineage.expiry.through_s >> word;
+  if (word == "retention") words >> lineage.expiry.retention_s >> word;
   for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
     words >> lineage.first_runs[RelayId{id}];
   for (std::uint16_t id = 0; word == "absence" && words >> id; words >> word)
@@ -122,7 +124,8 @@ bool LayoutRecord::write(const Lineage& lineage) const {
                                  lineage.stranded    ? "stranded"
                                  : lineage.refilling ? "refilling"
                                                      : "whole");
-  if (lineage.expiry.possible_s != 0) text += fmt::format("expired {}\n", lineage.expiry.possible_s);
+  if (lineage.expiry.through_s != 0) text += fmt::format("expired {}\n", lineage.expiry.through_s);
+  if (lineage.expiry.retention_s != 0) text += fmt::format("retention {}\n", lineage.expiry.retention_s);
   for (const auto& [id, run] : lineage.first_runs)
     text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
   for (const auto& [id, count] : lineage.absences.counts)
@@ -184,6 +187,11 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
 
 std::string LayoutRecord::refusal_for(std::string_view objection) const {
   return fmt::format("{}. To give those results up instead, delete {}", objection, file_.string());
+}
+
+std::string LayoutRecord::refusal_for_expiry(std::string_view objection) const {
+  return fmt::format("{} (but if nothing up to that date has expired in this mesh, delete {})", objection,
+                     file_.string());
 }
 
 std::string LayoutRecord::doubt_about_entries() const {

@@ -28,8 +28,9 @@ class LayoutRecord {
   /// If there is no record here: the folder beside ours in which the relay kept one under another name.
   [[nodiscard]] std::optional<std::filesystem::path> folder_before_renaming(const Mesh& mesh,
                                                                             RelayId self) const;
-  /// With the way round it.
+  /// Each with the way round it.
   [[nodiscard]] std::string refusal_for(std::string_view objection) const;
+  [[nodiscard]] std::string refusal_for_expiry(std::string_view objection) const;
   /// To add to an objection at a start. Empty unless the record is of the first format.
   [[nodiscard]] std::string doubt_about_entries() const;
 

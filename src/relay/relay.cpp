@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ctime>
+
 #include "net/interfaces.h"
 #include "net/socket_port.h"
 #include "net/split_port.h"
@@ -68,6 +70,8 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   setup.lineage.refilling |= !up_to_date;
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
     throw std::runtime_error(layout.refusal_for(*objection + layout.doubt_about_entries()));
+  if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, std::time(nullptr)))
+    throw std::runtime_error(layout.refusal_for_expiry(*objection));
   setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
@@ -92,9 +96,10 @@ Reply RelayProcess::ask(Request request) {
 std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameList games) {
   std::optional<Refusal> refusal = parts_->control.reload(mesh, games);
   // Only now do we turn to the disk, so one that hangs holds up no file that can be taken.
-  if (refusal && refusal->for_results && parts_->layout.is_deleted())
+  if (refusal && (refusal->for_results || refusal->for_expiry) && parts_->layout.is_deleted())
     refusal = parts_->control.reload(mesh, std::move(games), true);
   if (!refusal) return std::nullopt;
+  if (refusal->for_expiry) return parts_->layout.refusal_for_expiry(refusal->why);
   return refusal->for_results ? parts_->layout.refusal_for(refusal->why) : refusal->why;
 }
 

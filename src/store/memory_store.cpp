@@ -117,21 +117,27 @@ store::Answer MemoryStore::perform(const store::Expire& expire) {
   return store::Done{};
 }
 
+store::Answer MemoryStore::perform(const store::Redate& redate) {
+  const auto held = copies_.find(redate.match);
+  if (held != copies_.end() && by_age_.erase({held->second.stored_at_s, redate.match}) != 0) {
+    held->second.stored_at_s = std::max(held->second.stored_at_s, redate.stored_at_s);
+    by_age_.emplace(held->second.stored_at_s, redate.match);
+  }
+  return store::Done{};
+}
+
 store::Answer MemoryStore::perform(const store::Tidy& tidy) {
   if (full_ && tidy.probe) return store::Failed{"the disk is full"};
   if (now_s_ == store::kUndated) return store::Tidied{};
-  while (!by_age_.empty() && by_age_.begin()->first <= store::horizon_of(now_s_, tidy.retention_s)) {
-    const auto [stored_at_s, match] = *by_age_.begin();
-    if (stored_at_s != store::kUndated) {
-      perform(store::Expire{match});
-      continue;
-    }
-    by_age_.erase(by_age_.begin());
-    by_age_.emplace(copies_.at(match).stored_at_s = now_s_, match);
+  while (!by_age_.empty() && by_age_.begin()->first == store::kUndated)
+    perform(store::Redate{by_age_.begin()->second, now_s_});
+  store::Tidied tidied;
+  for (const auto& [stored_at_s, match] : by_age_) {
+    if (stored_at_s > store::horizon_of(now_s_, tidy.retention_s)) break;
+    tidied.due.push_back(match);
   }
-  if (tidy.retention_s == 0) return store::Tidied{};
-  endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS));
-  return store::Tidied{};
+  if (tidy.retention_s != 0) endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS));
+  return tidied;
 }
 
 std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {

@@ -47,6 +47,7 @@ class MemoryStore : public Store {
   store::Answer perform(const store::LogEndings& log);
   store::Answer perform(const store::ReadEndings& read) { return endings_.read(read); }
   store::Answer perform(const store::Expire& expire);
+  store::Answer perform(const store::Redate& redate);
   store::Answer perform(const store::Tidy& tidy);
   [[nodiscard]] std::vector<MatchId> ids_in(const IdRange& range) const;
   void erase(const MatchId& match);

@@ -15,7 +15,7 @@ bool is_refused(const store::Task& task, const ResultsFile::Refusal& refusal) {
          (std::holds_alternative<store::Settle>(task) || std::holds_alternative<store::Drop>(task) ||
           std::holds_alternative<store::MarkUnfinished>(task) ||
           std::holds_alternative<store::DropTail>(task) || std::holds_alternative<store::Expire>(task) ||
-          std::holds_alternative<store::Tidy>(task));
+          std::holds_alternative<store::Redate>(task) || std::holds_alternative<store::Tidy>(task));
 }
 
 }  // namespace

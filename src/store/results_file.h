@@ -61,10 +61,12 @@ class ResultsFile : public Refuge {
   store::Answer perform(const store::LogEndings& log) { return endings_.add(log, now_s_); }
   store::Answer perform(const store::ReadEndings& read) { return endings_.read(read); }
   store::Answer perform(const store::Expire& expire);
+  store::Answer perform(const store::Redate& redate);
   store::Answer perform(const store::Tidy& tidy);
 
   bool log_older_results();
-  std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s);
+  std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,
+                          std::vector<MatchId>& due);
   std::optional<store::Copy> read(const MatchId& match);
   void keep(const store::Copy& copy);
   void insert(store::Copy copy, std::int64_t stored_at_s);

@@ -39,13 +39,14 @@ store::Answer ResultsFile::perform(const store::Tidy& tidy) {
   bool more = blocks.size() > kBlocksPerJob;
   if (more) blocks.resize(kBlocksPerJob);
   std::int64_t changed = 0;
+  std::vector<MatchId> due;
   for (const std::int64_t block : blocks) {
     more |= changed >= kTidiedPerJob;
-    if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s, rest_s);
+    if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s, rest_s, due);
   }
   if (tidy.retention_s != 0)
     more |= endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS), kTidiedPerJob);
-  return store::Tidied{more};
+  return store::Tidied{more, std::move(due)};
 }
 
 /// Returns whether there may be more to do.
@@ -66,10 +67,11 @@ bool ResultsFile::log_older_results() {
   return count == kTidiedPerJob;
 }
 
-/// Dates the rows that have no date, and empties those that are due. Returns how many it changed.
-std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s) {
+/// Dates the rows that have no date, and adds those that are due. Returns how many there are of both.
+std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,
+                                     std::vector<MatchId>& due) {
   const std::int64_t horizon_s = store::horizon_of(now_s_, retention_s);
-  std::vector<MatchId> due;
+  const std::int64_t due_before = std::ssize(due);
   std::vector<store::Copy> to_rewrite;
   std::optional<std::int64_t> oldest;
   for (sqlite::Rows rows = database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
@@ -80,13 +82,13 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
     if (!copy) continue;  // The scrub will find it.
     if (copy->is_due(horizon_s)) {
       due.push_back(copy->match);
+      oldest = horizon_s;
       continue;
     }
     if (copy->stored_at_s == store::kUndated) copy->stored_at_s = now_s_;
     oldest = std::min(copy->stored_at_s, oldest.value_or(copy->stored_at_s));
     if (checksum_of(*copy) != rows.integer(kChecksumColumn)) to_rewrite.push_back(*std::move(copy));
   }
-  for (const MatchId& match : due) perform(store::Expire{match});
   for (const store::Copy& copy : to_rewrite) rewrite(copy);
   if (oldest) {
     database_.run("UPDATE blocks SET oldest = ? WHERE number = ?", std::max(*oldest, horizon_s + 1 + rest_s),
@@ -94,7 +96,7 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
   } else {
     database_.run("DELETE FROM blocks WHERE number = ?", block);
   }
-  return std::ssize(due) + std::ssize(to_rewrite);
+  return std::ssize(due) - due_before + std::ssize(to_rewrite);
 }
 
 store::Answer ResultsFile::perform(const store::Expire& expire) {
@@ -103,6 +105,15 @@ store::Answer ResultsFile::perform(const store::Expire& expire) {
   // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
   database_.run("DELETE FROM results WHERE id = ?", ByteView(expire.match.bytes));
   insert({expire.match, {}, true}, store::kUndated);
+  return store::Done{};
+}
+
+store::Answer ResultsFile::perform(const store::Redate& redate) {
+  std::optional<store::Copy> copy = read(redate.match);
+  if (copy && !copy->expired() && copy->stored_at_s < redate.stored_at_s) {
+    copy->stored_at_s = redate.stored_at_s;
+    rewrite(*copy);
+  }
   return store::Done{};
 }
 

@@ -52,6 +52,7 @@ void finish_some(World& world, std::uint64_t first, std::uint64_t count) {
 
 void set_retention(World& world, Duration period) {
   world.rewrite_retention(static_cast<std::uint32_t>(period / 1s));
+  for (const Relay& relay : std::vector(world.mesh().relays)) world.add_expired_through({relay.id});
   for (const Relay& relay : world.mesh().relays) world.reload(relay.id);
 }
 

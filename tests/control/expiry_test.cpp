@@ -1,5 +1,4 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -11,9 +10,10 @@ class Aging : public Operator {
 
   void set_retention(Duration period, RelayId but = kNoRelay) {
     rewrite_retention(static_cast<std::uint32_t>(period / 1s));
-    for (const RelayId id : running()) {
-      if (id != but) reload(id);
-    }
+    std::vector<RelayId> relays = running();
+    std::erase(relays, but);
+    add_expired_through(relays);
+    for (const RelayId id : relays) reload(id);
     run_for(5s);
   }
 
@@ -101,7 +101,7 @@ TEST(Expiry, BackupsOfAllHomesButOneBringNoResultBack) {
   for (std::size_t rank = 1; rank < homes.size(); ++rank) world.restart(homes[rank], backups[rank]);
   world.run_for(30s);
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
   EXPECT_TRUE(world.gives_or_calls_expired(match));
 }
 
@@ -128,9 +128,9 @@ std::ptrdiff_t expired_after_growing(std::initializer_list<std::size_t> sizes) {
 
 TEST(Expiry, NewHomesThatCopyABackupBringNoResultBack) {
   const std::ptrdiff_t after_steps = expired_after_growing({5, 8, 12});
-  KNOWN_BUG("F123") EXPECT_EQ(after_steps, 40);
+  EXPECT_EQ(after_steps, 40);
   const std::ptrdiff_t after_one_edit = expired_after_growing({12});
-  KNOWN_BUG("F123") EXPECT_EQ(after_one_edit, 40);
+  EXPECT_EQ(after_one_edit, 40);
 }
 
 TEST(Expiry, ARelayThatHadARetentionInAMeshOfItsOwnCostsTheOneThatItJoinsNothing) {
@@ -157,10 +157,12 @@ TEST(Expiry, NorDoTwoSuchRelaysThatJoinByReloadsSomeSecondsApart) {
   for (const RelayId newcomer : world.running()) world.reload(newcomer);
   world.run_for(2min);
   world.rewrite_mesh(cities(0, 5));
+  world.rewrite_retention(0);
   for (const RelayId id : world.running()) {
-    world.reload(id);
+    // Only the newcomers refuse, until their `layout` is deleted.
+    EXPECT_EQ(world.offer_mesh(id).has_value(), id >= world.relay_at("frankfurt"));
+    EXPECT_FALSE(world.offer_mesh(id, true));
     world.run_for(1s);
-    // The homes' answers carry their dates, also from the newcomer that has yet to reload.
     EXPECT_FALSE(is<reply::Expired>(world.ask(id, request::ReadResult{match})));
     world.run_for(1s);
   }
@@ -191,9 +193,9 @@ TEST(Expiry, ABackupBringsNoResultBackInAMeshOfTwoHomes) {
   world.set_retention({});
   world.restart(london, backup);
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
   const Reply reply = world.ask(london, request::ReadResult{match});
-  KNOWN_BUG("F12") EXPECT_TRUE(is<reply::Expired>(reply));
+  EXPECT_TRUE(is<reply::Expired>(reply));
   EXPECT_TRUE(world.gives_or_calls_expired(match));
 }
 
@@ -209,11 +211,10 @@ TEST(Expiry, ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother) {
   world.restart(london, backup);
   world.run_for(5s);
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
 }
 
 TEST(Expiry, WhatWentJustBeforeAStopStaysGoneUnderALongerRetention) {
-  // The stop comes at several points of the period in which a relay writes down what has expired.
   for (Duration lead = 0s; lead < 12s; lead += 2s) {
     for (const std::size_t homes_up : {2, 5}) {
       SCOPED_TRACE(testing::Message() << lead / 1s << " s, " << homes_up << " homes");
@@ -227,16 +228,13 @@ TEST(Expiry, WhatWentJustBeforeAStopStaysGoneUnderALongerRetention) {
           world.run_until([&] { return world.machine(homes[0]).disk.copies().at(match).expired(); }, 40s));
       for (const RelayId home : homes) world.kill(home);
       world.rewrite_retention(0);
+      world.add_expired_through({homes[0]});
       world.start(homes[0]);
       for (std::size_t rank = 1; rank < homes_up; ++rank) world.restart(homes[rank], backup);
       world.run_for(3s);
       const std::size_t giving = world.relays_that_give(match);
-      if (homes_up == homes.size()) {
-        KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
-        EXPECT_TRUE(world.gives_or_calls_expired(match));
-      } else {
-        EXPECT_EQ(giving, 0U);
-      }
+      EXPECT_EQ(giving, 0U);
+      EXPECT_TRUE(homes_up < homes.size() || world.gives_or_calls_expired(match));
     }
   }
 }
@@ -252,7 +250,7 @@ TEST(Expiry, WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt) {
   for (const RelayId home : homes) world.start(home);
   ASSERT_TRUE(world.all_catch_up());
   const Reply reply = world.ask(world.any(), request::ReadResult{match});
-  KNOWN_BUG("F123") EXPECT_TRUE(is<reply::Expired>(reply));
+  EXPECT_TRUE(is<reply::Expired>(reply));
   EXPECT_TRUE(world.gives_or_calls_expired(match));
   EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
 }
@@ -281,7 +279,9 @@ TEST(Expiry, AFewSitesThatAreCutOffWithAShortRetentionCostTheOthersNothing) {
   world.restart(apart.back(), disk);
   world.run_for(5s);
   ASSERT_TRUE(world.machine(apart.back()).disk.copies().at(match).expired());
-  world.set_retention({});
+  // That relay alone asks for a line. This mesh never had the retention, so its `layout` is deleted instead.
+  world.rewrite_retention(0);
+  for (const RelayId id : all) EXPECT_FALSE(world.offer_mesh(id, id == apart.back()));
   for (const RelayId id : all) world.machine(id).out_of_reach.clear();
   world.run_for(30s);
   EXPECT_EQ(world.relays_that_give(match), all.size());
@@ -312,6 +312,44 @@ TEST(Expiry, CalendarsThatWereAheadCostNoResultThatIsSavedOnceTheyAreRight) {
   world.start(absent);
   EXPECT_FALSE(is<reply::Expired>(world.ask(absent, request::ReadResult{match})));
   world.run_for(30s);
+  EXPECT_EQ(world.relays_that_give(match), 5U);
+}
+
+TEST(Expiry, ALongerRetentionIsRefusedWithoutItsLineButNothingMoreExpires) {
+  Aging world;
+  const MatchId old = world.play();
+  world.age(1h);
+  world.set_retention(30s);
+  const MatchId young = world.play();
+  world.rewrite_retention(0);
+  for (const RelayId id : world.running())
+    EXPECT_THAT(world.offer_mesh(id).value_or(Refusal{}).why, testing::HasSubstr("expired_through = "));
+  world.add_expired_through(world.running());
+  world.run_for(2min);
+  for (const RelayId id : world.running()) EXPECT_FALSE(world.offer_mesh(id));
+  EXPECT_EQ(world.relays_that_give(old), 0U);
+  EXPECT_EQ(world.relays_that_give(young), 5U);
+  // Nor may the line go again.
+  auto without = std::make_shared<Mesh>(world.mesh());
+  without->expired_through_s = 0;
+  EXPECT_TRUE(world.machine(world.any()).plane->reload(without, {}, world.now()));
+}
+
+TEST(Expiry, TheLineEmptiesNothingAndInOneFileHidesNothing) {
+  Aging world;
+  const MatchId match = world.play();
+  world.age(1h);
+  auto mistaken = std::make_shared<Mesh>(world.mesh());
+  mistaken->expired_through_s = (world.now().time_since_epoch() + 30min) / 1s;
+  const auto take = [&](RelayId id) {
+    EXPECT_FALSE(world.machine(id).plane->reload(mistaken, world.machine(id).games, world.now()));
+    world.run_for(5s);
+  };
+  take(world.any());
+  EXPECT_EQ(world.relays_that_give(match), 5U);
+  std::ranges::for_each(world.running(), take);
+  EXPECT_EQ(world.relays_that_give(match), 0U);
+  world.set_retention({});
   EXPECT_EQ(world.relays_that_give(match), 5U);
 }
 

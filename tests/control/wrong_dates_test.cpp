@@ -1,5 +1,4 @@
 // Results that were given a wrong date, though most sites' calendars are right.
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -86,7 +85,10 @@ TEST_F(WrongDates, ThoseThatAnEarlierReleaseWroteOnTwoDisksOfFiveExpireNothing) 
     world.restart(home, upgraded);
   }
   const std::size_t expired = relays_that_call_it_expired();
-  KNOWN_BUG("K8") EXPECT_EQ(expired, 0U);
+  EXPECT_EQ(expired, 0U);
+  for (const RelayId home : homes) EXPECT_FALSE(world.machine(home).disk.copies().at(match).expired());
+  for (const RelayId home : homes) world.machine(home).calendar_error += kRetention;
+  EXPECT_EQ(relays_that_call_it_expired(), homes.size());
 }
 
 /// Two marks and three young copies again, but here the marks are right.

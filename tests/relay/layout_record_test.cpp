@@ -79,13 +79,38 @@ TEST_F(LayoutFile, ThatWasDeletedIsNotWrittenAgainForTheExpiryAlone) {
   writer.submit(lineage);
   ASSERT_TRUE(eventually([&] { return std::filesystem::exists(scratch_.path / "layout-written"); }));
   std::filesystem::remove(file);
-  lineage.expiry.possible_s = 1'790'000'000;
+  lineage.expiry = {1'790'000'000, 86'400};
   writer.submit(lineage);
   std::this_thread::sleep_for(300ms);
   EXPECT_TRUE(record_.is_deleted());
   lineage.current = Roster::of(sites_from(8));
   writer.submit(lineage);
   EXPECT_TRUE(eventually([&] { return record_.read(sites_from(8)) == lineage; }));
+}
+
+TEST_F(LayoutFile, RemembersWhichRelaysAreAway) {
+  Lineage lineage{Roster::of(sites_from(6))};
+  lineage.absences.counts = {{RelayId{2}, 4}, {RelayId{3}, 2}};
+  ASSERT_TRUE(record_.write(lineage));
+  EXPECT_EQ(record_.read(sites_from(6)), lineage);
+}
+
+/// As 0.5.0 wrote it.
+TEST_F(LayoutFile, WithNoRetentionAsksForTheLineOnlyIfThatWasLengthened) {
+  std::ofstream(scratch_.path / "layout")
+      << "layout 2 known whole\nexpired 1790000000\nroster 1\n1 a-1 a\nend\n";
+  Mesh mesh = sites_from(6);
+  const Expiry expiry = record_.read(mesh).expiry;
+  const std::int64_t now_s = 1'790'000'000 + 86'400 - 5;
+  mesh.retention_s = 86'400;
+  EXPECT_EQ(expiry.objection_to(mesh, now_s), std::nullopt);
+  for (const std::uint32_t longer_s : {0, 2 * 86'400}) {
+    mesh.retention_s = longer_s;
+    EXPECT_THAT(expiry.objection_to(mesh, now_s).value_or(""),
+                testing::EndsWith("expired_through = 1790000000"));
+  }
+  mesh.expired_through_s = 1'790'000'000;
+  EXPECT_EQ(expiry.objection_to(mesh, now_s), std::nullopt);
 }
 
 TEST_F(LayoutFile, CallsNoDiskWholeWhoseResultsWereCutToNothingOrWiped) {

@@ -68,7 +68,11 @@ class SqliteStore : public testing::Test {
   }
 
   void tidy(std::uint32_t retention_s) {
-    while (std::get<store::Tidied>(run(store::Tidy{retention_s})).more) {
+    for (store::Tidied tidied{true}; tidied.more;) {
+      tidied = std::get<store::Tidied>(run(store::Tidy{retention_s}));
+      std::vector<store::Job> jobs;
+      for (const MatchId& match : tidied.due) jobs.push_back({0, store::Expire{match}, now_s});
+      if (!jobs.empty()) store->execute(jobs);
     }
   }
 
@@ -199,6 +203,15 @@ store::Copy real_copy(std::uint64_t number) {
                                        .outcome = std::string(500, 'o')})};
 }
 
+std::set<MatchId> due_in(const std::vector<store::Outcome>& outcomes) {
+  std::set<MatchId> due;
+  for (const store::Outcome& outcome : outcomes) {
+    if (const auto* const tidied = std::get_if<store::Tidied>(&outcome.answer))
+      due.insert(tidied->due.begin(), tidied->due.end());
+  }
+  return due;
+}
+
 TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
   MemoryStore reference;
   std::mt19937_64 random(2);
@@ -243,6 +256,13 @@ TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
     for (store::Job& job : jobs) job = {0, some_task(), batch % 7 == 3 ? store::kUndated : now_s};
     const std::vector<store::Outcome> expected = reference.execute(jobs);
     const std::vector<store::Outcome> got = store->execute(jobs);
+    ASSERT_EQ(due_in(got), due_in(expected));
+    for (const MatchId& match : due_in(got)) {
+      const store::Task task =
+          random() % 8 != 0 ? store::Task(store::Expire{match}) : store::Redate{match, now_s};
+      reference.execute({{0, task, now_s}});
+      store->execute({{0, task, now_s}});
+    }
     for (std::size_t index = 0; index < jobs.size(); ++index) {
       ASSERT_EQ(flatten(got[index].answer), flatten(expected[index].answer)) << jobs[index].task.index();
       if (const auto* const page = std::get_if<EndingsPage>(&got[index].answer)) marks.push_back(page->end);
@@ -301,7 +321,7 @@ TEST_F(SqliteStore, OpensTheFirstReleasesFileWholeAndLogsItsEndings) {
   ASSERT_EQ(page.endings.size(), 3U);
   EXPECT_THAT(page.endings[0].reference, testing::StartsWith("released"));
   reopen();
-  run(store::Tidy{100});
+  tidy(100);
   EXPECT_TRUE(std::get<store::Copies>(run(store::Get{{before[0].match}})).copies.at(0).expired());
   EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 3U);
   EXPECT_FALSE(damaged);
@@ -328,7 +348,6 @@ TEST_F(SqliteStore, OpensTheSecondReleasesFileWholeAndGuardsItsDates) {
   EXPECT_TRUE(held(before[1].match).expired());
 }
 
-/// A copy that is emptied late is brought back by a longer retention.
 TEST_F(SqliteStore, EmptiesEachCopyInTheSecondThatItIsDue) {
   constexpr std::uint32_t kRetentionS = 86'400;
   const std::int64_t first_s = now_s;

@@ -162,7 +162,7 @@ std::vector<std::uint64_t> Custody::former_keys() const {
 
 Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
                                     const std::vector<std::uint64_t>& keys) const {
-  Legacy legacy{.known = lineage_.past == Past::kKnown, .expiry = lineage_.expiry};
+  Legacy legacy{.known = lineage_.past == Past::kKnown};
   for (const auto& [relay, count] : lineage_.absences.counts) {
     if (relay == asker || !lineage_.absences.is_present(relay)) legacy.absences.push_back({relay, count});
   }
@@ -181,7 +181,6 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 }
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
-  learn(legacy.expiry);
   for (const Absences::Entry& entry : legacy.absences) learn_absence(entry);
   if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
   // Otherwise the peer is about to forget it too.
@@ -255,14 +254,6 @@ std::vector<RelayId> Custody::homes_away_from(Slot slot) const {
   std::ranges::copy_if(homes_.of(slot), std::back_inserter(away),
                        [&](RelayId home) { return absences().is_away(home); });
   return away;
-}
-
-void Custody::note_expiry(std::int64_t date_s, std::int64_t horizon_s) {
-  if (date_s == store::kUndated) return;
-  lineage_.expiry.advance(date_s, horizon_s);
-  if (!lineage_.expiry.supersedes(expiry_written_, horizon_s)) return;
-  expiry_written_ = lineage_.expiry;
-  unwritten_ = true;
 }
 
 std::optional<Lineage> Custody::review() {

@@ -38,12 +38,11 @@ class Custody {
   struct Legacy {
     std::optional<Roster> former;  ///< One that the asker lacks.
     bool more = false;
-    bool known = false;       ///< Lineage::Past::kKnown.
-    bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
-    Expiry expiry{};
+    bool known = false;                       ///< Lineage::Past::kKnown.
+    bool met_before = false;                  ///< The asker has had an earlier run since the homes changed.
     std::vector<Absences::Entry> absences{};  ///< The asker's own, and of all that are not present.
 
-    void fields(auto& io) { io(former, more, known, met_before, expiry, absences); }
+    void fields(auto& io) { io(former, more, known, met_before, absences); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -85,9 +84,11 @@ class Custody {
   [[nodiscard]] bool may_have_stand_ins(Slot slot) const;
   [[nodiscard]] std::vector<RelayId> homes_away_from(Slot slot) const;
 
-  /// As Expiry::advance(). Any date may be store::kUndated.
-  void note_expiry(std::int64_t date_s, std::int64_t horizon_s);
-  void learn(const Expiry& expiry) { lineage_.expiry.merge(expiry); }
+  /// As Expiry::advance().
+  void note_expiry(std::int64_t date_s, std::uint32_t retention_s) {
+    unwritten_ |= lineage_.expiry.advance(date_s, retention_s);
+  }
+  void forget_expiry() { lineage_.expiry = {}; }
   [[nodiscard]] const Expiry& expiry() const { return lineage_.expiry; }
 
   /// Once a beat. Returns the lineage if it is to be written to disk.
@@ -157,7 +158,6 @@ class Custody {
   /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.
   enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
   bool unrecorded_ = lineage_.past != Lineage::Past::kKnown;  ///< At the start, and until note_slots().
-  Expiry expiry_written_ = lineage_.expiry;
   bool away_ = false;
   bool seen_absences_ = lineage_.absences.any();
   std::vector<RelayId> absence_news_;

@@ -1,34 +1,33 @@
 #include "control/custody/expiry.h"
 
+#include <fmt/format.h>
+
 namespace tw {
 namespace {
 
-/// Under a steady retention the date rises all the time, and is written down in such steps.
-constexpr std::int64_t kStepS = 5;
-/// So after a stop it may be this far behind, with the time that beacons and the disk take.
-constexpr std::int64_t kLagS = 2 * kStepS;
 /// Relays' calendars differ by less.
 constexpr std::int64_t kSlackS = 60;
 
 }  // namespace
 
-void Expiry::advance(std::int64_t date_s, std::int64_t horizon_s) {
+bool Expiry::advance(std::int64_t date_s, std::uint32_t agreed_retention_s) {
+  if (date_s == store::kUndated) return false;
+  const std::int64_t horizon_s = store::horizon_of(date_s, agreed_retention_s);
   // One in the future is from calendars that have since been put right.
-  if (possible_s > date_s + kSlackS) possible_s = store::kUndated;
-  possible_s = std::max(possible_s, horizon_s);
+  if (horizon_s <= through_s && through_s <= date_s + kSlackS) return false;
+  *this = {horizon_s, agreed_retention_s};
+  return true;
 }
 
-void Expiry::merge(const Expiry& other) {
-  possible_s = std::max(possible_s, other.possible_s);
-}
-
-bool Expiry::supersedes(const Expiry& written, std::int64_t horizon_s) const {
-  const bool lengthened = possible_s > horizon_s + kLagS;
-  return lengthened ? *this != written : std::abs(possible_s - written.possible_s) >= kStepS;
-}
-
-bool Expiry::may_cover(std::int64_t date_s) const {
-  return date_s > store::kUndated && date_s - kLagS <= possible_s;
+std::optional<std::string> Expiry::objection_to(const Mesh& next, std::int64_t date_s) const {
+  if (next.expired_through_s >= through_s) return std::nullopt;
+  const std::int64_t horizon_s = store::horizon_of(date_s, next.retention_s);
+  const bool as_short = retention_s != 0 ? next.retention_s <= retention_s : horizon_s + kSlackS >= through_s;
+  if (next.retention_s != 0 && (as_short || horizon_s >= through_s)) return std::nullopt;
+  return fmt::format(
+      "the retention is longer than it was, and a backup could bring expired results back. Put this line at "
+      "the top of the mesh file, or the highest that any relay asks for: expired_through = {}",
+      through_s);
 }
 
 }  // namespace tw

@@ -1,24 +1,22 @@
-// How far results may have expired, whatever the retention is now. Relays keep this on disk and pass it on.
-// It may be one relay's mistake, or another mesh's date, so it only makes a read wait for more homes.
+// How far results have expired. The mesh file says so for a retention that has been lengthened, since it
+// outlives every disk and backup. A relay notes what it has found due only to hold the file to that.
 #pragma once
 
 #include "control/results/store.h"
+#include "mesh/mesh.h"
 
 namespace tw {
 
 struct Expiry {
-  std::int64_t possible_s = store::kUndated;  ///< Some relay may have emptied results up to this date.
+  std::int64_t through_s = store::kUndated;  ///< This relay may have called results expired up to this date.
+  std::uint32_t retention_s = 0;             ///< Under which it last did. 0 if that was not recorded.
 
-  /// By the agreed calendar, `horizon_s` is due at `date_s`.
-  void advance(std::int64_t date_s, std::int64_t horizon_s);
-  void merge(const Expiry& other);
-  /// Whether the disk needs this in place of what it has.
-  [[nodiscard]] bool supersedes(const Expiry& written, std::int64_t horizon_s) const;
-
-  [[nodiscard]] bool may_cover(std::int64_t date_s) const;
+  /// By the agreed calendar and retention. Returns whether anything changed.
+  bool advance(std::int64_t date_s, std::uint32_t agreed_retention_s);
+  /// Why expired results could come back under `next`, if they could.
+  [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, std::int64_t date_s) const;
 
   bool operator==(const Expiry&) const = default;
-  void fields(auto& io) { io(possible_s); }
 };
 
 }  // namespace tw

@@ -32,14 +32,20 @@ std::int64_t length_of(std::uint32_t retention_s) {
 }  // namespace
 
 bool Calendar::Vote::is_like(const Vote& other) const {
-  return retention_s == other.retention_s && std::abs(offset_ms - other.offset_ms) < kJumpMs;
+  return terms == other.terms && std::abs(offset_ms - other.offset_ms) < kJumpMs;
 }
 
 Calendar::Vote Calendar::vote_of(const Reading& reading, Instant at) {
-  return {reading.calendar_ms - clock_ms(at), reading.retention_s};
+  return {reading.calendar_ms - clock_ms(at), reading.terms};
 }
 
-void Calendar::set_own(const Reading& reading, Instant now) {
+void Calendar::set_own(const Terms& terms, Instant now) {
+  terms_ = terms;
+  set_own(own(now).calendar_ms, now);
+}
+
+void Calendar::set_own(std::int64_t calendar_ms, Instant now) {
+  const Reading reading{calendar_ms, terms_};
   if (!is_readable(reading)) return;
   const Vote vote = vote_of(reading, now);
   const std::optional<Vote> before = std::exchange(own_, vote);
@@ -53,7 +59,7 @@ void Calendar::set_own(const Reading& reading, Instant now) {
 }
 
 Calendar::Reading Calendar::own(Instant now) const {
-  return own_ ? Reading{own_->offset_ms + clock_ms(now), own_->retention_s} : Reading{};
+  return own_ ? Reading{own_->offset_ms + clock_ms(now), own_->terms} : Reading{};
 }
 
 void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
@@ -98,12 +104,15 @@ std::optional<Calendar::Vote> Calendar::agree(const Poll& poll) const {
   if (!own_ || 2 * count <= electorate) return std::nullopt;
   std::vector<std::int64_t> offsets_ms;
   std::vector<std::int64_t> retentions_s;
+  std::vector<std::int64_t> expired_s;
   for (const Vote& vote : votes) {
     offsets_ms.push_back(vote.offset_ms);
-    retentions_s.push_back(length_of(vote.retention_s));
+    retentions_s.push_back(length_of(vote.terms.retention_s));
+    expired_s.push_back(vote.terms.expired_through_s);
   }
   std::ranges::sort(offsets_ms);
   std::ranges::sort(retentions_s);
+  std::ranges::sort(expired_s);
   // The median of all the sites may be any of these, by what the silent ones would say.
   const std::size_t last = electorate / 2;
   std::int64_t early = offsets_ms[count - 1 - last];
@@ -112,8 +121,11 @@ std::optional<Calendar::Vote> Calendar::agree(const Poll& poll) const {
   if (own_->offset_ms - early < kCloseMs && late - own_->offset_ms < kCloseMs) early = late = own_->offset_ms;
   // A date is the second in which a result was stored, and all of that second has to be old enough.
   const std::int64_t retention_s =
-      std::max(retentions_s[count / 2], length_of(own_->retention_s)) + (late - early) / 1000 + 1;
-  return Vote{late, static_cast<std::uint32_t>(retention_s < kForEver ? retention_s : 0)};
+      std::max(retentions_s[count / 2], length_of(terms_.retention_s)) + (late - early) / 1000 + 1;
+  return Vote{
+      late,
+      {static_cast<std::uint32_t>(retention_s < kForEver ? retention_s : 0), expired_s[count - 1 - last]},
+      expired_s[last]};
 }
 
 std::int64_t Calendar::date_s(Instant now) const {
@@ -121,9 +133,9 @@ std::int64_t Calendar::date_s(Instant now) const {
 }
 
 bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
-  const Reading ours = own(now);
-  return (!agreed_ || now < doubted_until_) &&
-         copy.is_due(store::horizon_of(ours.calendar_ms / 1000, ours.retention_s));
+  if (agreed_ && copy.is_due(agreed_->doubted_through_s)) return true;
+  const std::int64_t horizon_s = store::horizon_of(own(now).calendar_ms / 1000, terms_.retention_s);
+  return (!agreed_ || now < doubted_until_) && copy.is_due(std::max(horizon_s, terms_.expired_through_s));
 }
 
 Duration Calendar::error() const {

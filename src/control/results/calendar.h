@@ -12,16 +12,26 @@ namespace tw::control {
 
 class Calendar {
  public:
+  /// As in Mesh.
+  struct Terms {
+    std::uint32_t retention_s = 0;
+    std::int64_t expired_through_s = 0;
+
+    bool operator==(const Terms&) const = default;
+    void fields(auto& io) { io(retention_s, expired_through_s); }
+  };
+
   /// One relay's own view, as its beacons carry it.
   struct Reading {
     std::int64_t calendar_ms = 0;  ///< Since 1970. 0 if it has yet to read one.
-    std::uint32_t retention_s = 0;
+    Terms terms{};
 
-    void fields(auto& io) { io(calendar_ms, retention_s); }
+    void fields(auto& io) { io(calendar_ms, terms); }
   };
 
   /// If ours has jumped, the others' may have too, so there is no agreement until they are heard again.
-  void set_own(const Reading& reading, Instant now);
+  void set_own(std::int64_t calendar_ms, Instant now);
+  void set_own(const Terms& terms, Instant now);
   [[nodiscard]] Reading own(Instant now) const;
   void hear(RelayId from, const Reading& reading, Instant arrival);
   /// Another set of sites votes from now on.
@@ -36,11 +46,17 @@ class Calendar {
     return agreed_ ? std::optional(agreed_->offset_ms * 1000) : std::nullopt;
   }
   /// 0 is for ever. Never less than our own.
-  [[nodiscard]] std::uint32_t retention_s() const { return agreed_ ? agreed_->retention_s : 0; }
-  [[nodiscard]] bool has_expired(const store::Copy& copy, Instant now) const {
-    return copy.is_due(store::horizon_of(date_s(now), retention_s()));
+  [[nodiscard]] std::uint32_t retention_s() const { return agreed_ ? agreed_->terms.retention_s : 0; }
+  /// Copies up to this date are to be emptied.
+  [[nodiscard]] std::int64_t horizon_s(Instant now) const {
+    return store::horizon_of(date_s(now), retention_s());
   }
-  /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date.
+  /// Under this retention, or by most sites' word under an earlier one.
+  [[nodiscard]] bool has_expired(const store::Copy& copy, Instant now) const {
+    return agreed_ && copy.is_due(std::max(horizon_s(now), agreed_->terms.expired_through_s));
+  }
+  /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date. Or it has
+  /// if the silent sites say so.
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
   /// How far ours is ahead of the agreed one.
   [[nodiscard]] Duration error() const;
@@ -48,7 +64,9 @@ class Calendar {
  private:
   struct Vote {
     std::int64_t offset_ms = 0;  ///< From our monotonic clock to the calendar.
-    std::uint32_t retention_s = 0;
+    Terms terms{};
+    std::int64_t doubted_through_s =
+        0;  ///< Of an agreement: the latest `expired_through_s` that it could have.
 
     [[nodiscard]] bool is_like(const Vote& other) const;
   };
@@ -62,6 +80,7 @@ class Calendar {
   [[nodiscard]] Poll poll(const MeshView& view) const;
   [[nodiscard]] std::optional<Vote> agree(const Poll& poll) const;
 
+  Terms terms_;
   std::optional<Vote> own_;
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;

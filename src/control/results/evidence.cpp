@@ -75,8 +75,10 @@ void Evidence::weigh_copies(Summary& summary) const {
   std::map<std::uint64_t, std::size_t> on_homes;  // By Custody::party_of().
   for (const auto& [relay, tell] : told_) {
     if (tell.disk != Tell::Disk::kHeld) continue;
-    if (tell.copy.expired()) {
-      ++summary.expired;
+    if (tell.copy.expired() || tell.due || context_.calendar.has_expired(tell.copy, context_.now)) {
+      summary.emptied += tell.copy.expired() ? 1 : 0;
+      summary.due += tell.due ? 1 : 0;
+      summary.aged = true;
       continue;
     }
     summary.copy = &tell.copy;
@@ -84,7 +86,7 @@ void Evidence::weigh_copies(Summary& summary) const {
                      (context_.homes.includes(slot_, relay) &&
                       ++on_homes[context_.custody.party_of(tell.layout)] >= context_.homes.copies_needed());
   }
-  summary.saved |= summary.copy != nullptr && summary.expired > 0;
+  summary.saved |= summary.copy != nullptr && summary.aged;
 }
 
 /// Only homes can show that a result is not saved.
@@ -95,13 +97,21 @@ void Evidence::weigh_homes(Summary& summary) const {
   for (const RelayId home : homes) {
     summary.awaited += is_awaited(home) ? 1 : 0;
     const auto found = told_.find(home);
-    summary.silent += found == told_.end() || !found->second.has_read() ? 1 : 0;
     if (found == told_.end()) continue;
     absent += found->second.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += found->second.disk == Tell::Disk::kUnsure && vouched_.contains(home) ? 1 : 0;
   }
   if (summary.read == homes.size() && summary.copy == nullptr) absent += vouched;
   summary.unsaved = absent + context_.homes.copies_needed() > homes.size();
+}
+
+/// One home may be mistaken, but two that have emptied it outweigh a copy from an old disk. Until they have,
+/// it goes by the latest of its homes' dates, as in Tidying.
+bool Evidence::proves_expiry(const Summary& summary) const {
+  const std::size_t needed = context_.homes.copies_needed();
+  if (summary.emptied >= needed) return true;
+  return summary.emptied + summary.due >= needed && summary.copy == nullptr && summary.awaited == 0 &&
+         (is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty());
 }
 
 bool Evidence::is_in_steady_touch(const Relay& relay) const {

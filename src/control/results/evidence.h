@@ -12,15 +12,16 @@ class Evidence {
  public:
   /// Good until the next answer is added.
   struct Summary {
-    const store::Copy* copy = nullptr;
+    const store::Copy* copy = nullptr;  ///< One that is not due.
     bool saved = false;
     bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
     Duration silent_for = Duration::max();     ///< The least.
     std::size_t read = 0;                 ///< Homes that go by our mesh file, and could read their disks.
     std::size_t read_in_their_place = 0;  ///< Stand-ins that do, and could.
-    std::size_t expired = 0;              ///< Copies that have.
-    std::size_t silent = 0;               ///< Homes that have not said what their disks hold.
+    std::size_t emptied = 0;              ///< Copies that have been.
+    std::size_t due = 0;                  ///< Copies that are yet to be, as their holders say.
+    bool aged = false;                    ///< There is either, or one that is due as we say.
     std::size_t awaited = 0;              ///< Relays that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
@@ -34,6 +35,7 @@ class Evidence {
 
   [[nodiscard]] std::size_t answers() const { return told_.size(); }
   [[nodiscard]] Summary weigh() const;
+  [[nodiscard]] bool proves_expiry(const Summary& summary) const;
   /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.
   [[nodiscard]] bool proves_loss(const Summary& summary) const;
   /// Likewise, but enough only for the feed of endings, where a result overrides a loss.

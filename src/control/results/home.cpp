@@ -127,8 +127,7 @@ Tell Home::recall(const Ask& ask) const {
   Tell tell{.question = ask.question,
             .layout = context_.homes.layout(),
             .leading = leads_.whereabouts_of(ask.match) != nullptr,
-            .disputed = is_disputed(ask.match),
-            .expiry = context_.custody.expiry()};
+            .disputed = is_disputed(ask.match)};
   const auto entry = entries_.find(ask.match);
   // Of a match that is only from the disk we know nothing, until it has stayed silent.
   if (entry != entries_.end() && (!entry->second.whereabouts.seats.empty() || is_overdue(entry->second))) {
@@ -150,10 +149,9 @@ void Home::on(RelayId from, const Ask& ask) {
     if (found != nullptr && !found->copies.empty()) {
       tell.disk = Tell::Disk::kHeld;
       tell.copy = std::move(found->copies.front());
-      if (context_.calendar.has_expired(tell.copy, context_.now))
-        return expire_and_tell(from, std::move(tell));
+      tell.due = context_.calendar.has_expired(tell.copy, context_.now);
       // Others may have called it expired while we were away. It will be asked for again.
-      if (context_.calendar.may_have_expired(tell.copy, context_.now)) return;
+      if (!tell.due && context_.calendar.may_have_expired(tell.copy, context_.now)) return;
     } else if (found == nullptr) {
       tell.disk = Tell::Disk::kFailed;
     } else {
@@ -163,17 +161,6 @@ void Home::on(RelayId from, const Ask& ask) {
     if (tell.disk == Tell::Disk::kUnsure && sure == Certainty::kButForHomes)
       detours_.answer(from, Vouch{ask.question, ask.layout});
   });
-}
-
-/// Only once it is gone from the disk, or a longer retention could bring back what was called expired.
-void Home::expire_and_tell(RelayId asker, Tell tell) {
-  const MatchId match = tell.copy.match;
-  tell.copy = {match, {}, true};
-  context_.on_disk(store::Expire{match},
-                   [this, asker, tell = std::move(tell)](const store::Answer& answer) mutable {
-                     if (!std::holds_alternative<store::Done>(answer)) tell.disk = Tell::Disk::kFailed;
-                     detours_.answer(asker, tell);
-                   });
 }
 
 Home::Certainty Home::certainty(const Ask& ask) const {

@@ -60,7 +60,6 @@ class Home {
   /// Calls `then` once the disk has been tried, unless a write is under way already.
   void note_birth(Entry& entry, const MatchId& match, std::function<void()> then);
   void recall_unfinished();
-  void expire_and_tell(RelayId asker, Tell tell);
   [[nodiscard]] bool takes_result_of(const MatchId& match) const;
   [[nodiscard]] bool is_disputed(const MatchId& match) const;
   [[nodiscard]] Tell recall(const Ask& ask) const;

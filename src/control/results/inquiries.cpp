@@ -118,7 +118,6 @@ void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool
 void Inquiries::on(RelayId from, Tell tell) {
   const auto entry = open_.find(tell.question);
   if (entry == open_.end()) return;
-  context_.custody.learn(tell.expiry);
   entry->second.evidence->add(from, std::move(tell));
   judge(entry);
 }
@@ -170,25 +169,16 @@ void Inquiries::judge(Open::iterator entry) {
   const Evidence::Summary evidence = inquiry.evidence->weigh();
   const std::size_t needed = context_.homes.copies_needed();
 
-  // One home's calendar may be wrong, but two outweigh a copy from an old disk or under a longer retention.
-  if (evidence.expired >= needed) return finish(entry, reply::Expired{});
+  if (inquiry.evidence->proves_expiry(evidence)) return finish(entry, reply::Expired{});
   if (evidence.saved) {
     const std::int64_t stored_at_s = evidence.copy->stored_at_s;
     const std::int64_t date_s = context_.calendar.date_s(context_.now);
     const bool fresh = date_s != store::kUndated && date_s <= stored_at_s + 1;
-    const bool suspect = context_.custody.expiry().may_cover(stored_at_s);
-    // One home may be all that has a mark, or that can tell us what has expired.
-    const bool needs_all = suspect || !context_.custody.knows_the_past();
-    if (!fresh && (needs_all ? evidence.awaited > 0 : evidence.expired + evidence.awaited >= needed)) return;
-    if (suspect && evidence.expired + evidence.silent >= needed) {
-      if (evidence.awaited > 0) return;
-      return finish(entry, reply::Unavailable{"the result may have expired, and too few of its homes answer",
-                                              kRetryAfter});
-    }
+    if (!fresh && evidence.emptied + evidence.awaited >= needed) return;
     return read(entry, evidence.copy->result);
   }
   if (context_.now >= inquiry.started_at + kInquiryTimeMax) return give_up(entry, evidence);
-  if (evidence.expired > 0) return;
+  if (evidence.aged) return;
 
   const bool live = evidence.is_live();
   if (live && inquiry.purpose == Purpose::kSeek) {

@@ -126,7 +126,13 @@ struct Expire {
   MatchId match;
 };
 
-/// Tidied. Does a little of the work that can wait: dates the copies that have no date, empties those that
+/// Done, whether or not there is a copy. Gives it a later date.
+struct Redate {
+  MatchId match;
+  std::int64_t stored_at_s = kUndated;
+};
+
+/// Tidied. Does a little of the work that can wait: dates the copies that have no date, lists those that
 /// are older than the period, trims the log, and logs the endings of results from before there was one.
 struct Tidy {
   std::uint32_t retention_s = 0;  ///< 0 is for ever.
@@ -135,6 +141,7 @@ struct Tidy {
 
 struct Tidied {
   bool more = false;
+  std::vector<MatchId> due{};  ///< They are listed again later, until they are emptied or redated.
 };
 
 struct Done {};
@@ -182,7 +189,7 @@ struct Failed {
 };
 
 using Task = std::variant<Put, PutAll, DropTail, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished,
-                          ListUnfinished, LogEndings, ReadEndings, Expire, Tidy>;
+                          ListUnfinished, LogEndings, ReadEndings, Expire, Redate, Tidy>;
 using Answer = std::variant<Failed, Done, Copies, Unfinished, Summary, Ids, LogMark, EndingsPage, Tidied>;
 
 /// Whether it may need more room than it frees. A full disk refuses these, and does the rest.

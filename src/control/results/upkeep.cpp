@@ -6,9 +6,6 @@ namespace tw::control {
 namespace {
 
 constexpr Duration kCountPeriod = 1s;
-constexpr Duration kTidyPeriod = 1s;
-/// So that a disk is known to have failed before a result needs it.
-constexpr Duration kProbePeriod = 30s;
 /// The first round begins at the start, when damage is likeliest.
 constexpr Duration kScrubRoundPeriod = 1h;
 constexpr Duration kScrubTimePerResult = 200us;
@@ -23,8 +20,30 @@ void Upkeep::on(RelayId from, const Beacon& beacon, Instant arrival) {
 void Upkeep::mesh_changed() {
   context_.disks.mesh_changed();
   context_.calendar.mesh_changed();
-  context_.calendar.set_own({context_.calendar.own(context_.now).calendar_ms, context_.mesh->retention_s},
+  context_.calendar.set_own({context_.mesh->retention_s, context_.mesh->expired_through_s}, context_.now);
+}
+
+void Upkeep::note_expiry() {
+  context_.custody.note_expiry(context_.calendar.date_s(context_.now), context_.calendar.retention_s());
+}
+
+std::optional<Refusal> Upkeep::check_retention(const Mesh& next, bool given_up) {
+  note_expiry();
+  const std::int64_t date_s = context_.calendar.date_s(context_.now);
+  if (date_s != store::kUndated &&
+      next.expired_through_s > std::max(date_s, context_.mesh->expired_through_s))
+    return Refusal{"expired_through is in the future"};
+  const Expiry& expiry = context_.custody.expiry();
+  std::optional<std::string> objection = expiry.objection_to(next, date_s);
+  if (!objection) return std::nullopt;
+  if (given_up) {
+    context_.custody.forget_expiry();
+    return std::nullopt;
+  }
+  // Or results would go on expiring against the operator's wish, and the line would be stale when it came.
+  context_.calendar.set_own({next.retention_s, std::max(expiry.through_s, context_.mesh->expired_through_s)},
                             context_.now);
+  return Refusal{.why = std::move(*objection), .for_expiry = true};
 }
 
 Disks::State Upkeep::state() const {
@@ -37,9 +56,7 @@ void Upkeep::beat() {
   context_.time_disk();
   const bool jumped = context_.calendar.review(*watch_.view(), context_.now);
   if (context_.disks.hear(context_.self, state()) || jumped) watch_.tell_all();
-  const std::int64_t date_s = context_.calendar.date_s(context_.now);
-  context_.custody.note_expiry(date_s, store::horizon_of(date_s, context_.calendar.retention_s()));
-  if (context_.now >= tidy_at_) tidy();
+  note_expiry();
   if (busy_) return;
   if (context_.now >= count_at_) return take_stock();
   if (!to_scrub_.empty() && context_.now >= scrub_at_) scrub();
@@ -65,19 +82,6 @@ void Upkeep::take_stock() {
     for (const store::SlotDigest& held : summary->slots) to_scrub_.push_back(held.slot);
     scrub_gap_ =
         kScrubTimePerResult * static_cast<std::int64_t>(count_ / std::max<std::size_t>(1, to_scrub_.size()));
-  });
-}
-
-void Upkeep::tidy() {
-  tidy_at_ = kNever;
-  // A mesh that refuses matches writes nothing else, and would never see a disk recover. A full disk takes a
-  // probe, but no result.
-  const bool full = space_.low && space_.free_bytes == 0;
-  const bool probe = !full && (!context_.store_trouble().empty() || context_.now >= probe_at_);
-  if (probe) probe_at_ = context_.now + kProbePeriod;
-  context_.on_disk(store::Tidy{context_.calendar.retention_s(), probe}, [this](const store::Answer& answer) {
-    const auto* const tidied = std::get_if<store::Tidied>(&answer);
-    tidy_at_ = context_.now + (tidied != nullptr && tidied->more ? Duration{} : kTidyPeriod);
   });
 }
 

@@ -1,4 +1,4 @@
-// Looks after our disk: checks it for rot, has it empty what has expired, and tells the others how it is.
+// Looks after our disk: checks it for rot, keeps its calendar, and tells the others how it is.
 #pragma once
 
 #include "control/repair/repair.h"
@@ -12,16 +12,19 @@ class Upkeep {
       : context_(context), watch_(watch), repair_(repair) {}
 
   void on(RelayId from, const Beacon& beacon, Instant arrival);
+  /// As in ControlPlane::reload().
+  std::optional<Refusal> check_retention(const Mesh& next, bool given_up);
   void mesh_changed();
   void beat();
 
+  [[nodiscard]] bool is_disk_full() const { return space_.low && space_.free_bytes == 0; }
   /// As of the last second or so. Call it once the recordings' figures are in.
   void describe(reply::Status& status) const;
 
  private:
   [[nodiscard]] Disks::State state() const;
+  void note_expiry();
   void take_stock();
-  void tidy();
   void scrub();
 
   Context& context_;
@@ -33,8 +36,6 @@ class Upkeep {
   std::vector<Slot> to_scrub_;
   bool busy_ = false;  ///< Taking stock, or scrubbing.
   Instant count_at_ = kLongAgo;
-  Instant tidy_at_ = kLongAgo;
-  Instant probe_at_ = context_.now;
   Instant scrub_at_ = kLongAgo;
   Duration scrub_gap_{};
   Instant scrub_round_at_ = kLongAgo;
