@@ -9,6 +9,9 @@ inline step_down(s) {
     own_office(s).over = true;
     own_office(s).committed = 0;
     own_office(s).granted = 0;
+#if DRAINS
+    own_office(s).answered = 0;
+#endif
     for (i : 0 .. SEATS - 1) { own_office(s).acked[i] = 0 }
   :: else
   fi;
@@ -80,6 +83,9 @@ inline accept_append(s, e, count) {
   seats[s].voted = true; /* Or a loser could fetch the winner's change of seats, and win the epoch again. */
 #endif
   take_records(s, e, count);
+#if DRAINS
+  office(e).answered = office(e).answered | (is_in_office(e) && record(e, count).epoch == e -> bit_of(s) : 0);
+#endif
   if
   :: office(e).acked[s] < count && is_in_office(e) -> office(e).acked[s] = count
   :: else

@@ -19,6 +19,9 @@ hidden byte promise_4_window;
 hidden byte promise_4_order;
 hidden byte one_authority_per_epoch;
 hidden byte committed_logs_agree;
+hidden byte third_needs_no_standby;
+hidden byte drains_leave_a_quorum;
+hidden byte spare_is_not_needed;
 hidden byte goal_is_never_reached;
 
 #define check(number, name, condition) name = (ONLY != 0 && ONLY != number) || (condition); assert(name)

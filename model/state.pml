@@ -36,6 +36,18 @@
 #ifndef HEADS
 #define HEADS 0 /* 1 has a release name the last head that was published. */
 #endif
+#ifndef ANY_CHANGE
+#define ANY_CHANGE 0 /* 1 lets a change lead to any seats. With 0 it replaces or removes one. */
+#endif
+#ifndef BEQUESTS
+#define BEQUESTS 0 /* 1 lets a pair's authority die and leave the match to its standby, which costs a change. */
+#endif
+#ifndef DRAINS
+#define DRAINS 0 /* 1 lets an authority let seats go. */
+#endif
+#ifndef ROLL_CALLS
+#define ROLL_CALLS 0 /* 1 lets any seats die at once, after which one that is left calls the roll. */
+#endif
 #ifndef CANDIDATES
 #define CANDIDATES 31 /* One bit for each seat that may stand. */
 #endif
@@ -73,6 +85,10 @@ typedef Office {
   byte granted;      /* The seats whose support has not yet run out. */
   bool released;     /* The authority, or the watcher of its dead process, has said that nobody need wait. */
   byte published;    /* The head that a release names. */
+#if DRAINS
+  byte answered;     /* The seats that have accepted a record of this epoch. */
+  byte let_go;       /* Those that have been sent a dismissal, which may reach them at any later time. */
+#endif
   bool over
 }
 
@@ -92,6 +108,9 @@ Office offices[EPOCHS];
 Seat seats[SEATS];
 byte records_left = RECORDS;
 byte changes_left = CHANGES;
+unsigned gone : 5;     /* The seats that have died or left. */
+unsigned spare : 5;    /* The one that a roll call has found to be of no use. */
+unsigned bequests : 5; /* The epochs whose authorities have made one. */
 
 #define office(e) offices[(e) - 1]
 #define record(e, index) office(e).log[(index) - 1]

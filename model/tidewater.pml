@@ -4,6 +4,7 @@
 #include "promises.pml"
 #include "group.pml"
 #include "match.pml"
+#include "seating.pml"
 
 #define leads(s) (seats[s].role == AUTHORITY)
 #define is_member(s) (seats[s].length > 0 && has(last_record(s).members | last_record(s).former, s))
@@ -13,6 +14,7 @@
 #define HEIR_REWINDS (agreed_epoch == 2 && record(2, 2).head > 0 && record(2, 2).input == NONE && acknowledged == 1)
 #define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members | last_committed(3).former, 0))
 #define SMALLER_GROUP_SERVES (leads(1) && is_serving(1) && size(last_committed(1).members | last_committed(1).former) == 3)
+#define SOLE_HEIR_GROWS (bequests != 0 && leads(1) && is_serving(1) && last_committed(1).members == 6)
 
 /* Each option is one indivisible step. A seat that is dead, paused or cut off is one that is not chosen. */
 proctype seat(byte me) {
@@ -20,11 +22,12 @@ proctype seat(byte me) {
 end:
   do
   :: atomic {
+      !has(gone, me);
       if
       :: /* An append arrives. */
         choose(a, 1, EPOCHS);
         if
-        :: office(a).length > 0 && passes_fence(me, a) && !(leads(me) && seats[me].epoch == a) ->
+        :: office(a).length > 0 && !(spare != 0 && office(a).over) && passes_fence(me, a) && !(leads(me) && seats[me].epoch == a) ->
           choose(b, 1, office(a).length);
           d_step { accept_append(me, a, b) }
         :: else
@@ -54,7 +57,13 @@ end:
         d_step { renew_support(me) }
 
       :: seats[me].role == CANDIDATE && is_member(me) && is_quorum(seats[me].votes, last_record(me)) ->
-        d_step { take_office(me); resume(me); make_will(me) };
+        d_step {
+          check(5, spare_is_not_needed,
+                !is_quorum(~gone, last_record(me)) || is_quorum(~(gone | spare), last_record(me)));
+          take_office(me);
+          resume(me);
+          make_will(me)
+        };
         play(me, a)
 
       :: leads(me) && records_left > 0 ->
@@ -66,12 +75,48 @@ end:
         choose(a, own_office(me).committed + 1, seats[me].length);
         d_step { try_commit(me, a) }
 
-      :: leads(me) && changes_left > 0 && may_change_seats(me) ->
+      :: !ANY_CHANGE && leads(me) && changes_left > 0 && may_change_seats(me) ->
         choose(a, 0, SEATS - 1);
         d_step { change_seats(me, a) }
 
       :: leads(me) -> /* It hands off, or gives up, or its process dies and the watcher says so. */
         d_step { step_down(me) }
+
+#if ANY_CHANGE
+      :: leads(me) && changes_left > 0 && may_change_seats(me) ->
+        choose(a, 1, bit_of(SEATS) - 1);
+        d_step { change_to(me, a) }
+#endif
+
+#if BEQUESTS
+      :: leads(me) && bequeaths(me) ->
+        d_step { bequeath(me) }
+
+      :: !leads(me) && is_member(me) && is_pair(last_record(me)) && has_bequest(me) && has(CANDIDATES, me) &&
+         seats[me].epoch < EPOCHS && changes_left > 0 ->
+        d_step { inherit(me) };
+        play(me, a);
+        d_step { log_seats(me, bit_of(me), 0) } /* Before anything of its own has committed. */
+#endif
+
+#if DRAINS
+      :: leads(me) && may_change_seats(me) && last_record(me).former == 0 ->
+        choose(a, 0, SEATS - 1);
+        d_step { let_leave(me, a) }
+
+      :: !leads(me) ->
+        choose(a, 1, EPOCHS);
+        if
+        :: is_dismissed_by(me, a) -> d_step { leave(me) }
+        :: else
+        fi
+#endif
+
+#if ROLL_CALLS
+      :: spare == 0 && !leads(me) && seats[me].length > 0 ->
+        choose(a, 0, bit_of(SEATS) - 1);
+        d_step { call_roll(me, a) }
+#endif
 
 #ifdef NOTICE_OF_A_PAUSE
       :: leads(me) -> /* The watcher takes a paused process for a dead one. */

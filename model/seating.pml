@@ -1,0 +1,142 @@
+/* Changes to any seats, the rules for pairs, and the ways in which a seat goes for good. */
+
+#define is_pair(record) (record.former == 0 && size(record.members) == 2)
+#define seats_of(record) (record.members | record.former)
+
+#if defined(THIRD_NEEDS_BOTH)
+#define takes_one_step(record, next) false
+#elif defined(GROW_AT_ONCE)
+#define takes_one_step(record, next) ((record.members & ~(next)) == 0)
+#else
+#define takes_one_step(record, next) (is_pair(record) && size(next) == 3 && (record.members & ~(next)) == 0)
+#endif
+
+/* Sites, grades and the turns of drains only choose `next`. It may have a seat that was in the group before and
+ * has kept its log, as a benched one has. During a change it is the half to keep. */
+inline change_to(s, next) {
+  set = last_record(s).members;
+  if
+  :: last_record(s).former != 0 && has(next, s) && (next == set || next == last_record(s).former) ->
+    set = 0;
+    log_seats(s, next, set)
+  :: last_record(s).former == 0 && next != set ->
+    set = (takes_one_step(last_record(s), next) -> 0 : set);
+    log_seats(s, next, set);
+    check(5, third_needs_no_standby,
+          !is_pair(own_record(s, seats[s].length - 1)) || size(next) != 3 || size(seats_of(last_record(s))) != 3 ||
+          is_quorum((next & ~own_record(s, seats[s].length - 1).members) | bit_of(s), last_record(s)))
+  :: else
+  fi
+}
+
+inline log_seats(s, new_seats, former_seats) {
+  changes_left--;
+  append(s);
+  last_record(s).members = new_seats;
+  last_record(s).former = former_seats
+}
+
+/* It takes no further step. What it has sent is still on the network. */
+inline go(s) {
+  enter_epoch(s, 0);
+  seats[s].last_epoch = 0;
+  seats[s].length = 0;
+  gone = gone | bit_of(s)
+}
+
+/* Bequests. */
+
+#ifdef BEQUEST_OUTLIVES_PAIR
+#define bequeaths(s) is_pair(own_record(s, 1))
+#else
+#define bequeaths(s) (may_change_seats(s) && is_pair(last_record(s)))
+#endif
+
+inline bequeath(s) {
+  bequests = bequests | bit_of(seats[s].epoch);
+#ifdef BEQUEST_OF_THE_LIVING
+  step_down(s)
+#else
+  go(s)
+#endif
+}
+
+#if defined(HEIR_OF_SILENCE)
+#define has_bequest(s) true
+#elif defined(BEQUEST_NAMES_NO_EPOCH)
+#define has_bequest(s) (bequests != 0)
+#else
+#define has_bequest(s) has(bequests, seats[s].epoch)
+#endif
+
+/* It needs no vote. */
+inline inherit(s) {
+  stand(s);
+  take_office(s);
+  resume(s);
+  make_will(s)
+}
+
+/* A draining seat that nobody can replace is let go, and stays in the seating. */
+
+#ifdef LET_GO_ON_TRUST
+#define has_answered(s, other) true
+#else
+#define has_answered(s, other) has(own_office(s).answered, other)
+#endif
+
+#ifdef LET_GO_FORGETS
+#define is_counted_on(s, other) has_answered(s, other)
+#else
+#define is_counted_on(s, other) (has_answered(s, other) && !has(own_office(s).let_go, other))
+#endif
+
+inline let_leave(s, leaver) {
+  set = bit_of(s);
+  for (i : 0 .. SEATS - 1) { set = set | (i != leaver && is_counted_on(s, i) -> bit_of(i) : 0) }
+  if
+  :: leaver != s && has(last_record(s).members, leaver) && is_quorum(set, last_record(s)) ->
+    own_office(s).let_go = own_office(s).let_go | bit_of(leaver)
+  :: else
+  fi
+}
+
+/* A later authority may have let another seat go on the strength of this one. */
+#ifdef DISMISSAL_NEVER_STALE
+#define is_dismissed_by(s, e) has(office(e).let_go, s)
+#else
+#define is_dismissed_by(s, e) (has(office(e).let_go, s) && seats[s].last_epoch <= (e))
+#endif
+
+inline leave(s) {
+  go(s);
+  check(5, drains_leave_a_quorum, is_quorum(~gone, record(agreed_epoch, agreed_length)))
+}
+
+/* A roll call sees every seat at one instant, at which none leads or stands. One that it finds spare stays in
+ * the model, to show that it is of no use. */
+#ifdef ROLL_CALL_OF_ONE
+#define is_called(s, other) ((other) == (s))
+#else
+#define is_called(s, other) true
+#endif
+
+hidden byte called;
+hidden byte is_needed;
+inline call_roll(s, dead) {
+  is_needed = has(dead, s);
+  for (called : 0 .. SEATS - 1) {
+    set = 0;
+    for (i : 0 .. SEATS - 1) { set = set | (is_as_complete(called, i) -> bit_of(i) : 0) }
+    is_needed = is_needed || (seats[called].role != STANDBY && !has(dead, called));
+    is_needed = is_needed || (is_called(s, called) && seats[called].length > 0 &&
+                              has(seats_of(last_record(called)), s) && is_quorum(set & ~dead, last_record(called)))
+  }
+  for (called : 0 .. SEATS - 1) {
+    if
+    :: !is_needed && has(dead, called) -> go(called)
+    :: else
+    fi
+  }
+  spare = (is_needed -> 0 : bit_of(s))
+}
