@@ -25,3 +25,5 @@ outlive a site. A procedure that waits for `whole` would otherwise never end on 
 **Cost.** While a site is down, a neighbour's spare seat no longer covers the death of a single relay on its own site.
 
 **Tests.** `Whole.*` in `tests/stories/whole_test.cpp`. Both failed before the fix.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

@@ -29,3 +29,5 @@ Refusing to create a match on two seats would stop a mesh of three sites at ever
 **Tests.** In `APairOfSeats`, `OutlivesItsStandbyIfAThirdSiteIsInReach` and `OutlivesTheCrashOfItsAuthorityAndBecomesWhole` fail without their fixes, as does `PresumedLost.IsNotSaidOfAPair...`.
 `HasOneHistoryIfItsAuthorityDiesJustAfterSeatingAThird` and `IsNotResumedByAStandbyThatMissedAThirdSeat...` cut the standby off, under the auditor. They fail if the bequest is not cleared.
 `OutlivesTheSilentDeathOfItsAuthority` is expected to fail. The Spin model has neither the step from two seats to three nor the bequest.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

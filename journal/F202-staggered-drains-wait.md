@@ -22,3 +22,5 @@ Of gaps from 0 to 1,600 ms in steps of 25, with either relay first, 10 of 130 wa
 and a draining relay takes none. The later one would have to take seats while it drains, and an authority to count on a recruit that wants to leave. That changes who may be seated for every match, to end a wait that loses nothing, and was not built.
 
 **Tests.** `InVain.TwoRelaysThatDrainASecondApart...` failed before. `InVain.TwoRelaysThatAreEachNeededByAPair...` is expected to fail.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

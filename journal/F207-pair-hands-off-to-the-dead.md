@@ -13,3 +13,5 @@ The wait is in `HandoffPolicy::review`, around all the reasons. The move to a be
 lasts, since no third site is in reach there.
 
 **Test.** `APairOfSeats.IsNotHandedInADrainToAStandbyThatHasJustDied`, which failed before. The other reasons have no story of their own. One that cut the authority off from its only player never made it hand off, and was dropped.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

@@ -1,4 +1,4 @@
-# F226: a pair is lost if its authority crashes just after handing off (open)
+# F226: a pair is lost if its authority crashes just after handing off
 
 **Found by** the independent test of the fix for [F201](F201-pair-of-seats-lost.md). Its random run lost two matches so, and a script then lost 12 of 12.
 
@@ -10,3 +10,5 @@
 That is a new rule of safety, which the model does not cover.
 
 **Test.** `APairOfSeats.OutlivesTheCrashOfAnAuthorityThatHasJustHandedOff` is expected to fail.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

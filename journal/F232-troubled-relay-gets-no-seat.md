@@ -1,4 +1,4 @@
-# F232: a match stays on two seats after its troubled relay has restarted (open)
+# F232: a match stays on two seats after its troubled relay has restarted
 
 **Found by** the independent check of a record against every promise, in its case with large views.
 
@@ -9,3 +9,5 @@
 **No fix was tried.** The bar should apply to leading alone, or give way when a seat is lacking.
 
 **Test.** `Whole.ARelayThatWasLeftForItsTroubleIsSeatedSoonAfterARestartIfNoOtherCanBe` is expected to fail.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

@@ -45,3 +45,5 @@ That would trade a lost match, which promise 5 allows when two of three seats ar
 
 Since the fixes of [F201](F201-pair-of-seats-lost.md), a pair outlives more than three seats of which one has gone: its authority's crash, and its standby's death if the drained relay is back within 3 s.
 So a drain could shrink the group to a pair, and not leave a dead seat in it. That would narrow this bug and not end it, since the authority's silent death, which the test has, would still lose the match. It changes every drain in a mesh of three sites, and was not built.
+
+**Since then:** [three seats on three relays](three-seats-on-three-relays.md).

@@ -125,9 +125,10 @@ void check_creation(Case& c) {
   std::set<std::string> sites;
   for (const json& seat : seats) sites.insert(seat.at("site").get<std::string>());
   const size_t least = broke_as_it_was_born(c) ? 1 : calm ? c.seats() : c.match.sites.size() == 3 ? 1 : 2;
-  c.require("seats-on-distinct-sites", sites.size() == seats.size() && sites.size() >= least, [&] {
-    return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump());
-  });
+  const bool may_share = !calm && !json::parse(creation.body).at("whole").get<bool>();
+  c.require(
+      "seats-on-distinct-sites", (may_share || sites.size() == seats.size()) && sites.size() >= least,
+      [&] { return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump()); });
 }
 
 void check_answers(Case& c) {

@@ -97,7 +97,22 @@ void Parts::drain() {
   order_all(order::Drain{});
 }
 
+/// Our seats may be waiting for the restart of a relay that leaves before us, whose own have nowhere else to
+/// go.
+void Parts::review_relief() {
+  const MeshView& view = *watch.view();
+  const auto is_ahead = [&](const Relay& relay) {
+    return view.of(relay).up && view.drain_order(relay.id) < view.drain_order(context.self);
+  };
+  const bool relieves = !capacity_.is_empty(kLongAgo) && std::ranges::any_of(view.mesh->relays, is_ahead);
+  if (relieves == drain_order_.relieves) return;
+  drain_order_.relieves = relieves;
+  drain_began_at_ = context.now;
+  order_all(drain_order_);
+}
+
 void Parts::review_drain() {
+  review_relief();
   if (!capacity_.is_empty(drain_began_at_) || !births_.idle()) return;
   emptied_at_ = std::min(emptied_at_, context.now);
   const auto owes_a_show = [](const report::Load& load) { return load.counters.spectating.spools_owed > 0; };

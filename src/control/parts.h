@@ -55,6 +55,7 @@ class Parts {
   void publish();
   void order_all(const Order& order);
   void review_drain();
+  void review_relief();
   [[nodiscard]] reply::Status status() const;
 
   Capacity capacity_{context, watch};
@@ -86,7 +87,8 @@ class Parts {
   Instant started_at_;
   Instant beat_at_;
   Instant published_at_ = kLongAgo;
-  Instant drain_began_at_ = kNever;
+  order::Drain drain_order_;         ///< The last that the shards were given.
+  Instant drain_began_at_ = kNever;  ///< When they last stopped taking seats.
   Instant emptied_at_ = kNever;
 };
 

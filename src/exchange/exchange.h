@@ -73,7 +73,9 @@ struct Sighting {
 };
 
 /// Hand off every match, give up every seat, and take no more.
-struct Drain {};
+struct Drain {
+  bool relieves = false;  ///< But for now take those that another relay needs to be rid of, whose turn is first.
+};
 
 /// Try for a moment whether the relay's link carries so much more from this shard. Its Load tells.
 struct ProbeLink {

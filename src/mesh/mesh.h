@@ -50,6 +50,9 @@ struct Relay {
   }
 };
 
+/// The fewest seats that outlive the death of one.
+inline constexpr std::size_t kSeatsForFailover = 3;
+
 /// How many of so many sites a group uses. Four seats outlive no more deaths than three, and have more to
 /// suffer.
 constexpr std::size_t seats_on(std::size_t sites) {
@@ -110,9 +113,10 @@ struct RelayCondition {
   std::string own_site{};
 
   [[nodiscard]] bool well() const { return up && !draining; }
-  [[nodiscard]] bool can_host(const GameVersion& game) const {
-    return well() && (!games || std::ranges::count(*games, game) != 0);
+  [[nodiscard]] bool offers(const GameVersion& game) const {
+    return !games || std::ranges::count(*games, game) != 0;
   }
+  [[nodiscard]] bool can_host(const GameVersion& game) const { return well() && offers(game); }
 };
 
 /// Why the viewer should hand matches off.
@@ -144,6 +148,12 @@ struct MeshView {
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }
+  /// Relays leave in this order, which all see alike. Those that do not drain come last.
+  [[nodiscard]] std::tuple<bool, std::uint8_t, RelayId> drain_order(RelayId id) const {
+    const Relay* const relay = mesh->find(id);
+    if (relay == nullptr || !of(*relay).draining) return {true, 0, id};
+    return {false, of(*relay).drain_turn, id};
+  }
   /// How loads name a site.
   [[nodiscard]] RelayId first_at(SiteIndex site) const {
     return site_relays[site].empty() ? kNoRelay : site_relays[site].front()->id;

@@ -29,6 +29,10 @@ std::optional<RelayId> choose_standby(const Placing& placing) {
   return id_of(Placer(placing).new_standby());
 }
 
+std::optional<RelayId> choose_site_mate(const Placing& placing) {
+  return id_of(Placer(placing).site_mate());
+}
+
 std::vector<RelayId> rank_standbys(const Placing& placing) {
   return Placer(placing).ranking();
 }

@@ -18,7 +18,8 @@ struct Placing {
   std::span<const RelayId> standbys;  ///< Those that are well, and that mean to stay.
   std::span<const RelayId> avoid;     ///< Relays that lately refused or failed this match.
   Instant now;
-  bool lost_a_seat = false;  ///< So have many others, most likely, and they all choose at once.
+  bool lost_a_seat = false;     ///< So have many others, most likely, and they all choose at once.
+  RelayId relieves = kNoRelay;  ///< A draining relay. Those that leave after it may be chosen too.
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.
@@ -26,6 +27,9 @@ std::size_t group_size(const Mesh& mesh, const MatchSpec& spec);
 
 /// The relay for one more standby, on a site that neither we nor `standbys` use.
 std::optional<RelayId> choose_standby(const Placing& placing);
+
+/// The same on a site that the group uses already, the one with the fewest seats.
+std::optional<RelayId> choose_site_mate(const Placing& placing);
 
 /// The standbys in the order in which they should succeed us. If there are more than a whole group
 /// needs, the last is the one to let go.

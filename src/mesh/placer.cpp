@@ -45,7 +45,10 @@ bool Placer::clearly_better(SiteIndex site) const {
 
 bool Placer::usable(const Relay& relay) const {
   const RelayCondition& condition = view_.of(relay);
-  return condition.can_host(placing_.spec.game) && std::ranges::count(placing_.avoid, relay.id) == 0 &&
+  const bool stays =
+      !condition.draining || view_.drain_order(placing_.relieves) < view_.drain_order(relay.id);
+  return condition.up && stays && condition.offers(placing_.spec.game) &&
+         std::ranges::count(placing_.avoid, relay.id) == 0 &&
          is_within(placing_.spec.allowed_sites, view_, relay);
 }
 

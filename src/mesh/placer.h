@@ -48,6 +48,7 @@ class Placer {
         group_size_(group_size(mesh_, placing.spec)) {}
 
   [[nodiscard]] const Relay* new_standby() const { return standby_beside(kNoRelay, Need::kSeat); }
+  [[nodiscard]] const Relay* site_mate() const;
   [[nodiscard]] std::vector<RelayId> ranking() const;
   [[nodiscard]] const Relay* better_authority() const;
   [[nodiscard]] const Relay* better_standby() const;

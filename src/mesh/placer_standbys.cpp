@@ -197,7 +197,7 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   for_each_candidate(tolerated(least), [&](const Relay& relay, double /*cost*/) {
     SeatCount site;
     site.add(view_, relay.site);
-    const double mates = site.threads / relay.threads;
+    const double mates = std::max(site.threads / relay.threads, 1.0);
     const double time = race(relay, mates * (view_.of(relay).load.spare_millicores() + 1.0));
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
   });

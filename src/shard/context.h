@@ -25,6 +25,7 @@ struct ShardContext {
   FrameBodies::Scratch scratch{};
   ShardCounters counters{};
   bool draining = false;
+  bool relieves = false;           ///< See order::Drain.
   std::uint32_t last_ways_in = 0;  ///< See report::Load.
   bool readdressed = false;        ///< Some relay's public address has changed since the shard started.
   /// The last few mesh files after which some relay changed its site. A renaming may take several edits.

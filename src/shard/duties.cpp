@@ -41,7 +41,7 @@ void Authority::begin_serving(Instant now) {
   context_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
   announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);
   if (accession_ == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
-    membership_.avoid(predecessor_, now + timing::kAvoidTroubled);
+    membership_.note_troubled(predecessor_, now);
     handoff_.note_troubled_predecessor(now);
     unannounced_ = true;
   }
@@ -95,8 +95,7 @@ void Authority::revise_will() {
     will_.name(named, *context_.view);
   }
   // Where there can be no third seat, the heir would play on with one copy for as long as we are away.
-  if (group_.log().seating().is_pair())
-    will_.bequeath(leader_.may_change_seats() && group_size(context_.mesh(), charter_.spec) > 2);
+  will_.bequeath(membership_.lacks_a_third() && leader_.may_change_seats());
 }
 
 Whereabouts Authority::whereabouts() const {

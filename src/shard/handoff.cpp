@@ -22,19 +22,6 @@ bool is_losing(const Standby& standby) {
 }  // namespace
 
 std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration tenure, Duration behind) {
-  const std::optional<StepDown> decision = decide(moment, tenure, behind);
-  if (!decision || !group_.log().seating().is_pair()) {
-    decided_after_.reset();
-    return decision;
-  }
-  // A pair that is handed to a dead seat is lost, and support outlasts a death. So the heir must first take a
-  // record that is newer than the decision.
-  restless_ = true;
-  if (!decided_after_) decided_after_ = group_.log().last();
-  return leader_.find(*decision->heir)->held > *decided_after_ ? decision : std::nullopt;
-}
-
-std::optional<StepDown> HandoffPolicy::decide(const Moment& moment, Duration tenure, Duration behind) {
   now_ = moment.now;
   line_ = grade_line();
   losing_ = std::ranges::any_of(leader_.standbys(), is_losing);
@@ -43,21 +30,21 @@ std::optional<StepDown> HandoffPolicy::decide(const Moment& moment, Duration ten
   end_if_heirless(now_);
   const bool troubled = is_in_trouble(moment, behind) || referee_.cannot_run_game();
   const Ledger& ledger = referee_.ledger();
-  const bool passes_its_state =
-      context_.draining && ledger.diverged() && !referee_.aborted() && !ledger.outcome();
+  const bool passes_its_state = context_.draining && !membership_.lacks_a_third() && ledger.diverged() &&
+                                !referee_.aborted() && !ledger.outcome();
   if (const Standby* const seeded = standstill_.review(passes_its_state && !ledger.ending(), now_))
     return StepDown{Cause::kHandoff, seeded->id};
   restless_ = restless_ || referee_.stands_still();
   if (passes_its_state) return std::nullopt;
   // An heir must be able to win with the seats that it knows.
   if (!leader_.may_change_seats()) return std::nullopt;
-  // The heir may be dead, and then only we can find a third seat.
-  if (group_.log().seating().is_pair() && !leader_.has_lease()) return std::nullopt;
+  // A pair would be lost if either seat died during the handoff, so it takes its third first. Only an
+  // authority that cannot play has nothing to lose.
+  if (membership_.lacks_a_third() && !(referee_.needs_heir() && leader_.has_lease())) return std::nullopt;
 
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
-    if (!is_pressed(*best, now_) && !best->condition.leaving &&
-        (decided_after_ || context_.exodus.take_place()))
+    if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
       return StepDown{Cause::kTrouble, best->id};
   }
   const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);

@@ -51,8 +51,6 @@ class HandoffPolicy {
  private:
   enum class Line : std::uint8_t { kGood, kPoor, kBad };
 
-  /// Every decision names an heir.
-  [[nodiscard]] std::optional<StepDown> decide(const Moment& moment, Duration tenure, Duration behind);
   [[nodiscard]] Line grade_line() const;
   [[nodiscard]] bool is_line_stalling() const;
   [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
@@ -89,7 +87,6 @@ class HandoffPolicy {
   bool blames_players_lines_ = group_.blames_players_lines;
   Spell all_indirect_;
   Spell ready_to_go_;
-  std::optional<LogIndex> decided_after_;  ///< The log's end when a pair's authority decided to go.
 };
 
 }  // namespace tw

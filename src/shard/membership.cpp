@@ -8,12 +8,29 @@ bool Membership::is_heard(const Standby& standby) const {
   return standby.is_heard(heard_until_);
 }
 
-bool Membership::is_well(const Standby& standby) const {
-  // One that needs a courier would be lost with that relay too.
-  if (context_.egress.couriers.carries(standby.peer->peer())) return false;
+/// A group of five that was born with three does not grow by sharing sites.
+std::size_t Membership::least_size() const {
+  return full_size() < kSeatsForFailover ? 0 : std::clamp(seating().seats.size(), kSeatsForFailover, full_size());
+}
+
+Membership::Grade Membership::grade(const Standby& standby) const {
+  const PeerHealth& peer = *standby.peer;
+  const auto is_congested = [&] {
+    return (context_.egress.congested || peer.is_link_full() || peer.is_queued()) &&
+           heard_until_ - peer.heard_at() < timing::kPairIdleAfter && standby.asked > peer.restarted_at();
+  };
+  if (!is_heard(standby) && !is_congested()) return Grade::kSilent;
   const Relay* const relay = context_.mesh().find(standby.id.relay);
-  return is_heard(standby) && !standby.condition.leaving && !leader_.is_stuck(standby) && relay != nullptr &&
-         !relay->entry && charter_.spec.allows(context_.mesh().sites[relay->site].name);
+  if (leader_.is_stuck(standby) || relay == nullptr || relay->entry ||
+      !charter_.spec.allows(context_.mesh().sites[relay->site].name))
+    return Grade::kUnwanted;
+  if (standby.condition.leaving) return Grade::kLeaving;
+  if (context_.egress.couriers.carries(peer.peer())) return Grade::kCarried;
+  return is_heard(standby) ? Grade::kWell : Grade::kCongested;
+}
+
+bool Membership::is_welcome(const Standby& recruit) const {
+  return is_well(recruit) || (recruit.id.relay == relief_ && grade(recruit) == Grade::kLeaving);
 }
 
 bool Membership::is_counted_on(const Standby& standby) const {
@@ -21,7 +38,7 @@ bool Membership::is_counted_on(const Standby& standby) const {
 }
 
 bool Membership::is_ready(const Standby& recruit, Instant now) const {
-  return (is_well(recruit) || is_back(recruit)) && leader_.is_caught_up(recruit) &&
+  return (is_welcome(recruit) || is_back(recruit)) && leader_.is_caught_up(recruit) &&
          (recruit.condition.fit || !awaits_a_fit_seat(now));
 }
 
@@ -63,15 +80,17 @@ bool Membership::is_at_full_strength() const {
   return is_full(seating().seats) && (!seating().is_joint() || is_full(seating().former));
 }
 
-Placing Membership::placing(Instant now) {
+Placing Membership::placing(Instant now, Grade worst) {
   staying_.clear();
   for (const Standby& standby : leader_.standbys()) {
-    if (is_well(standby)) staying_.push_back(standby.id.relay);
+    if (standby.is_member() ? grade(standby) <= worst : is_welcome(standby)) staying_.push_back(standby.id.relay);
   }
   for (const Invitation& invitation : invitations_) staying_.push_back(invitation.relay);
   std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
   avoiding_.clear();
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
+  if (now >= troubled_.until) troubled_ = {};
+  if (troubled_.relay != kNoRelay) avoiding_.push_back(troubled_.relay);
   return {*context_.view, charter_.id, charter_.spec, staying_, avoiding_, now, !lost_.empty()};
 }
 
@@ -81,23 +100,16 @@ void Membership::review(const Moment& moment) {
   whole_ = whole_ && is_at_full_strength();
   if (!leader_.has_lease()) {
     // The fault may be ours. But a pair can have no other authority without our vote.
-    if (seating().is_pair() && full_size() > 2 && leader_.may_change_seats()) seek_a_third(now);
+    if (lacks_a_third() && leader_.may_change_seats()) seek_a_third(now);
     return;
   }
   if (now >= destination_.until) destination_ = {};
   if (awaits_a_fit_seat(now) && awaits_only_the_dead()) awaiting_until_ = kLongAgo;
   notice_losses(now);
 
-  const std::size_t invited = invitations_.size();
-  while (count_other_sites(placing(now).standbys) + 1 < full_size()) {
-    const std::optional<RelayId> relay = choose_standby(placing(now));
-    if (!relay) break;
-    invite(*relay, now);
-  }
-  // A fourth seat is not asked for until a fifth can be.
-  const std::size_t sites = count_other_sites(staying_) + 1;
-  if (seating().seats.size() <= seats_on(sites) && seats_on(sites) < sites && invitations_.size() > invited)
-    invitations_.pop_back();
+  seek_sites(now);
+  seek_site_mates(now);
+  seek_relief(now);
   if (awaits_a_fit_seat(now)) reinforce(now);
   send_invitations(now);
   if (leader_.may_change_seats()) seating().is_joint() ? finish_change(now) : begin_change(now);
@@ -107,9 +119,55 @@ void Membership::review(const Moment& moment) {
     return standby.is_member() && standby.answered && is_well(standby);
   }));
   const bool settled = leader_.may_change_seats() && !seating().is_joint();
-  if (settled && staying_.size() == sound) release_leavers(now);
+  if (settled && placing(now).standbys.size() == sound) release_leavers(now);
   whole_ = (whole_ || settled) && is_at_full_strength();
   busy_ = !settled || !std::ranges::all_of(standbys, &Standby::is_member);
+}
+
+void Membership::seek_sites(Instant now) {
+  const std::size_t invited = invitations_.size();
+  while (count_other_sites(placing(now).standbys) + 1 < full_size()) {
+    if (!invite_one(choose_standby, placing(now))) break;
+  }
+  // A fourth seat is not asked for until a fifth can be.
+  const std::size_t sites = count_other_sites(staying_) + 1;
+  if (seating().seats.size() <= seats_on(sites) && seats_on(sites) < sites && invitations_.size() > invited)
+    invitations_.pop_back();
+}
+
+/// With no further site in reach, a second relay of a site at least lets the match outlive any one relay.
+void Membership::seek_site_mates(Instant now) {
+  if (whole_) return;
+  const bool reaches_a_second_site = count_other_sites(placing(now, Grade::kLeaving).standbys) > 0;
+  for (;;) {
+    const Placing where = placing(now, Grade::kCarried);
+    const bool keeps_a_leaver = reaches_a_second_site && count_other_sites(where.standbys) == 0;
+    if (where.standbys.size() + (keeps_a_leaver ? 2 : 1) >= least_size() || !invite_one(choose_site_mate, where))
+      return;
+  }
+}
+
+/// Drains take turns. If the group's first relay to leave would leave no majority on two sites, one that leaves
+/// later takes a seat. Otherwise each might wait for the other's restart, in different matches.
+void Membership::seek_relief(Instant now) {
+  if (!context_.draining && lost_.empty()) return;
+  const MeshView& view = *context_.view;
+  RelayId first = view.self;
+  for (const Standby& standby : leader_.standbys()) {
+    if (standby.is_member() && grade(standby) == Grade::kLeaving &&
+        view.drain_order(standby.id.relay) < view.drain_order(first))
+      first = standby.id.relay;
+  }
+  if (full_size() == 1 || !view.of(*view.mesh->find(first)).draining) return;
+
+  Placing where = placing(now, Grade::kLeaving);
+  const bool leaves_a_majority = 2 * staying_.size() > seating().seats.size();  // With us, without the first.
+  std::erase(staying_, first);
+  if (leaves_a_majority && count_other_sites(staying_) > 0) return;
+  where.standbys = staying_;
+  where.relieves = first;
+  if (invite_one(choose_standby, where) || (!leaves_a_majority && least_size() > 0 && invite_one(choose_site_mate, where)))
+    relief_ = invitations_.back().relay;
 }
 
 void Membership::notice_losses(Instant now) {
@@ -120,7 +178,7 @@ void Membership::notice_losses(Instant now) {
   for (const Standby& standby : leader_.standbys()) {
     if (!standby.is_member()) {
       const bool is_awaited = (standby.id == benched_ && awaits_a_fit_seat(now)) || is_back(standby);
-      if (!(is_well(standby) || is_awaited) ||
+      if (!(is_welcome(standby) || is_awaited) ||
           now - std::max(recruited_, standby.seeding_at) > timing::kCatchUpMax)
         failed_recruit = standby.id;
     } else if (is_well(standby)) {
@@ -134,7 +192,7 @@ void Membership::notice_losses(Instant now) {
     }
   }
   if (failed_recruit) {
-    avoid(failed_recruit->relay, now + timing::kRetryAfter);
+    avoid(failed_recruit->relay, now);
     leader_.drop_recruit(*failed_recruit, now);
   }
   const auto is_removed = [&](SeatId id) { return !seating().has(id); };
@@ -142,12 +200,12 @@ void Membership::notice_losses(Instant now) {
   std::erase_if(released_, is_removed);
   std::erase_if(invitations_, [&](const Invitation& invitation) {
     if (heard_until_ < invitation.expires) return false;
-    avoid(invitation.relay, now + timing::kRetryAfter);
+    avoid(invitation.relay, now);
     return true;
   });
 }
 
-/// No relay can replace the seats that want to leave. As many may go as leave a majority behind, and they
+/// No relay can replace the seats that want to leave. As many may go as leave a majority on two sites, and they
 /// stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
 void Membership::release_leavers(Instant now) {
   if (now - short_since_ <= timing::kRetryAfter) return;
@@ -159,9 +217,7 @@ void Membership::release_leavers(Instant now) {
            is_heard(standby);
   });
   std::ranges::sort(leavers, {}, [&](const Standby& leaver) {
-    const Relay* const relay = context_.mesh().find(leaver.id.relay);
-    const std::uint8_t turn = relay != nullptr ? context_.view->of(*relay).drain_turn : 0;
-    return std::tuple{turn == 0, turn, leaver.id.relay};
+    return context_.view->drain_order(leaver.id.relay);
   });
   for (const Standby& leaver : leavers) {
     const bool released = Seating::is_in(released_, leaver.id);
@@ -174,27 +230,24 @@ void Membership::release_leavers(Instant now) {
               !context_.egress.couriers.carries(other->peer->peer()) && !other->peer->is_queued() &&
               heard_until_ - other->peer->heard_at() < timing::kMarginMin);
     };
-    if (!seating().is_quorum(stays)) continue;
+    const auto is_afar = [&](SeatId seat) { return !shares_site(seat.relay, group_.self().relay); };
+    const auto stays_afar = [&](SeatId seat) { return is_afar(seat) && stays(seat); };
+    const bool keeps_two_sites = !is_afar(leaver.id) || std::ranges::any_of(seating().seats, stays_afar);
+    if (!seating().is_quorum(stays) || !keeps_two_sites) continue;
     if (!released) released_.push_back(leaver.id);
     context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
   }
 }
 
-/// The other seat of a pair may be dead. A seat at a third site makes a quorum without it.
+/// The other seat of a pair may be dead. A third makes a quorum without it.
 void Membership::seek_a_third(Instant now) {
   notice_losses(now);
-  std::vector<SeatId> seats = seating().seats;
-  const RelayId other = seats[seats[0] == group_.self() ? 1 : 0].relay;
-  Placing where = placing(now);
-  staying_.push_back(other);
-  where.standbys = staying_;
-  if (count_other_sites(staying_) < 2) {
-    if (const std::optional<RelayId> relay = choose_standby(where)) invite(*relay, now);
-  }
+  const Placing where = placing(now, Grade::kSilent);
+  if (where.standbys.size() == 1 && !invite_one(choose_standby, where)) invite_one(choose_site_mate, where);
   send_invitations(now);
   for (const Standby& recruit : leader_.standbys()) {
-    const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, recruit.id.relay); };
-    if (recruit.is_member() || !is_ready(recruit, now) || std::ranges::any_of(seats, is_mate)) continue;
+    if (recruit.is_member() || !is_ready(recruit, now)) continue;
+    std::vector<SeatId> seats = seating().seats;
     seats.push_back(recruit.id);
     return leader_.change_seats(seats, now);
   }
@@ -241,6 +294,16 @@ void Membership::bench(SeatId silent, Instant now) {
   }
 }
 
+bool Membership::invite_one(Chooser& choose, Placing where) {
+  std::optional<RelayId> relay = choose(where);
+  if (!relay && troubled_.relay != kNoRelay) {
+    where.avoid = where.avoid.first(where.avoid.size() - 1);  // placing() puts it last.
+    relay = choose(where);
+  }
+  if (relay) invite(*relay, where.now);
+  return relay.has_value();
+}
+
 void Membership::invite(RelayId relay, Instant now) {
   invitations_.push_back({relay, now + timing::kAnswerMax + round_trip_to(*context_.view, relay)});
 }
@@ -262,28 +325,32 @@ void Membership::hear_reply(RelayId from, const between::Reply& reply, Instant n
       0)
     return;
   const SeatId seat{from, reply.seat};
-  if (!reply.accepted || seating().has(seat)) return avoid(from, now + timing::kRetryAfter);
+  if (!reply.accepted || seating().has(seat)) return avoid(from, now);
   leader_.recruit(seat, now);
   recruited_ = now;
   busy_ = true;
 }
 
-void Membership::avoid(RelayId relay, Instant until) {
-  avoided_.push_back({relay, until});
+void Membership::note_troubled(RelayId relay, Instant now) {
+  troubled_ = {relay, now + timing::kAvoidTroubled};
+}
+
+void Membership::avoid(RelayId relay, Instant now) {
+  avoided_.push_back({relay, now + timing::kRetryAfter});
   if (destination_.relay == relay) destination_ = {};
 }
 
 void Membership::begin_change(Instant now) {
   const std::span<const Standby> standbys = leader_.standbys();
   const auto recruits = std::ranges::count_if(standbys, [](const Standby& one) { return !one.is_member(); });
-  const auto ready = std::ranges::count_if(
-      standbys, [&](const Standby& one) { return !one.is_member() && is_ready(one, now); });
+  const auto is_ready_recruit = [&](const Standby& one) { return !one.is_member() && is_ready(one, now); };
+  const auto ready = std::ranges::count_if(standbys, is_ready_recruit);
   const std::size_t size = seating().seats.size();
   if (ready == 0 && (size <= full_size() || awaits_a_fit_seat(now))) return;
   // A group that grows takes its new seats together: half way, it might need more of them than at either end.
   if (size < full_size() && lost_.empty() && (ready < recruits || !invitations_.empty())) return;
   const bool awaits_a_fifth = size < full_size() && seats_on(size + ready) == size;
-  if (awaits_a_fifth && lost_.empty() && destination_.relay == kNoRelay) return;
+  if (awaits_a_fifth && spans(seating().seats, size) && destination_.relay == kNoRelay) return;
 
   const std::vector<SeatId> seats = best_seats(now);
   // While it is unknown who is alive, letting the wrong seat go could cost the majority.
@@ -294,9 +361,9 @@ void Membership::begin_change(Instant now) {
   if (!std::ranges::is_permutation(seats, seating().seats)) return leader_.change_seats(seats, now);
 
   // The members are better after all.
-  const auto spare = std::ranges::find(standbys, false, &Standby::is_member);
+  const auto spare = std::ranges::find_if(standbys, is_ready_recruit);
   if (spare == standbys.end()) return;
-  avoid(spare->id.relay, now + timing::kRetryAfter);
+  avoid(spare->id.relay, now);
   leader_.drop_recruit(spare->id, now);
 }
 
@@ -315,10 +382,16 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
   for (const Standby& standby : leader_.standbys()) {
     if (standby.is_member() || is_ready(standby, now)) standbys.push_back(&standby);
   }
+  const auto leaving_after = [&](const Standby& leaver) {
+    return std::ranges::count_if(leader_.standbys(), [&](const Standby& other) {
+      return context_.view->drain_order(leaver.id.relay) < context_.view->drain_order(other.id.relay);
+    });
+  };
   std::ranges::stable_sort(standbys, {}, [&](const Standby* standby) {
     return std::tuple{!is_back(*standby),
-                      !is_heard(*standby) || Seating::is_in(released_, standby->id),
-                      !is_well(*standby),
+                      grade(*standby) == Grade::kSilent || Seating::is_in(released_, standby->id),
+                      grade(*standby),
+                      standby->condition.leaving ? leaving_after(*standby) : 0,
                       !leader_.keeps_up(*standby),
                       standby->id.relay != destination_.relay,
                       std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
@@ -329,20 +402,26 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
                          shares_site(destination_.relay, group_.self().relay);
   std::vector<SeatId> seats;
   if (!displaced) seats.push_back(group_.self());
-  // Even a dead seat ranks above a site's second, for it keeps a place open for another site.
-  std::vector<SeatId> seconds;
-  for (const Standby* const standby : standbys) {
-    const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, standby->id.relay); };
-    if (std::ranges::none_of(seats, is_mate)) {
-      seats.push_back(standby->id);
-    } else if (standby->is_member()) {
-      seconds.push_back(standby->id);
+  const auto take = [&](std::size_t up_to, const auto& suits) {
+    for (const Standby* const standby : standbys) {
+      if (seats.size() < up_to && !Seating::is_in(seats, standby->id) && suits(*standby))
+        seats.push_back(standby->id);
     }
-  }
-  // Members that the mesh file has put on one site stay until they can be replaced.
-  for (const SeatId second : seconds) {
-    if (seats.size() < seating().seats.size()) seats.push_back(second);
-  }
+  };
+  const auto adds_a_site = [&](const Standby& standby) {
+    return std::ranges::none_of(seats, [&](SeatId seat) { return shares_site(seat.relay, standby.id.relay); });
+  };
+  const auto is_at_worst = [&](const Standby& standby, Grade worst) {
+    return !Seating::is_in(released_, standby.id) && grade(standby) <= worst;
+  };
+  const auto stays = [&](const Standby& one) { return !one.is_member() || is_at_worst(one, Grade::kCarried); };
+  take(full_size(), [&](const Standby& one) { return stays(one) && adds_a_site(one); });
+  // The result must be saved on two sites, so the last relay of the second has to wait.
+  take(2, [&](const Standby& one) { return is_at_worst(one, Grade::kLeaving) && adds_a_site(one); });
+  take(least_size(), stays);
+  // The rest keep their places until they can be replaced.
+  take(full_size(), adds_a_site);
+  take(seating().seats.size(), std::mem_fn(&Standby::is_member));
   seats.resize(seats_on(std::min(seats.size(), full_size())));
   return seats;
 }

@@ -22,9 +22,10 @@ class Membership {
   /// Takes at most one step toward the right seats.
   void review(const Moment& moment);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now);
-  void avoid(RelayId relay, Instant until);
+  /// The match has left this relay for its trouble. For a while it gets a seat only if no other can.
+  void note_troubled(RelayId relay, Instant now);
   [[nodiscard]] bool avoids(RelayId relay) const {
-    return std::ranges::count(avoided_, relay, &Timed::relay) != 0;
+    return relay == troubled_.relay || std::ranges::count(avoided_, relay, &Timed::relay) != 0;
   }
 
   /// Asks placement whether the match or a standby should move, and starts on it.
@@ -44,6 +45,8 @@ class Membership {
 
   /// The group has all its seats, each on a site of its own and holding the log, and that is committed.
   [[nodiscard]] bool whole() const { return whole_; }
+  /// It has two seats where it should have more. If the other dies, only this authority can save the match.
+  [[nodiscard]] bool lacks_a_third() const { return seating().is_pair() && full_size() >= kSeatsForFailover; }
   /// Something is under way, so every answer from a standby is worth a review.
   [[nodiscard]] bool busy() const { return busy_; }
 
@@ -57,11 +60,24 @@ class Membership {
     RelayId relay{};
     Instant until;
   };
+  /// What a standby is worth to the group, the best first. All but the first are replaced if they can be.
+  enum class Grade : std::uint8_t {
+    kWell,
+    kCongested,  ///< Its answers are overdue, but its shard is heard through a full link.
+    kCarried,   ///< Well, but for needing a courier, whose relay it would be cut off with.
+    kLeaving,   ///< Well, but for wanting to go.
+    kUnwanted,  ///< It may not stay, or is hopelessly behind.
+    kSilent,
+  };
+  using Chooser = std::optional<RelayId>(const Placing&);
 
   [[nodiscard]] const Seating& seating() const { return group_.log().seating(); }
   [[nodiscard]] std::size_t full_size() const { return group_size(context_.mesh(), charter_.spec); }
-  /// It is heard, means to stay, may stay, and is not hopelessly behind.
-  [[nodiscard]] bool is_well(const Standby& standby) const;
+  /// So many seats are kept on live relays even if they must share sites.
+  [[nodiscard]] std::size_t least_size() const;
+  [[nodiscard]] Grade grade(const Standby& standby) const;
+  [[nodiscard]] bool is_well(const Standby& standby) const { return grade(standby) == Grade::kWell; }
+  [[nodiscard]] bool is_welcome(const Standby& recruit) const;
   [[nodiscard]] bool is_ready(const Standby& recruit, Instant now) const;
   /// It was benched, and has come back with a right state.
   [[nodiscard]] bool is_back(const Standby& standby) const;
@@ -72,8 +88,14 @@ class Membership {
   [[nodiscard]] bool spans(const std::vector<SeatId>& seats, std::size_t sites) const;
   [[nodiscard]] bool is_at_full_strength() const;
   [[nodiscard]] bool awaits_only_the_dead() const;
-  /// Also lists the well standbys, recruits and invitations included, in `staying_`.
-  [[nodiscard]] Placing placing(Instant now);
+  /// Also lists its standbys in `staying_`: invitations, welcome recruits, and members no worse than `worst`.
+  [[nodiscard]] Placing placing(Instant now, Grade worst = Grade::kWell);
+  /// Invites the relay that `choose` names. False if there is none.
+  bool invite_one(Chooser& choose, Placing where);
+  void avoid(RelayId relay, Instant now);
+  void seek_sites(Instant now);
+  void seek_site_mates(Instant now);
+  void seek_relief(Instant now);
   void notice_losses(Instant now);
   void release_leavers(Instant now);
   void seek_a_third(Instant now);
@@ -98,7 +120,9 @@ class Membership {
   std::vector<SeatId> released_;  ///< Members that were sent a dismissal, which may reach them at any time.
   std::vector<Invitation> invitations_;
   std::vector<Timed> avoided_;
+  Timed troubled_;
   Timed destination_;
+  RelayId relief_ = kNoRelay;  ///< It was invited though it drains.
   Instant recruited_;
   Instant awaiting_until_ = kLongAgo;
   SeatId benched_;  ///< It was replaced while it was awaited, and may come back.

@@ -143,6 +143,7 @@ class Seat {
   bool reconsidering_ = false;
   bool copies_ = false;
   bool left_over_ = false;
+  bool relieves_ = context_.relieves;    ///< It may be seated though its relay drains.
   std::unique_ptr<RollCall> roll_call_;  ///< While it is orphaned.
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;

@@ -33,7 +33,7 @@ Duration Seat::silence(Instant now) const {
 }
 
 bool Seat::holds_up_drain(Instant now) const {
-  return state_.seeded() && !finished(now);
+  return (state_.seeded() || relieves_) && !finished(now);
 }
 
 bool Seat::finished(Instant now) const {

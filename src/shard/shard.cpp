@@ -139,7 +139,10 @@ void Shard::Parts::obey(Order order) {
                    spectators_.hear(sighting);
                  },
                  [&](const order::ProbeLink& probe) { governor_.probe_link(probe); },
-                 [&](const order::Drain& /*drain*/) { context_.draining = true; },
+                 [&](const order::Drain& drain) {
+                   context_.draining = true;
+                   context_.relieves = drain.relieves;
+                 },
                  [&](const order::Describe& question) { describe(question); },
              },
              order);
@@ -339,7 +342,7 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   std::shared_ptr<const Game> game = context_.game(invite.game);
   // The authority's mesh file may be older or newer than ours.
   const Relay& me = context_.view->me();
-  const bool may_sit = !context_.draining && !me.entry &&
+  const bool may_sit = (!context_.draining || context_.relieves) && !me.entry &&
                        context_.mesh().sites[me.site].name == invite.site &&
                        context_.egress.is_self(me.id, invite.match);
   LocalMatch* const local = game && may_sit ? matches_.find_or_add(invite.match) : nullptr;

@@ -1,5 +1,4 @@
 // Waits for something that would never have come.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -87,8 +86,7 @@ TEST(InVain, TwoRelaysThatAreEachNeededByAPairDoNotWaitForEachOther) {
     for (const Node relay : {Node{1}, Node{2}}) stage.machines[relay]->start();
     return std::ranges::none_of(stage.machines, &Machine::is_draining);
   };
-  const bool ended = stage.run_until(both_have_left, 10s);
-  KNOWN_BUG("F202") EXPECT_TRUE(ended);
+  EXPECT_TRUE(stage.run_until(both_have_left, 10s));
 }
 
 }  // namespace

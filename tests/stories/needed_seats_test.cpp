@@ -1,5 +1,4 @@
 // A seat that has heard nothing for long, and whose vote its match will yet need.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -17,8 +16,7 @@ TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
   const Node newcomer = replaced == 1 ? 2 : 1;
 
   fault::isolate(stage, kSleeper, 8s);
-  stage.run_for(1s);
-  fault::drain(stage, replaced, 1s);
+  fault::drain(stage, replaced, 6s);  // Any sooner, and it would come back to take the sleeper's seat.
   stage.run_for(6s);
   ASSERT_THAT(stage.roll(match).newest().seats, testing::Contains(stage.mesh->relays[newcomer].id));
   fault::isolate(stage, newcomer, 40s);
@@ -95,16 +93,17 @@ TEST(ANeededSeat, OutlastsSixMinutesInWhichOnlyTheShardsPortsAreCut) {
 }
 
 TEST(ANeededSeat, ThatNoSiteCanReplaceOutlastsItsRelaysRestart) {
-  Stage stage(prop_region({}, 3));
+  Layout layout = prop_region({}, 3);
+  layout.sites[1].relays = 2;
+  Stage stage(layout);
   const MatchId match = stage.open(stage.lobby(1));
   const Node authority = stage.seat(match, 0);
-  Machine& leaver = *stage.machines[stage.seat(match, 2)];
+  Machine& leaver = *stage.machines[3];
   leaver.drain();
   stage.run_until([&] { return !leaver.is_running(); }, 30s);
   fault::crash(stage, authority, kForGood);
   if (!leaver.is_running()) leaver.start();
-  const std::int64_t wait_ms = stage.longest_wait_ms(8s);
-  KNOWN_BUG("K3") EXPECT_LT(wait_ms, 5000);
+  EXPECT_LT(stage.longest_wait_ms(8s), 5000);
 }
 
 // After a stall, support lasts so long that a seat which has just died still seems to keep up.

@@ -1,7 +1,6 @@
 // A group that is called whole would outlive the loss of any one site.
 #include <set>
 
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -47,11 +46,7 @@ TEST(Whole, ARelayThatWasLeftForItsTroubleIsSeatedSoonAfterARestartIfNoOtherCanB
   ASSERT_NE(match.authority(), troubled);
   fault::crash(story, troubled, 100ms);
   ASSERT_TRUE(story.run_until([&] { return !match.roll().newest().whole; }, 1s));
-
-  const auto is_whole = [&] { return match.roll().newest().whole; };
-  const bool soon = story.run_until(is_whole, 2s);
-  KNOWN_BUG("F232") EXPECT_TRUE(soon);
-  EXPECT_TRUE(story.run_until(is_whole, 8s));
+  EXPECT_TRUE(story.run_until([&] { return match.roll().newest().whole; }, 2s));
 }
 
 TEST(Whole, AGroupOfFiveWithFourSitesUpHasThreeSeatsUntilTheFifthReturns) {

@@ -1,5 +1,7 @@
 #include "control/admission/births.h"
 
+#include <set>
+
 #include "mesh/placement.h"
 
 namespace tw::control {
@@ -25,15 +27,34 @@ constexpr Duration kWaitForDisks = 1s;
 /// An offer that waited through a pause of ours has gone elsewhere by now. If not, it will come again.
 constexpr Duration kOfferLife = 300ms;
 
+std::size_t count_sites(const Mesh& mesh, std::span<const RelayId> seats) {
+  std::set<SiteIndex> sites;
+  for (const RelayId seat : seats) {
+    if (const Relay* const relay = mesh.find(seat)) sites.insert(relay->site);
+  }
+  return sites.size();
+}
+
 }  // namespace
 
-std::size_t Births::sites_able_to_host(const MatchSpec& spec) const {
+bool Births::is_able_to_host(const Relay& relay, const MatchSpec& spec) const {
   const MeshView& view = *watch_.view();
-  return std::ranges::count_if(view.site_relays, [&](const std::vector<const Relay*>& relays) {
-    return std::ranges::any_of(relays, [&](const Relay* relay) {
-      return view.of(*relay).can_host(spec.game) && spec.allows(view.mesh->sites[relay->site].name);
-    });
+  return !relay.entry && view.of(relay).can_host(spec.game) && spec.allows(view.mesh->sites[relay.site].name);
+}
+
+std::size_t Births::sites_able_to_host(const MatchSpec& spec) const {
+  return std::ranges::count_if(watch_.view()->site_relays, [&](const std::vector<const Relay*>& relays) {
+    return std::ranges::any_of(relays, [&](const Relay* relay) { return is_able_to_host(*relay, spec); });
   });
+}
+
+bool Births::is_as_large_as_can_be(const Whereabouts& group, const MatchSpec& spec) const {
+  const Mesh& mesh = *watch_.view()->mesh;
+  const std::size_t sites = sites_able_to_host(spec);
+  const std::size_t relays =
+      std::ranges::count_if(mesh.relays, [&](const Relay& relay) { return is_able_to_host(relay, spec); });
+  return sites < group_size(mesh, spec) && count_sites(mesh, group.seats) >= seats_on(sites) &&
+         group.seats.size() >= std::min({relays, kSeatsForFailover, group_size(mesh, spec)});
 }
 
 /// A relay that is alone may be the one that is cut off. It could neither save a result nor be replaced.
@@ -170,13 +191,10 @@ void Births::review(const MatchId& match) {
   const bool overdue = age >= kBirthTimeMax && context_.now >= birth.seeding_until;
 
   const Whereabouts* const whereabouts = leads_.whereabouts_of(match);
-  const bool seated = whereabouts != nullptr && whereabouts->seats.size() >= seats_needed(birth.needs);
+  const bool seated =
+      whereabouts != nullptr && count_sites(*context_.mesh, whereabouts->seats) >= seats_needed(birth.needs);
   if (seated && (age >= kWaitForDisks ? leads_.is_known(match) : leads_.is_noted(match))) {
-    const auto as_large_as_can_be = [&] {
-      const std::size_t able = sites_able_to_host(birth.needs);
-      return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= seats_on(able);
-    };
-    if (whereabouts->whole || overdue || as_large_as_can_be())
+    if (whereabouts->whole || overdue || is_as_large_as_can_be(*whereabouts, birth.needs))
       conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
   } else if (overdue) {
     // Nobody will get its tickets, so this is what would become of it in a minute.

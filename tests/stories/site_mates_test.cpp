@@ -1,0 +1,121 @@
+// While a match can reach too few sites, a second relay of one of them holds a seat.
+#include <set>
+
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+/// Three sites, of which one has two relays. Matches are led from site "a", and site "c" has only one relay.
+struct FourRelays : Story {
+  static constexpr Node kLone = 3;
+
+  explicit FourRelays(std::size_t doubled_site) : Story(layout_with(doubled_site)) { run_for(2s); }
+
+  static Layout layout_with(std::size_t doubled_site) {
+    Layout four = region();
+    four.sites.resize(3);
+    four.sites[doubled_site].relays = 2;
+    return four;
+  }
+  static MatchPlan plan() {
+    MatchPlan pinned = wired(2);
+    pinned.pin = "a";
+    return pinned;
+  }
+
+  void expect_to_outlive(Fixture& match, Node victim) {
+    fault::crash(*this, victim, kForGood);
+    run_for(1s);
+    EXPECT_GT(during(1s, *match.players[0]).on_tick, 50U);
+  }
+};
+
+constexpr NodeSet kAllButTheLone = 0b0111;
+
+/// The doubled site, and the relay that dies.
+class ASiteMate : public testing::TestWithParam<std::tuple<std::size_t, Node>> {
+ protected:
+  FourRelays story_{std::get<0>(GetParam())};
+  Node victim_ = std::get<1>(GetParam());
+};
+INSTANTIATE_TEST_SUITE_P(, ASiteMate,
+                         testing::Combine(testing::Range<std::size_t>(0, 2), testing::Range<Node>(0, 3)));
+
+TEST_P(ASiteMate, TakesADrainingSeatSoThatTheMatchOutlivesAnyDeath) {
+  Fixture& match = story_.play(FourRelays::plan());
+  fault::drain(story_, FourRelays::kLone, kForGood);
+  ASSERT_TRUE(story_.run_until([&] { return !story_.machines[FourRelays::kLone]->is_running(); }, 5s));
+  story_.expect_to_outlive(match, victim_);
+  story_.conclude();
+}
+
+TEST_P(ASiteMate, IsSeatedBeforeTicketsAreGivenOut) {
+  fault::crash(story_, FourRelays::kLone, kForGood);
+  story_.run_for(3s);
+  Fixture& match = story_.host(FourRelays::plan());
+  for (int step = 0; step < 10000 && !match.is_created(); ++step) story_.run_for(1ms);
+  ASSERT_TRUE(match.is_created());
+  EXPECT_EQ(match.roll().newest().seats.size(), 3);
+  story_.expect_to_outlive(match, victim_);
+  story_.conclude();
+}
+
+TEST(SiteMates, AreNotCalledWholeAndPartWhenAThirdSiteReturns) {
+  for (const std::size_t doubled : {0U, 1U}) {
+    FourRelays story(doubled);
+    Fixture& match = story.play(FourRelays::plan());
+    fault::crash(story, FourRelays::kLone, 3s);
+    story.run_for(2900ms);
+    EXPECT_EQ(match.roll().nodes(), kAllButTheLone);
+    EXPECT_FALSE(match.roll().newest().whole);
+    ASSERT_TRUE(story.run_until([&] { return match.roll().newest().whole; }, 2s));
+    fault::crash(story, static_cast<Node>(doubled), kForGood);
+    story.expect_to_outlive(match, static_cast<Node>(doubled + 1));
+    story.conclude();
+  }
+}
+
+TEST(SiteMates, PartForAThirdSiteThoughTheGroupCannotHaveItsFive) {
+  Layout layout = region();
+  layout.seats = 5;
+  layout.sites[1].relays = 2;
+  Story story(layout);
+  story.run_for(2s);
+  fault::crash(story, 3, 7s);
+  for (const Node relay : {Node{4}, Node{5}}) fault::crash(story, relay, kForGood);
+  story.run_for(3s);
+  const Fixture& match = story.play(FourRelays::plan());
+  EXPECT_EQ(match.roll().nodes(), kAllButTheLone);
+  story.run_for(4s);
+  EXPECT_THAT(match.roll().nodes(), testing::AnyOf(0b1011, 0b1101));
+  story.conclude();
+}
+
+// A result is saved on two sites. Every match must keep the same relay, or none could leave.
+TEST(SiteMates, LetOnlyTheFirstOfTwoSitesDrain) {
+  FourRelays story(0);
+  for (int match = 0; match < 4; ++match) story.play(FourRelays::plan());
+  for (const Node relay : {Node{3}, Node{2}}) {
+    story.machines[relay]->drain();
+    story.run_for(100ms);
+  }
+  story.run_for(5s);
+  EXPECT_FALSE(story.machines[3]->is_running());
+  EXPECT_TRUE(story.machines[2]->is_running());
+  story.machines[3]->start();
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[2]->is_running(); }, 5s));
+}
+
+TEST(SiteMates, DoNotReplaceASeatThatACourierReaches) {
+  FourRelays story(1);
+  const Fixture& match = story.play(FourRelays::plan());
+  const NodeSet seated = match.roll().nodes();
+  fault::cut(story, 0, FourRelays::kLone, kForGood);
+  story.run_for(5s);
+  EXPECT_EQ(match.roll().nodes(), seated);
+  story.conclude();
+}
+
+}  // namespace
+}  // namespace tw::sim
