@@ -15,6 +15,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Some relays cannot hear a relay at {{ $labels.peer_site }}"}
 
+      - alert: TidewaterSeatsLacking
+        expr: tidewater_matches_lacking_a_seat > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} lacks a seat for {{ $value }} matches"}
+
       - alert: TidewaterTicksLate
         expr: rate(tidewater_late_ticks_total[5m]) / rate(tidewater_ticks_total[5m]) > 0.001
         for: 10m

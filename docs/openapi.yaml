@@ -537,7 +537,7 @@ components:
     Status:
       type: object
       required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, mesh_file, reloads, reload_refusal,
-                 leading, standing_by, slowed, link, results, threads, games, sites, peers, counters]
+                 leading, lacking_a_seat, standing_by, slowed, link, results, threads, games, sites, peers, counters]
       properties:
         token_scope: {enum: [read, matchmake, operate], description: That of the token that asked.}
         relay: {type: string}
@@ -560,6 +560,7 @@ components:
         unresolved_names: {type: array, items: {type: string}, description: The mesh file's DNS names whose last look-up failed.}
         leading: *count
         standing_by: *count
+        lacking_a_seat: *count
         slowed: *count
         link:
           type: object

@@ -59,6 +59,8 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("ready", "1 once it has heard from the mesh.", status.ready);
   out.gauge("draining", "1 while it hands its matches over.", status.draining);
   out.gauge("matches_leading", "Matches that it leads.", total(status, &report::Load::leading));
+  out.gauge("matches_lacking_a_seat", "Matches that it leads which have not been whole for 3 s.",
+            total(status, &report::Load::lacking_a_seat));
   out.gauge("matches_standing_by", "Matches that it stands by for.",
             total(status, &report::Load::standing_by));
   out.gauge("matches_slowed", "Matches sent fewer frames than ticks.", total(status, &report::Load::slowed));

@@ -187,6 +187,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"reload_refusal", context.reload_refusal},
           {"unresolved_names", context.unresolved_names},
           {"leading", total(status, &report::Load::leading)},
+          {"lacking_a_seat", total(status, &report::Load::lacking_a_seat)},
           {"standing_by", total(status, &report::Load::standing_by)},
           {"slowed", total(status, &report::Load::slowed)},
           {"link", link_json(LinkFigures(status))},

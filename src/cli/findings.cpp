@@ -102,6 +102,9 @@ void check_standby(const MeshFile& file, const Json& status, Findings& findings)
 }
 
 void check_complaints(const Json& status, Findings& findings) {
+  if (const int matches = status.value("lacking_a_seat", 0); matches > 0)
+    findings.insert(
+        fmt::format("{} lacks a seat for {} of the matches that it leads", name_of(status), matches));
   const auto refusal = status.at("reload_refusal").get<std::string>();
   if (!refusal.empty())
     findings.insert(fmt::format("{} refused its mesh file: {}", name_of(status), refusal));

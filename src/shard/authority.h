@@ -61,6 +61,7 @@ class Authority {
 
   /// The group is whole, and none of it is silent.
   [[nodiscard]] bool has_its_seats() const;
+  [[nodiscard]] bool lacks_a_seat() const { return !saved_at_ && membership_.lacks_a_seat(); }
   /// As of its last record, the gate lets no frame through until the record before that frame has committed.
   [[nodiscard]] bool holds_gate() const { return holds_gate_; }
   /// Nothing that a player or a standby can say would make it act before its next tick.

@@ -10,7 +10,8 @@ bool Membership::is_heard(const Standby& standby) const {
 
 /// A group of five that was born with three does not grow by sharing sites.
 std::size_t Membership::least_size() const {
-  return full_size() < kSeatsForFailover ? 0 : std::clamp(seating().seats.size(), kSeatsForFailover, full_size());
+  return full_size() < kSeatsForFailover ? 0
+                                         : std::clamp(seating().seats.size(), kSeatsForFailover, full_size());
 }
 
 Membership::Grade Membership::grade(const Standby& standby) const {
@@ -80,10 +81,15 @@ bool Membership::is_at_full_strength() const {
   return is_full(seating().seats) && (!seating().is_joint() || is_full(seating().former));
 }
 
+bool Membership::lacks_a_seat() const {
+  return !whole_ && heard_until_ - whole_at_ > timing::kSeatWaitMax;
+}
+
 Placing Membership::placing(Instant now, Grade worst) {
   staying_.clear();
   for (const Standby& standby : leader_.standbys()) {
-    if (standby.is_member() ? grade(standby) <= worst : is_welcome(standby)) staying_.push_back(standby.id.relay);
+    if (standby.is_member() ? grade(standby) <= worst : is_welcome(standby))
+      staying_.push_back(standby.id.relay);
   }
   for (const Invitation& invitation : invitations_) staying_.push_back(invitation.relay);
   std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
@@ -97,6 +103,7 @@ Placing Membership::placing(Instant now, Grade worst) {
 void Membership::review(const Moment& moment) {
   const Instant now = moment.now;
   heard_until_ = moment.heard_until;
+  if (whole_) whole_at_ = now;
   whole_ = whole_ && is_at_full_strength();
   if (!leader_.has_lease()) {
     // The fault may be ours. But a pair can have no other authority without our vote.
@@ -142,13 +149,14 @@ void Membership::seek_site_mates(Instant now) {
   for (;;) {
     const Placing where = placing(now, Grade::kCarried);
     const bool keeps_a_leaver = reaches_a_second_site && count_other_sites(where.standbys) == 0;
-    if (where.standbys.size() + (keeps_a_leaver ? 2 : 1) >= least_size() || !invite_one(choose_site_mate, where))
+    if (where.standbys.size() + (keeps_a_leaver ? 2 : 1) >= least_size() ||
+        !invite_one(choose_site_mate, where))
       return;
   }
 }
 
-/// Drains take turns. If the group's first relay to leave would leave no majority on two sites, one that leaves
-/// later takes a seat. Otherwise each might wait for the other's restart, in different matches.
+/// Drains take turns. If the group's first relay to leave would leave no majority on two sites, one that
+/// leaves later takes a seat. Otherwise each might wait for the other's restart, in different matches.
 void Membership::seek_relief(Instant now) {
   if (!context_.draining && lost_.empty()) return;
   const MeshView& view = *context_.view;
@@ -166,7 +174,8 @@ void Membership::seek_relief(Instant now) {
   if (leaves_a_majority && count_other_sites(staying_) > 0) return;
   where.standbys = staying_;
   where.relieves = first;
-  if (invite_one(choose_standby, where) || (!leaves_a_majority && least_size() > 0 && invite_one(choose_site_mate, where)))
+  if (invite_one(choose_standby, where) ||
+      (!leaves_a_majority && least_size() > 0 && invite_one(choose_site_mate, where)))
     relief_ = invitations_.back().relay;
 }
 
@@ -205,8 +214,8 @@ void Membership::notice_losses(Instant now) {
   });
 }
 
-/// No relay can replace the seats that want to leave. As many may go as leave a majority on two sites, and they
-/// stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
+/// No relay can replace the seats that want to leave. As many may go as leave a majority on two sites, and
+/// they stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
 void Membership::release_leavers(Instant now) {
   if (now - short_since_ <= timing::kRetryAfter) return;
   // Every match lets the same relay go first, or two that drain would each wait for the other. It must be the
@@ -216,9 +225,8 @@ void Membership::release_leavers(Instant now) {
     return standby.is_member() && (standby.condition.leaving || Seating::is_in(released_, standby.id)) &&
            is_heard(standby);
   });
-  std::ranges::sort(leavers, {}, [&](const Standby& leaver) {
-    return context_.view->drain_order(leaver.id.relay);
-  });
+  std::ranges::sort(leavers, {},
+                    [&](const Standby& leaver) { return context_.view->drain_order(leaver.id.relay); });
   for (const Standby& leaver : leavers) {
     const bool released = Seating::is_in(released_, leaver.id);
     const auto stays = [&](SeatId seat) {
@@ -409,12 +417,15 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
     }
   };
   const auto adds_a_site = [&](const Standby& standby) {
-    return std::ranges::none_of(seats, [&](SeatId seat) { return shares_site(seat.relay, standby.id.relay); });
+    return std::ranges::none_of(seats,
+                                [&](SeatId seat) { return shares_site(seat.relay, standby.id.relay); });
   };
   const auto is_at_worst = [&](const Standby& standby, Grade worst) {
     return !Seating::is_in(released_, standby.id) && grade(standby) <= worst;
   };
-  const auto stays = [&](const Standby& one) { return !one.is_member() || is_at_worst(one, Grade::kCarried); };
+  const auto stays = [&](const Standby& one) {
+    return !one.is_member() || is_at_worst(one, Grade::kCarried);
+  };
   take(full_size(), [&](const Standby& one) { return stays(one) && adds_a_site(one); });
   // The result must be saved on two sites, so the last relay of the second has to wait.
   take(2, [&](const Standby& one) { return is_at_worst(one, Grade::kLeaving) && adds_a_site(one); });

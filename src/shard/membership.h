@@ -17,7 +17,12 @@ class Membership {
   using Standby = Leader::Standby;
 
   Membership(ShardContext& context, const Charter& charter, const Group& group, Leader& leader, Instant now)
-      : context_(context), charter_(charter), group_(group), leader_(leader), heard_until_(now) {}
+      : context_(context),
+        charter_(charter),
+        group_(group),
+        leader_(leader),
+        heard_until_(now),
+        whole_at_(now) {}
 
   /// Takes at most one step toward the right seats.
   void review(const Moment& moment);
@@ -45,6 +50,8 @@ class Membership {
 
   /// The group has all its seats, each on a site of its own and holding the log, and that is committed.
   [[nodiscard]] bool whole() const { return whole_; }
+  /// It has not been whole for longer than it takes to fill a seat.
+  [[nodiscard]] bool lacks_a_seat() const;
   /// It has two seats where it should have more. If the other dies, only this authority can save the match.
   [[nodiscard]] bool lacks_a_third() const { return seating().is_pair() && full_size() >= kSeatsForFailover; }
   /// Something is under way, so every answer from a standby is worth a review.
@@ -64,9 +71,9 @@ class Membership {
   enum class Grade : std::uint8_t {
     kWell,
     kCongested,  ///< Its answers are overdue, but its shard is heard through a full link.
-    kCarried,   ///< Well, but for needing a courier, whose relay it would be cut off with.
-    kLeaving,   ///< Well, but for wanting to go.
-    kUnwanted,  ///< It may not stay, or is hopelessly behind.
+    kCarried,    ///< Well, but for needing a courier, whose relay it would be cut off with.
+    kLeaving,    ///< Well, but for wanting to go.
+    kUnwanted,   ///< It may not stay, or is hopelessly behind.
     kSilent,
   };
   using Chooser = std::optional<RelayId>(const Placing&);
@@ -113,6 +120,7 @@ class Membership {
   const Group& group_;
   Leader& leader_;
   Instant heard_until_;
+  Instant whole_at_;  ///< When the group last was, or else when this authority took office.
   bool whole_ = false;
   bool busy_ = true;
   std::vector<SeatId> lost_;      ///< Members that are silent or leaving.

@@ -55,6 +55,11 @@ TEST_F(FindingsTest, NamesARelayWithNoRoomOnce) {
   EXPECT_THAT(findings(), ElementsAre(HasSubstr("oslo-1 has no room")));
 }
 
+TEST_F(FindingsTest, NamesARelayWhoseMatchesLackASeat) {
+  statuses_[1].at("lacking_a_seat") = 7;
+  EXPECT_THAT(findings(), ElementsAre("oslo-1 lacks a seat for 7 of the matches that it leads"));
+}
+
 TEST_F(FindingsTest, TellsADeadRelayFromACutTrunk) {
   statuses_[0]["peers"][2]["up"] = false;
   EXPECT_THAT(findings(), ElementsAre("rome-1 is not heard by lima-1"));

@@ -66,6 +66,27 @@ TEST(Whole, AGroupOfFiveWithFourSitesUpHasThreeSeatsUntilTheFifthReturns) {
   story.conclude();
 }
 
+TEST(Whole, OperatorsAreToldOfALackingSeatOnlyIfItLasts) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  const Fixture& match = story.play(wired(2));
+  const auto lacking = [&] {
+    std::uint32_t sum = 0;
+    for (const report::Load& load : story.loads()) sum += load.lacking_a_seat;
+    return sum;
+  };
+  story.run_for(3s);
+  fault::crash(story, node_of(match.roll().newest().seats[1]), 6s);
+  story.run_for(1s);
+  ASSERT_FALSE(match.roll().newest().whole);
+  EXPECT_EQ(lacking(), 0);
+  story.run_for(3s);
+  EXPECT_EQ(lacking(), 1);
+  story.run_for(4s);
+  EXPECT_EQ(lacking(), 0);
+}
+
 TEST(Whole, IsNotSaidByAnAuthorityThatHearsNoStandby) {
   Layout layout = region();
   layout.sites.resize(3);
