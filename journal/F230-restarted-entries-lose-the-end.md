@@ -1,4 +1,4 @@
-# F230: a player whose entry relays all restart at the end lacks the final state (open)
+# F230: a player whose entry relays all restart at the end lacks the final state
 
 **Found by** the independent check of a record against every promise, in its case with private seats and restarts.
 
@@ -6,6 +6,11 @@
 
 **Cause,** by reading. A restarted entry relay has no route and asks the homes. Once the result is saved they name no seats, so nothing reaches the authority.
 
-**No fix was tried.** The homes would have to remember a saved match's seats for as long as they linger.
+**Fix.** A home keeps a match's last whereabouts for as long after its result came as the authority may linger. It tells them in a field of their own, so that nothing takes them for a sign of life.
+A relay that seeks the match for a player gets the route and then the result, and forwards as before.
 
-**No test** was written.
+**Not chosen.** The authority goes on sending the end down the player's last path, so a restarted entry relay could learn the way from those datagrams. That is one line, but does nothing for a player who comes back by another relay.
+
+**Left.** A seek ends with the first answers that prove the save. If those homes have restarted too, they know no seats.
+
+**Test.** `Entries.BringTheFinalStateThoughAllRestartAsTheMatchEnds`.

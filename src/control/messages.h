@@ -198,11 +198,12 @@ struct Tell {
   /// A seat or a home of the match is up, and goes by another layout. Its news may be going elsewhere.
   bool disputed = false;
   bool due = false;  ///< The copy has expired by its own date, and has not been emptied.
+  std::optional<Whereabouts> lingering{};  ///< As they were at the save, while the seats may still be there.
 
   [[nodiscard]] bool has_read() const { return disk != Disk::kReading && disk != Disk::kFailed; }
 
   void fields(auto& io) {
-    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, due);
+    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, due, lingering);
   }
 };
 

@@ -70,11 +70,14 @@ struct SeatCopy {
 struct Sighting {
   MatchId match;
   std::variant<Whereabouts, down::Closed> answer;
+  /// A saved match's seats, while they may still have its final state for a player.
+  std::optional<Whereabouts> lingering{};
 };
 
 /// Hand off every match, give up every seat, and take no more.
 struct Drain {
-  bool relieves = false;  ///< But for now take those that another relay needs to be rid of, whose turn is first.
+  bool relieves =
+      false;  ///< But for now take those that another relay needs to be rid of, whose turn is first.
 };
 
 /// Try for a moment whether the relay's link carries so much more from this shard. Its Load tells.
@@ -130,6 +133,9 @@ namespace report {
 
 inline constexpr Duration kRefreshPeriod = 5s;
 inline constexpr Duration kLoadPeriod = 100ms;
+/// A saved match's authority waits this long for a player who is present and lacks some of the end. After
+/// that the result has to do, or one client could hold a match's seats, and a drain, for ever.
+inline constexpr Duration kLingerMax = 30s;
 
 /// When an authority begins to serve, whenever its Whereabouts change but for `head`, and at least
 /// every kRefreshPeriod until the result is saved.
@@ -259,7 +265,7 @@ struct Load {
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t lacking_a_seat = 0;  ///< Of those that it leads: see Membership::lacks_a_seat().
-  std::uint32_t last_ways_in = 0;  ///< While an entry relay drains: links whose players may have no other.
+  std::uint32_t last_ways_in = 0;    ///< While an entry relay drains: links whose players may have no other.
   Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
   std::vector<GameLoad> games;

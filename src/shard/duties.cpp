@@ -18,9 +18,6 @@ constexpr std::size_t kOneBurstBytes = 64 << 10;
 
 constexpr Duration kLingerMin = 300ms;
 constexpr Duration kLingerWhileHeard = 3s;
-/// For a player who is present and lacks some of the end. After that the result has to do, or one client
-/// could hold a match's seats, and a drain, for ever.
-constexpr Duration kLingerMax = 30s;
 
 /// The mean over its recruits, or nothing unless a snapshot is on its way.
 std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
@@ -138,7 +135,7 @@ void Authority::see_to_the_end(Instant now) {
       sessions_.tell_end(now, time_for_views(context_.host.now()));
     }
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
-    done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? kLingerMax
+    done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? report::kLingerMax
                                 : listened_to               ? kLingerWhileHeard
                                                             : kLingerMin);
   } else if (now >= next_finished_) {

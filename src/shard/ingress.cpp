@@ -439,6 +439,7 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
     for (Link* const link : local->links) tell(*link, route);
     return;
   }
+  if (sighting.lingering && !local->seat) relay_sighting({sighting.match, *sighting.lingering});
   const auto& closed = std::get<down::Closed>(sighting.answer);
   // The homes only presume, and while a seat waits for its majority the match may yet go on.
   if (local->seat && closed.why != down::Closed::Why::kSaved) return;

@@ -46,6 +46,21 @@ TEST(Entries, HoldNoSeatAndTheMatchStaysPut) {
   EXPECT_TRUE(story.run_until([&] { return match.players[0]->experience().closed == TW_CLOSE_SAVED; }, 5s));
 }
 
+TEST(Entries, BringTheFinalStateThoughAllRestartAsTheMatchEnds) {
+  for (const Duration down_for : {100ms, 1000ms}) {
+    SCOPED_TRACE(to_ms(down_for));
+    Story story(with_entries());
+    forbid_direct_paths(story);
+    Fixture& match = story.play(entering(2));
+    for (const Node entry : {kNearEntry, kFarEntry}) fault::crash(story, entry, down_for);
+    match.end();
+    for (const auto& player : match.players) {
+      EXPECT_TRUE(story.run_until([&] { return player->experience().closed == TW_CLOSE_SAVED; }, 8s));
+      EXPECT_TRUE(player->experience().saw_final);
+    }
+  }
+}
+
 TEST(Entries, CarryPlayersThroughEachKindOfLossWithinASecond) {
   enum class Loss : std::uint8_t { kAuthority, kDrain, kEntry, kSite };
   for (const Loss loss : {Loss::kAuthority, Loss::kDrain, Loss::kEntry, Loss::kSite}) {

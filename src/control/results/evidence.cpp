@@ -50,6 +50,14 @@ bool Evidence::is_majority(std::size_t homes) const {
   return 2 * homes > context_.homes.of(slot_).size();
 }
 
+std::optional<Whereabouts> Evidence::lingering() const {
+  std::optional<Whereabouts> newest;
+  for (const auto& [home, tell] : told_) {
+    if (tell.lingering && (!newest || newest->epoch < tell.lingering->epoch)) newest = tell.lingering;
+  }
+  return newest;
+}
+
 Evidence::Summary Evidence::weigh() const {
   Summary summary;
   for (const auto& [relay, tell] : told_) {

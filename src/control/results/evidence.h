@@ -36,6 +36,8 @@ class Evidence {
   [[nodiscard]] std::size_t answers() const { return told_.size(); }
   [[nodiscard]] Summary weigh() const;
   [[nodiscard]] bool proves_expiry(const Summary& summary) const;
+  /// The newest Tell::lingering.
+  [[nodiscard]] std::optional<Whereabouts> lingering() const;
   /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.
   [[nodiscard]] bool proves_loss(const Summary& summary) const;
   /// Likewise, but enough only for the feed of endings, where a result overrides a loss.

@@ -105,7 +105,8 @@ void Home::keep(RelayId from, store::Put keep) {
                [this, match, from, layout = context_.homes.layout()](const store::Answer& answer) {
                  writing_.erase({match, from});
                  if (!std::holds_alternative<store::Done>(answer)) return;
-                 entries_.erase(match);
+                 if (auto saved = entries_.extract(match))
+                   lingering_[match] = {std::move(saved.mapped().whereabouts), context_.now};
                  detours_.answer(from, Kept{match, layout, context_.custody.homes_away_from(slot_of(match))});
                });
 }
@@ -134,6 +135,8 @@ Tell Home::recall(const Ask& ask) const {
     tell.whereabouts = entry->second.whereabouts;
     tell.silent_ms = static_cast<std::uint32_t>(to_ms(context_.now - entry->second.refreshed_at));
   }
+  if (const auto saved = lingering_.find(ask.match); saved != lingering_.end() && may_linger(saved->second))
+    tell.lingering = saved->second.whereabouts;
   return tell;
 }
 
@@ -175,6 +178,7 @@ void Home::beat() {
   if (context_.now >= recall_at_) recall_unfinished();
   if (context_.now < swept_at_ + kSweepPeriod) return;
   swept_at_ = context_.now;
+  std::erase_if(lingering_, [&](const auto& saved) { return !may_linger(saved.second); });
   const Duration life = entries_.size() > kEntriesMax / 2 ? 2 * kLostAfter : kLostRemembered;
   std::size_t forgotten = 0;
   for (auto next = entries_.begin(); next != entries_.end() && forgotten < kForgottenPerSweepMax;) {

@@ -59,6 +59,9 @@ class Home {
   }
   /// Calls `then` once the disk has been tried, unless a write is under way already.
   void note_birth(Entry& entry, const MatchId& match, std::function<void()> then);
+  [[nodiscard]] bool may_linger(const Entry& saved) const {
+    return context_.now < saved.refreshed_at + report::kLingerMax;
+  }
   void recall_unfinished();
   [[nodiscard]] bool takes_result_of(const MatchId& match) const;
   [[nodiscard]] bool is_disputed(const MatchId& match) const;
@@ -73,6 +76,7 @@ class Home {
   std::map<MatchId, Entry>
       entries_;  ///< One leaves only when its result is on the disk, or long after it was lost.
   std::set<std::pair<MatchId, RelayId>> writing_;  ///< So that repeats do not bury a slow disk.
+  std::map<MatchId, Entry> lingering_;  ///< Those whose results have lately come, refreshed just then.
   Instant swept_at_ = kLongAgo;
   Instant recall_at_ = kLongAgo;
 };

@@ -317,7 +317,7 @@ void Inquiries::finish(Open::iterator entry, Reply reply) {
   } else if (inquiry.purpose != Purpose::kSeek) {
     context_.host.reply(inquiry.id, std::move(reply));
   } else if (std::optional<down::Closed> closed = closure_in(reply)) {
-    tell_seekers({inquiry.match, std::move(*closed)});
+    tell_seekers({inquiry.match, std::move(*closed), inquiry.evidence->lingering()});
   }
   close(entry);
 }
