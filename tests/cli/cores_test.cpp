@@ -7,6 +7,7 @@ namespace {
 
 TEST_F(Program, EightThreadsOnOneCpuHaveLessThanACoreToSpare) {
   file_.relays.resize(1);
+  file_.sites = {file_.relays.front().site};
   RelayEntry& relay = file_.relays.front();
   relay.threads = 8;
   relay.address.port = ports_.udp(relay.threads + 1);
