@@ -35,6 +35,7 @@ add_subdirectory(src/config)
 add_subdirectory(src/api)
 add_subdirectory(src/store)
 add_subdirectory(src/net)
+add_subdirectory(src/game_host)
 add_subdirectory(src/relay)
 add_subdirectory(src/cli)
 

@@ -13,6 +13,7 @@
 
 #include "net/clock.h"
 #include "net/descriptor.h"
+#include "net/process_tree.h"
 
 namespace tw::lab {
 namespace {
@@ -57,11 +58,13 @@ Child::Child(std::vector<std::string> command, const std::filesystem::path& log,
 }
 
 void Child::signal(int number) const {
+  std::ignore = cpu_time();  // Its descendants' cannot be read once it has ended.
   if (!ending_) ::kill(pid_, number);
 }
 
 void Child::signal_all(int number) const {
   if (ending_) return;
+  std::ignore = cpu_time();
   if (number == SIGKILL) ::kill(-pid_, SIGSTOP);
   ::kill(-pid_, number);
 }
@@ -90,9 +93,10 @@ Duration Child::cpu_time() const {
   clockid_t clock{};
   timespec time{};
   if (ending_ || clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0) {
-    return final_cpu_time_;
+    return final_cpu_time_ + descendants_cpu_time_;
   }
-  return net::to_duration(time);
+  descendants_cpu_time_ = std::max(descendants_cpu_time_, net::cpu_time_of_descendants(pid_));
+  return net::to_duration(time) + descendants_cpu_time_;
 }
 
 // wait4 reports a peak too, but one that counts the parent's memory from before the exec.
@@ -103,6 +107,7 @@ double Child::peak_rss_mib() {
   for (std::string word; status >> word;) {
     if (word == "VmHWM:" && status >> kib) break;
   }
+  kib += static_cast<double>(net::memory_of_descendants(pid_)) / 1024;
   return peak_rss_mib_ = std::max(peak_rss_mib_, kib / 1024);
 }
 

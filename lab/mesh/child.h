@@ -40,6 +40,7 @@ class Child {
   pid_t pid_ = 0;
   std::optional<std::string> ending_;
   Duration final_cpu_time_{};
+  mutable Duration descendants_cpu_time_{};  ///< As last read.
   double peak_rss_mib_ = 0;
 };
 

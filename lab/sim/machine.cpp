@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "game/guard.h"
-#include "game/watchdog.h"
 #include "group/timing.h"
 #include "lab/sim/witness/witness.h"
 #include "shard/input_sieve.h"
@@ -420,6 +419,8 @@ void Machine::pause(Duration span) {
 
 void Machine::hang(Duration reprieve) {
   if (!is_running()) return;
+  constexpr Duration kWatchPeriod =
+      kGameCallTimeMax / 5;  // How often a waiting shard has its stand-in speak.
   const Duration unseen = dice_.between({}, kWatchPeriod);
   pause(unseen + kWatchPeriod + kGameCallTimeMax + reprieve);
   for (Duration seen = kWatchPeriod; seen <= kGameCallTimeMax + reprieve; seen += kWatchPeriod) {

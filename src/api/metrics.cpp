@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <unistd.h>
+
+#include <mutex>
 
 #include <algorithm>
 #include <limits>
@@ -11,6 +14,7 @@
 #include "api/counters.h"
 #include "api/relay_json.h"
 #include "control/peers/link_figures.h"
+#include "net/process_tree.h"
 
 namespace tw::api {
 namespace {
@@ -113,9 +117,18 @@ void put_process(Exposition& out) {
   const auto seconds = [](const timeval& time) {
     return to_seconds(std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec});
   };
-  out.family("cpu_seconds_total", "counter", "User and system time of the whole process.");
-  out.sample("", seconds(usage.ru_utime) + seconds(usage.ru_stime));
-  out.gauge("memory_peak_bytes", "The most that the process has had resident.", usage.ru_maxrss * 1024);
+  const double cpu =
+      seconds(usage.ru_utime) + seconds(usage.ru_stime) + to_seconds(net::cpu_time_of_descendants(getpid()));
+  const std::uint64_t memory = usage.ru_maxrss * 1024 + net::memory_of_descendants(getpid());
+  // Children come and go while they are counted, and neither figure may fall.
+  static std::mutex mutex;
+  static double most_cpu = 0;
+  static std::uint64_t most_memory = 0;
+  const std::scoped_lock lock(mutex);
+  out.family("cpu_seconds_total", "counter", "User and system time of the relay and its games' processes.");
+  out.sample("", most_cpu = std::max(most_cpu, cpu));
+  out.gauge("memory_peak_bytes", "The most that the relay has had resident, with its games' processes.",
+            most_memory = std::max(most_memory, memory));
 }
 
 /// Prometheus wants times in seconds.

@@ -17,7 +17,7 @@
 #include "api/recording_route.h"
 #include "api/relay_json.h"
 #include "api/spectator_route.h"
-#include "game/watchdog.h"
+#include "net/progress.h"
 
 namespace tw::api {
 namespace {
@@ -181,12 +181,12 @@ Outcome console(const Call& call) {
 constexpr const char* kStuck = "a thread of the relay is stuck";
 
 Outcome health(const Call& /*call*/) {
-  if (is_any_thread_stuck()) return error_response(kUnavailable, kStuck);
+  if (net::is_any_thread_stuck()) return error_response(kUnavailable, kStuck);
   return json_response(200, {{"healthy", true}});
 }
 
 Outcome readiness(const Call& /*call*/) {
-  if (is_any_thread_stuck()) return error_response(kUnavailable, kStuck);
+  if (net::is_any_thread_stuck()) return error_response(kUnavailable, kStuck);
   return ask(request::Status{}, [](const reply::Status& state, const Context&) {
     if (state.draining) return error_response(kUnavailable, "the relay is draining");
     if (!state.ready) return come_back(kUnavailable, "the relay has not yet heard from the mesh", 1s);

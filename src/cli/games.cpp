@@ -4,7 +4,7 @@
 #include <stdexcept>
 
 #include "config/discretion.h"
-#include "game/module.h"
+#include "game_host/build.h"
 
 namespace tw::cli {
 namespace {
@@ -32,7 +32,7 @@ GameList load_games(const MeshFile& file) {
   GameList games;
   for (const GameEntry& entry :
        file.games.empty() ? std::vector<GameEntry>{{find_skyline_brawl()}} : file.games) {
-    LoadedGame loaded = load_game(entry.path, entry.options);
+    LoadedGame loaded = load_build(entry.path, entry.options);
     if (!loaded.game) throw std::runtime_error(discreet_complaint(loaded.error, entry));
     if (std::ranges::find(games, loaded.game) == games.end()) games.push_back(std::move(loaded.game));
   }

@@ -6,7 +6,7 @@
 
 namespace tw::cli {
 
-/// Those of the file, or else Skyline Brawl. Throws if any cannot be loaded.
+/// Those of the file, or else Skyline Brawl, each from load_build(). Throws if any cannot be loaded.
 GameList load_games(const MeshFile& file);
 
 /// `offered`, and then the latest of `hosted` that it dropped. Running matches keep their version, and

@@ -9,6 +9,8 @@
 #include "cli/games.h"
 #include "cli/output.h"
 #include "cli/polling.h"
+#include "game/hang_watch.h"
+#include "game/module.h"
 #include "recording/replay.h"
 
 namespace tw::cli {
@@ -48,6 +50,12 @@ class PartFile {
   fs::path path_;
 };
 
+std::shared_ptr<const Game> load_here(const Build& build) {
+  LoadedGame loaded = load_game(build.image, build.options);
+  if (!loaded.game) throw std::runtime_error(loaded.error);
+  return loaded.game;
+}
+
 std::shared_ptr<const Game> game_for(const recording::Opening& opening, const GameEntry& named,
                                      const fs::path& mesh) {
   MeshFile offered;
@@ -61,7 +69,7 @@ std::shared_ptr<const Game> game_for(const recording::Opening& opening, const Ga
   }
   std::vector<std::string> versions;
   for (const std::shared_ptr<const Game>& game : load_games(offered)) {
-    if (game->version() == opening.game) return game;
+    if (game->version() == opening.game) return load_here(*game->build());
     versions.push_back(fmt::format("{} {}", game->table().name, to_hex(game->version())));
   }
   throw recording::ReplayError(
@@ -93,7 +101,9 @@ void replay_recording(const fs::path& path, const GameEntry& game, const fs::pat
   if (!in) fail_with_errno(path);
   try {
     recording::FileReader file(in);
-    const recording::Replayed replayed = replay(file, *game_for(file.opening(), game, mesh));
+    const std::shared_ptr<const Game> played = game_for(file.opening(), game, mesh);
+    const HangWatch watch;
+    const recording::Replayed replayed = replay(file, *played);
     const api::Json report{
         {"verified", true}, {"state_hashes", replayed.hashes}, {"result", api::result_json(replayed.result)}};
     print_json(report);

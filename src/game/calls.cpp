@@ -26,7 +26,7 @@ void write_items(Writer& writer, const Item* items, std::uint32_t count) {
 }
 
 template <class Item>
-void read_items(Reader& reader, std::vector<Item>& items, const Item*& first, std::uint32_t& count) {
+void read_items(Reader& reader, HiddenVector<Item>& items, const Item*& first, std::uint32_t& count) {
   items.clear();
   for (reader(count); reader.ok() && items.size() < count;) {
     Item& item = items.emplace_back();

@@ -139,10 +139,10 @@ class TickReader {
   [[nodiscard]] std::optional<tw_tick> read(ByteView bytes);
 
  private:
-  std::vector<tw_presence> presence_;
-  std::vector<tw_input> inputs_;
-  std::vector<tw_command> commands_;
-  std::vector<tw_order> orders_;
+  HiddenVector<tw_presence> presence_;
+  HiddenVector<tw_input> inputs_;
+  HiddenVector<tw_command> commands_;
+  HiddenVector<tw_order> orders_;
 };
 
 }  // namespace tw

@@ -47,11 +47,9 @@ class ElfFile {
   }
 
   /// Only a symbol that a relocation names is ever looked up for the module.
-  Imports bind_to_own_symbols() {
-    Imports imports;
-    const std::vector<Elf64_Dyn> entries = dynamic_entries();
+  void bind_to_own_symbols() {
     std::map<Elf64_Sxword, Elf64_Xword> tags;
-    for (const Elf64_Dyn& entry : entries) tags[entry.d_tag] = entry.d_un.d_val;
+    for (const Elf64_Dyn& entry : dynamic_entries()) tags[entry.d_tag] = entry.d_un.d_val;
     const auto name_at = [&](std::uint64_t offset) { return text_at(offset_of(tags[DT_STRTAB]), offset); };
     for (const auto& [table, size] : {std::pair(DT_RELA, DT_RELASZ), std::pair(DT_JMPREL, DT_PLTRELSZ)}) {
       for (std::size_t index = 0; index < tags[size] / sizeof(Elf64_Rela); ++index) {
@@ -60,21 +58,9 @@ class ElfFile {
         if (symbol == STN_UNDEF) continue;
         const std::uint64_t at = offset_of(tags[DT_SYMTAB]) + symbol * sizeof(Elf64_Sym);
         const std::string_view name = name_at(read<Elf64_Sym>(at).st_name);
-        const std::uint64_t type = ELF64_R_TYPE(relocation.r_info);
         if (!is_allocators(name)) protect(at);
-        if (type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT)
-          imports.functions.push_back({std::string(name), relocation.r_offset});
       }
     }
-    for (const Elf64_Dyn& entry : entries) {
-      if (entry.d_tag == DT_NEEDED) imports.libraries.emplace_back(name_at(entry.d_un.d_val));
-    }
-    const auto locked = std::ranges::find(segments_, Elf64_Word{PT_GNU_RELRO}, &Elf64_Phdr::p_type);
-    if (locked != segments_.end()) {
-      imports.locked_from = locked->p_vaddr;
-      imports.locked_until = locked->p_vaddr + locked->p_memsz;
-    }
-    return imports;
   }
 
  private:
@@ -133,9 +119,9 @@ class ElfFile {
 
 }  // namespace
 
-std::optional<std::string> make_self_contained(ByteSpan content, Imports& imports) {
+std::optional<std::string> make_self_contained(ByteSpan content) {
   try {
-    imports = ElfFile(content).bind_to_own_symbols();
+    ElfFile(content).bind_to_own_symbols();
   } catch (const Malformed& flaw) {
     return flaw.what();
   }

@@ -1,8 +1,10 @@
 #include "game/fence.h"
 
 #include <sys/mman.h>
+#include <sys/random.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/check.h"
 #include "game/state_memory.h"
@@ -12,46 +14,93 @@ namespace {
 
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kAlignment = 16;
+constexpr std::size_t kStateAlignment = 64;
 constexpr std::uint8_t kCanary = 0xc5;
 
 constinit thread_local int in_place = 0;
+/// By size, if states are kept apart.
+constinit std::map<std::size_t, std::vector<void*>>* free_states = nullptr;
+constinit bool every_state_is_fenced = false;
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
   return (size + unit - 1) / unit * unit;
 }
 
 /// The pages between the fences.
-ByteSpan map_fenced(std::size_t size, std::size_t fence_bytes = Fenced::kFenceBytes) {
+ByteSpan map_fenced(std::size_t size) {
   const std::size_t usable = round_up(size, kPageBytes);
-  void* const memory = mmap(nullptr, usable + 2 * fence_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  TW_CHECK(memory != MAP_FAILED);
-  const ByteSpan pages{static_cast<std::uint8_t*>(memory) + fence_bytes, usable};
-  TW_CHECK(mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) == 0);
+  void* const memory =
+      mmap(random_address(), usable + 2 * Fenced::kFenceBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  const ByteSpan pages{static_cast<std::uint8_t*>(memory) + Fenced::kFenceBytes, usable};
+  if (mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
   return pages;
 }
 
-void unmap_fenced(ByteSpan pages, std::size_t fence_bytes = Fenced::kFenceBytes) {
-  munmap(pages.data() - fence_bytes, pages.size() + 2 * fence_bytes);
+void unmap_fenced(ByteSpan pages) {
+  munmap(pages.data() - Fenced::kFenceBytes, pages.size() + 2 * Fenced::kFenceBytes);
 }
 
 }  // namespace
 
-void* map_large_state(std::size_t bytes) {
-  return map_fenced(bytes).last(round_up(bytes, TW_BLOCK_BYTES)).data();
+void* random_address() {
+  // Between a program that is loaded low and one that is loaded anywhere.
+  constexpr std::uintptr_t kLowest = std::uintptr_t{1} << 44;
+  constexpr std::uintptr_t kSpan = std::uintptr_t{1} << 46;
+  std::uintptr_t dice = 0;
+  TW_CHECK(getrandom(&dice, sizeof dice, 0) == sizeof dice);
+  return reinterpret_cast<void*>(
+      round_up(kLowest + dice % kSpan, kPageBytes));  // NOLINT(performance-no-int-to-ptr)
 }
 
-void unmap_large_state(void* memory, std::size_t bytes) {
+void* map_hidden(std::size_t bytes) {
+  return map_fenced(bytes).last(round_up(bytes, kStateAlignment)).data();
+}
+
+void unmap_hidden(void* memory, std::size_t bytes) {
   const std::size_t usable = round_up(bytes, kPageBytes);
-  unmap_fenced({static_cast<std::uint8_t*>(memory) + round_up(bytes, TW_BLOCK_BYTES) - usable, usable});
+  unmap_fenced({static_cast<std::uint8_t*>(memory) + round_up(bytes, kStateAlignment) - usable, usable});
 }
 
-Fenced::Fenced(std::size_t size, std::size_t fence_bytes)
-    : fence_bytes_(fence_bytes), pages_(map_fenced(size, fence_bytes)) {
+void keep_states_apart() {
+  free_states = new std::map<std::size_t, std::vector<void*>>;
+}
+
+void* allocate_state(std::size_t bytes) {
+  const std::size_t room = round_up(bytes + kSpareStateBytes, kStateAlignment);
+  if (is_hidden_state(bytes)) return map_hidden(room);
+  if (free_states == nullptr) return ::operator new(room);
+  std::vector<void*>& free = (*free_states)[bytes];
+  if (free.empty()) {
+    constexpr std::size_t kStatesAtOnce = 256;
+    auto* const first = static_cast<std::uint8_t*>(map_hidden(kStatesAtOnce * room));
+    for (std::size_t index = kStatesAtOnce; index-- > 0;) free.push_back(first + index * room);
+  }
+  void* const memory = free.back();
+  free.pop_back();
+  return memory;
+}
+
+void free_state(void* memory, std::size_t bytes) {
+  if (is_hidden_state(bytes)) return unmap_hidden(memory, bytes + kSpareStateBytes);
+  if (free_states == nullptr) return ::operator delete(memory);
+  (*free_states)[bytes].push_back(memory);
+}
+
+void fence_every_state() {
+  every_state_is_fenced = true;
+}
+
+bool is_every_state_fenced() {
+  return every_state_is_fenced;
+}
+
+Fenced::Fenced(std::size_t size) : pages_(map_fenced(size)) {
   resize(size);
 }
 
 Fenced::~Fenced() {
-  unmap_fenced(pages_, fence_bytes_);
+  unmap_fenced(pages_);
 }
 
 ByteSpan Fenced::resize(std::size_t size) {

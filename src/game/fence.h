@@ -5,13 +5,14 @@
 
 namespace tw {
 
-/// Memory that ends at pages which fault. The few bytes left by alignment are watched instead.
+/// Memory at a random address that ends at pages which fault. The few bytes left by alignment are watched
+/// instead.
 class Fenced {
  public:
   /// On each side. It costs only addresses, and an index that is far out should not clear it.
   static constexpr std::size_t kFenceBytes = 4 << 20;
 
-  explicit Fenced(std::size_t size, std::size_t fence_bytes = kFenceBytes);
+  explicit Fenced(std::size_t size);
   Fenced(const Fenced&) = delete;
   Fenced& operator=(const Fenced&) = delete;
   ~Fenced();
@@ -22,11 +23,18 @@ class Fenced {
   [[nodiscard]] bool was_overrun() const;
 
  private:
-  std::size_t fence_bytes_;
   ByteSpan pages_;
   ByteSpan bytes_;
   ByteSpan slack_;
 };
+
+/// A hint for mmap(), far from anything else that is mapped.
+[[nodiscard]] void* random_address();
+
+/// From now on this process steps every state on a fenced copy, unless it has a fence of its own. That is
+/// slower, but a write that lands well past a state's end then faults.
+void fence_every_state();
+[[nodiscard]] bool is_every_state_fenced();
 
 /// While one lives, this thread's games work on states and views where they are, and not on fenced copies.
 /// It is for a caller that has fenced them itself.

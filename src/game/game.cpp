@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "game/fence.h"
-#include "game/frees.h"
 #include "game/guard.h"
 
 namespace tw {
@@ -20,6 +20,8 @@ constexpr std::size_t kEventsRoom = 8 * TW_EVENTS_PER_TICK_MAX;
 /// All that a call may write to. The caller's own memory lies among that of other matches.
 struct Workshop {
   Fenced state{TW_STATE_BYTES_MAX};
+  HiddenVector<std::uint8_t> setup;
+  Fenced tick{sizeof(tw_tick)};
   Fenced marks{TW_STATE_BYTES_MAX / TW_BLOCK_BYTES};
   Fenced events{kEventsRoom * sizeof(tw_game_event)};
   Fenced view{TW_VIEW_BYTES_MAX};
@@ -29,11 +31,6 @@ struct Workshop {
 Workshop& own_workshop() {
   thread_local Workshop workshop;
   return workshop;
-}
-
-bool call_game(const char* name, ByteView state, const auto& call) {
-  const CheckedFrees frees(state);
-  return guarded(name, call);
 }
 
 bool blame_overrun(const char* name, const char* what) {
@@ -51,25 +48,46 @@ bool on_copy(const char* name, const char* what, Fenced& room, ByteSpan own, con
   return true;
 }
 
-/// The same on a large state itself. The rest of its last block lies before the fence, and is kept zero.
-bool within_fence(ByteSpan state, const auto& call) {
-  const ByteSpan slack{state.data() + state.size(),
-                       (TW_BLOCK_BYTES - state.size() % TW_BLOCK_BYTES) % TW_BLOCK_BYTES};
+/// The same on a state itself, which has kSpareStateBytes after it. They are left as they were.
+bool before_canary(ByteSpan state, const auto& call) {
+  using Spare = std::array<std::uint64_t, 2>;
+  constexpr Spare kPattern{0xc5c5'c5c5'c5c5'c5c5, 0xc5c5'c5c5'c5c5'c5c5};
+  std::uint8_t* const end = state.data() + state.size();
+  Spare kept;
+  std::memcpy(&kept, end, sizeof kept);
+  std::memcpy(end, &kPattern, sizeof kPattern);
   const bool returned = call(state.data());
-  if (std::ranges::count(slack, 0) == std::ssize(slack)) return returned;
-  std::ranges::fill(slack, 0);
-  return returned && blame_overrun("step", "state");
+  const bool overran = std::memcmp(end, &kPattern, sizeof kPattern) != 0;
+  std::memcpy(end, &kept, sizeof kept);
+  return returned && (!overran || blame_overrun("step", "state"));
 }
 
-bool make_view(const char* name, const tw_game& table, ByteView state, ByteSpan view, const auto& write) {
+bool make_view(const char* name, const tw_game& table, ByteSpan view, const auto& write) {
   std::memset(view.data(), 0, view.size());
-  const auto call = [&](std::uint8_t* out) { return call_game(name, state, [&] { write(out); }); };
+  const auto call = [&](std::uint8_t* out) { return guarded(name, [&] { write(out); }); };
   if (InPlace::is_wanted()) return call(view.data());
   return on_copy(name, "view", own_workshop().view, view.first(table.view_bytes), call);
 }
 
-tw_bytes plain(const Bytes& bytes) {
-  return {bytes.data(), static_cast<std::uint32_t>(bytes.size())};
+/// Good until the next call.
+const tw_setup& plain(const GameSetup& setup) {
+  struct Head {
+    tw_setup whole;
+    std::array<tw_player_setup, TW_PLAYERS_MAX> players;
+  };
+  std::size_t bytes = sizeof(Head) + setup.blob.size();
+  for (const GameSetup::Player& player : setup.players) bytes += player.blob.size();
+  HiddenVector<std::uint8_t>& room = own_workshop().setup;
+  room.resize(bytes);
+  std::uint8_t* end = room.data() + sizeof(Head);
+  const auto add = [&](const Bytes& blob) {
+    return tw_bytes{std::exchange(end, copy_bytes(blob, end)), static_cast<std::uint32_t>(blob.size())};
+  };
+  Head& head = *new (room.data()) Head;
+  head.whole = {setup.seed, add(setup.blob), head.players.data(), 0};
+  for (const GameSetup::Player& player : setup.players)
+    head.players.at(head.whole.player_count++) = {player.team, add(player.blob)};
+  return head.whole;
 }
 
 bool within_limit(std::uint32_t value, std::uint32_t most, const char* what) {
@@ -86,15 +104,11 @@ bool is_well_formed(const tw_game_event& event) {
 }  // namespace
 
 std::optional<std::string> Game::init(const GameSetup& setup, Bytes& state) const {
-  std::vector<tw_player_setup> players;
-  players.reserve(setup.players.size());
-  for (const GameSetup::Player& player : setup.players) players.push_back({player.team, plain(player.blob)});
-  const tw_setup given{setup.seed, plain(setup.blob), players.data(),
-                       static_cast<std::uint32_t>(players.size())};
+  const tw_setup& given = plain(setup);
   state.assign(table_.state_bytes, 0);
   std::string_view complaint;
   const bool returned = on_copy("init", "state", own_workshop().state, state, [&](std::uint8_t* memory) {
-    return call_game("init", {memory, state.size()}, [&] {
+    return guarded("init", [&] {
       // Measured in here, in case it points nowhere.
       if (const char* const text = table_.init(memory, &given)) {
         complaint = {text, strnlen(text, kComplaintBytesMax)};
@@ -117,46 +131,44 @@ bool Game::step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>&
   return step(state, false, tick, events, marks);
 }
 
-bool Game::step(ByteSpan state, bool is_fenced, const tw_tick& tick, std::vector<tw_game_event>& events,
+bool Game::step(ByteSpan state, bool has_spare, const tw_tick& tick, std::vector<tw_game_event>& events,
                 ByteSpan marks) const {
   Workshop& workshop = own_workshop();
   auto* const emitted = reinterpret_cast<tw_game_event*>(workshop.events.bytes().data());
+  const tw_tick* const shown = new (workshop.tick.bytes().data()) tw_tick(tick);
   std::uint32_t count = 0;
   events.clear();
+  // A field that a game leaves unset must not carry over from another match.
+  std::memset(emitted, 0, TW_EVENTS_PER_TICK_MAX * sizeof *emitted);
   const auto call = [&](std::uint8_t* memory) {
-    const ByteView given{memory, state.size()};
-    if (!marks_writes())
-      return call_game("step", given, [&] { count = table_.step(memory, &tick, emitted); });
+    if (!marks_writes()) return guarded("step", [&] { count = table_.step(memory, shown, emitted); });
     const auto mark = [&](std::uint8_t* written) {
-      return call_game("step", given, [&] { count = table_.marking_step(memory, &tick, emitted, written); });
+      return guarded("step", [&] { count = table_.marking_step(memory, shown, emitted, written); });
     };
     if (marks.empty()) return mark(workshop.marks.resize(block_count()).data());
     return on_copy("step", "marks", workshop.marks, marks, mark);
   };
+  const bool stays = has_spare && (is_hidden_state(state.size()) || !is_every_state_fenced());
   const bool returned = InPlace::is_wanted() ? call(state.data())
-                        : is_fenced          ? within_fence(state, call)
+                        : stays              ? before_canary(state, call)
                                              : on_copy("step", "state", workshop.state, state, call);
   const bool stepped =
       returned && within_limit(count, TW_EVENTS_PER_TICK_MAX, "step returned the event count");
-  if (stepped && count == 0) return true;
   if (stepped) events.assign(emitted, emitted + count);
-  // A field that a game leaves unset must not carry over from another match.
-  std::fill_n(emitted, stepped ? count : kEventsRoom, tw_game_event{});
   return stepped && std::ranges::all_of(events, is_well_formed);
 }
 
 bool Game::view(ByteView state, tw_audience audience, ByteSpan view) const {
-  return make_view("view", table_, state, view, [&](void* out) { table_.view(state.data(), audience, out); });
+  return make_view("view", table_, view, [&](void* out) { table_.view(state.data(), audience, out); });
 }
 
 bool Game::public_view(ByteView state, ByteSpan view) const {
-  return make_view("public_view", table_, state, view,
-                   [&](void* out) { table_.public_view(state.data(), out); });
+  return make_view("public_view", table_, view, [&](void* out) { table_.public_view(state.data(), out); });
 }
 
 std::optional<bool> Game::is_over(ByteView state) const {
   bool over = false;
-  if (!call_game("result", state, [&] { over = table_.result(state.data(), nullptr, nullptr) != 0; }))
+  if (!guarded("result", [&] { over = table_.result(state.data(), nullptr, nullptr) != 0; }))
     return std::nullopt;
   return over;
 }
@@ -166,7 +178,7 @@ std::optional<std::string> Game::outcome(ByteView state) const {
   std::ranges::fill(room, 0);
   char* const text = reinterpret_cast<char*>(room.data());
   std::uint32_t size = 0;
-  if (!call_game("result", state, [&] { table_.result(state.data(), text, &size); }) ||
+  if (!guarded("result", [&] { table_.result(state.data(), text, &size); }) ||
       !within_limit(size, TW_OUTCOME_BYTES_MAX, "result gave its outcome the size")) {
     return std::nullopt;
   }

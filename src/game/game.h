@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,15 +36,34 @@ struct GameSetup {
   }
 };
 
+/// A module that other processes run for this one: see game_host/build.h.
+struct Build {
+  Bytes image;
+  std::string options;
+  /// What a copy of a match costs beside its states, while each needs a process of its own. Otherwise 0.
+  std::atomic<std::size_t> process_bytes = 0;
+};
+
 /// Safe to share between threads. Each call returns false, or nothing, if the game crashed, hung or
 /// broke a limit of game.h in it; whatever it was writing is then garbage.
 class Game {
  public:
   /// `table` has been validated, and outlives this.
-  Game(const tw_game& table, const GameVersion& version) : table_(table), version_(version) {}
+  /// So does `build`. A game that has one cannot be called in this process.
+  Game(const tw_game& table, const GameVersion& version, Build* build = nullptr)
+      : table_(table), version_(version), build_(build) {}
 
   [[nodiscard]] const tw_game& table() const { return table_; }
   [[nodiscard]] const GameVersion& version() const { return version_; }
+  [[nodiscard]] Build* build() const { return build_; }
+  /// The module's file and options, from which load_build() makes the same game. Empty without a build.
+  [[nodiscard]] ByteView image() const { return build_ != nullptr ? build_->image : ByteView{}; }
+  [[nodiscard]] std::string_view options() const {
+    return build_ != nullptr ? build_->options : std::string_view{};
+  }
+  [[nodiscard]] std::size_t process_bytes() const {
+    return build_ != nullptr ? build_->process_bytes.load() : 0;
+  }
 
   [[nodiscard]] bool marks_writes() const { return table_.marking_step != nullptr; }
   [[nodiscard]] std::size_t block_count() const {
@@ -56,12 +76,12 @@ class Game {
   /// Replaces the contents of `events`. `marks`, unless empty, is for a marking_step.
   [[nodiscard]] bool step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events,
                           ByteSpan marks = {}) const;
-  /// The same, without copying a large state.
+  /// The same, without copying the state.
   template <class Item>
   [[nodiscard]] bool step(StateVector<Item>& state, const tw_tick& tick, std::vector<tw_game_event>& events,
                           ByteSpan marks = {}) const {
-    return step({reinterpret_cast<std::uint8_t*>(state.data()), table_.state_bytes},
-                is_large_state(table_.state_bytes), tick, events, marks);
+    return step({reinterpret_cast<std::uint8_t*>(state.data()), table_.state_bytes}, true, tick, events,
+                marks);
   }
   /// Zeroes all of `view` first.
   [[nodiscard]] bool view(ByteView state, tw_audience audience, ByteSpan view) const;
@@ -74,11 +94,12 @@ class Game {
   [[nodiscard]] static std::string last_failure();
 
  private:
-  [[nodiscard]] bool step(ByteSpan state, bool is_fenced, const tw_tick& tick,
+  [[nodiscard]] bool step(ByteSpan state, bool has_spare, const tw_tick& tick,
                           std::vector<tw_game_event>& events, ByteSpan marks) const;
 
   tw_game table_;
   GameVersion version_;
+  Build* build_;
 };
 
 /// The games that a relay hosts, in the mesh file's order.

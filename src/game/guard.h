@@ -1,76 +1,69 @@
-// Calls into a game that come back even if the game crashes, throws, exits or never returns.
+// Says why a call into a game failed: a crash, an exception, exit() or a hang, and where.
 //
-// A signal handler jumps back to the start of the call. That is sound because a game's calls are pure:
-// one that is abandoned has changed nothing but the memory that it was given. The guard is no sandbox.
-// It cannot undo a stray write that did not fault, or release a mutex of the game's.
-//
-// The first call installs the handlers and starts the watchdog's thread. A signal that no game caused
-// goes to the handler that was there before, or ends the process as it would have.
+// It protects nothing. A relay's games run in processes of their own (game/child), which end at the first
+// fault. In a tool the failed call is left by a jump, so that the tool can report it.
 #pragma once
 
+#include <atomic>
+#include <csignal>
 #include <cstdint>
-#include <functional>
 #include <string>
 
 #include "base/time.h"
 
 namespace tw {
 
-/// A call is abandoned when it has run, or slept, for this long. Time in which the thread was stopped
-/// or waiting for a core does not count.
+/// A call has hung when it has run, or slept, for this long. Time in which it was stopped or waiting for a
+/// core does not count.
 inline constexpr Duration kGameCallTimeMax = 50ms;
+inline constexpr int kOverdueSignal = SIGXCPU;
+inline constexpr std::size_t kCauseBytesMax = 400;
 
-/// An overdue call is reprieved, so that it can let go of its locks and then get out of a library, for so
-/// long at most. Only the allocator and the loader get longer.
-inline constexpr Duration kReprieveMax = 100ms;
-
-enum class Deadline : bool { kNone, kEnforced };
+/// What a thread that calls games shares with whoever times its calls.
+struct CallProgress {
+  std::atomic<std::uint32_t> count = 0;  ///< Raised as each call begins and ends, and so odd during one.
+  /// kOverdueSignal is heeded only while the count is this.
+  std::atomic<std::uint32_t> overdue = ~0U;
+};
 
 /// `name` is a string literal. Returns whether the call returned.
-[[nodiscard]] bool run_guarded(const char* name, void (*call)(const void*), const void* context,
-                               Deadline deadline);
+[[nodiscard]] bool run_guarded(const char* name, void (*call)(const void*), const void* context);
 
 /// Destructors inside `call` may never run.
 template <class Call>
-[[nodiscard]] bool guarded(const char* name, const Call& call, Deadline deadline = Deadline::kEnforced) {
+[[nodiscard]] bool guarded(const char* name, const Call& call) {
   const auto invoke = [](const void* context) { (*static_cast<const Call*>(context))(); };
-  return run_guarded(name, invoke, &call, deadline);
+  return run_guarded(name, invoke, &call);
 }
-
-/// Fails the call that this thread is in, for a `deed` that is a string literal. Returns if there is none.
-void abandon_call(const char* deed, std::uintptr_t instruction);
-
-[[nodiscard]] bool is_in_call();
-/// How often the watchdog's signal has interrupted this thread's calls.
-[[nodiscard]] unsigned pokes_taken();
-
-/// A module is about to take a lock at `instruction`, or has let go of one there. An overdue call that holds
-/// no other is abandoned instead.
-void note_locking(std::uintptr_t instruction);
-void note_unlocked(std::uintptr_t instruction);
-
-/// A module's call has taken so many bytes of the heap, or has given them back if that is negative.
-void note_allocation(std::int64_t bytes);
-
-/// Whether this thread's call is overdue and holds much memory. It should then be refused more, as from
-/// `instruction`, so that its destructors run. It fails whatever it does next.
-[[nodiscard]] bool starve_call(std::uintptr_t instruction);
-
-/// Whether a call of this thread's has been starved since it last asked.
-[[nodiscard]] bool take_news_of_starving();
-
-/// Installs the guard's handlers, also in place of those that a module has installed since.
-void reclaim_signals();
-
-/// Has another thread call `notify` every 10 ms while a call of this thread's drags on, until that call is
-/// due to be abandoned, or for kReprieveMax more if it is reprieved. What it uses must outlive this thread.
-void on_long_call(std::function<void()> notify);
-
-/// From the first time that a thread calls this, it counts as stuck whenever it has not done so for a while.
-/// See is_any_thread_stuck().
-void note_progress();
 
 /// Why this thread's last failed call into a game failed.
 std::string& guarded_call_failure();
+
+/// Fails the present call for a `deed` such as "freed memory twice". Returns if there is nobody to blame.
+void abandon_call(const char* deed);
+
+/// Has this thread count its calls there, or nowhere.
+void count_calls_in(CallProgress* progress);
+
+/// Installs the handlers of faults, also in place of those that a module has installed since.
+void reclaim_signals();
+
+/// For a process that exists to run one game.
+class Supervisor {
+ public:
+  /// Returns where on this thread's stack the call is to start, or 0 for where it is.
+  virtual std::uintptr_t begin_call() = 0;
+  virtual void end_call() = 0;
+  /// From a signal handler. Says whether the access that faulted there may be made again.
+  virtual bool admit(std::uintptr_t address) = 0;
+  /// On the thread that makes the calls, perhaps from a signal handler. Returns only if no job is running.
+  virtual void fail(std::string_view cause) = 0;
+
+ protected:
+  ~Supervisor() = default;
+};
+
+/// From now on this thread makes the process's only calls, and every fault on any thread is the game's.
+void supervise(Supervisor& given);
 
 }  // namespace tw

@@ -19,12 +19,15 @@ struct LoadedGame {
   std::string error;
 };
 
-/// Loads a private copy of the file, so the file may then be replaced or removed, and each version has
-/// globals of its own. The version is a hash of the file's content and the options; loading one again
+/// Loads a private copy of the file into this process, which is for tools: a relay uses load_build(). The
+/// file may then be replaced or removed, and each version has globals of its own. Loading a version again
 /// gives the same Game. Safe to call from any thread.
 [[nodiscard]] LoadedGame load_game(const std::filesystem::path& path, const std::string& options = "");
+[[nodiscard]] LoadedGame load_game(Bytes image, const std::string& options);
 
 /// The version is a hash of the table's name and numbers.
 [[nodiscard]] LoadedGame adopt_game(const tw_game& table);
+
+[[nodiscard]] GameVersion version_of(ByteView content, std::string_view options);
 
 }  // namespace tw

@@ -56,7 +56,7 @@ void remove_unused(const fs::path& folder) {
 int open_named(const fs::path& path, ByteView content) {
   if (access(path.c_str(), F_OK) != 0) {
     const int draft =
-        fill(open(path.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR), content);
+        fill(open(path.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IXUSR), content);
     if (draft < 0) return -1;
     std::ignore = linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", draft).c_str(), AT_FDCWD, path.c_str(),
                          AT_SYMLINK_FOLLOW);

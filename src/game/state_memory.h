@@ -1,8 +1,6 @@
 // Memory in which a game's state can be stepped where it lies.
 #pragma once
 
-#include <memory>
-
 #include "base/bytes.h"
 #include "tidewater/game.h"
 
@@ -13,32 +11,47 @@ constexpr bool is_large_state(std::size_t bytes) {
   return bytes > TW_UNMARKED_STATE_BYTES_MAX;
 }
 
-/// Zeroed memory that ends, with the last of its blocks of TW_BLOCK_BYTES, at pages which fault.
-[[nodiscard]] void* map_large_state(std::size_t bytes);
-void unmap_large_state(void* memory, std::size_t bytes);
+/// A state of that size costs too much to read whole on every tick, in case another match has written to it.
+/// So it lies alone, between fences and at a random address, where a stray write would have to guess it.
+constexpr bool is_hidden_state(std::size_t bytes) {
+  return bytes > 16 * 1024;
+}
 
-template <class Item>
-struct StateAllocator {
-  using value_type = Item;  // NOLINT(readability-identifier-naming)
+/// They follow every state, so that an overrun shows there before it reaches anything else.
+inline constexpr std::size_t kSpareStateBytes = 64;
 
-  StateAllocator() = default;
+/// Zeroed memory that ends at pages which fault, but for what alignment to 64 bytes leaves.
+[[nodiscard]] void* map_hidden(std::size_t bytes);
+void unmap_hidden(void* memory, std::size_t bytes);
+
+[[nodiscard]] void* allocate_state(std::size_t bytes);
+void free_state(void* memory, std::size_t bytes);
+/// For a process with one thread and no states yet. Its small states then lie only among one another, where
+/// their hashes show any damage, and not among the rest of its heap.
+void keep_states_apart();
+
+template <class Item, auto take, auto give_back>
+struct AllocatorOf {
+  // NOLINTBEGIN(readability-identifier-naming)
+  using value_type = Item;
   template <class Other>
-  explicit StateAllocator(const StateAllocator<Other>& /*other*/) {}
+  struct rebind {
+    using other = AllocatorOf<Other, take, give_back>;
+  };
+  // NOLINTEND(readability-identifier-naming)
 
-  Item* allocate(std::size_t count) {
-    if (!is_large_state(count * sizeof(Item))) return std::allocator<Item>().allocate(count);
-    return static_cast<Item*>(map_large_state(count * sizeof(Item)));
-  }
-  void deallocate(Item* items, std::size_t count) {
-    if (!is_large_state(count * sizeof(Item))) return std::allocator<Item>().deallocate(items, count);
-    unmap_large_state(items, count * sizeof(Item));
-  }
-  bool operator==(const StateAllocator&) const = default;
+  Item* allocate(std::size_t count) { return static_cast<Item*>(take(count * sizeof(Item))); }
+  void deallocate(Item* items, std::size_t count) { give_back(items, count * sizeof(Item)); }
+  bool operator==(const AllocatorOf&) const = default;
 };
+
+/// For anything else that a game is shown, and so may write beside.
+template <class Item>
+using HiddenVector = std::vector<Item, AllocatorOf<Item, map_hidden, unmap_hidden>>;
 
 /// Give it its size once, so that it has no spare room before its fence.
 template <class Item>
-using StateVector = std::vector<Item, StateAllocator<Item>>;
+using StateVector = std::vector<Item, AllocatorOf<Item, allocate_state, free_state>>;
 
 struct StateBytes : StateVector<std::uint8_t> {
   using StateVector<std::uint8_t>::vector;

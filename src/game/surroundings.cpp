@@ -14,6 +14,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "game/guard.h"
 
 namespace tw {
 
@@ -45,6 +46,7 @@ void use_plain_locale() {
 KeptSurroundings::KeptSurroundings() : folder_(open(".", O_PATH | O_CLOEXEC)) {}
 
 KeptSurroundings::~KeptSurroundings() {
+  reclaim_signals();
   reset_float_mode();
   // NOLINTNEXTLINE(concurrency-mt-unsafe): modules load one at a time, and nothing else sets it.
   if (std::locale() != std::locale::classic() || std::string_view(std::setlocale(LC_ALL, nullptr)) != "C")

@@ -18,8 +18,8 @@ void reset_float_mode();
 /// Gives this thread the C locale, whatever the process has.
 void use_plain_locale();
 
-/// Puts back the working folder, the locale and the floating-point mode, which a module's start-up code may
-/// have changed.
+/// Puts back the working folder, the locale, the floating-point mode and the handlers of faults, which a
+/// module's start-up code may have changed.
 class KeptSurroundings {
  public:
   KeptSurroundings();

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "game/guard.h"
 #include "net/clock.h"
+#include "net/progress.h"
 #include "relay/usable_cores.h"
 
 namespace tw {
@@ -110,7 +110,7 @@ void ControlThread::post(Task task) {
 void ControlThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-control");
   while (!stop.stop_requested() && !plane_.drained()) {
-    note_progress();
+    net::note_progress();
     turn();
   }
   spdlog::info("stopping drained={}", plane_.drained());

@@ -1,18 +1,16 @@
 #include "relay/precedence.h"
 
+#include <pthread.h>
 #include <sched.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "game/watchdog.h"
-
 namespace tw {
 namespace {
 
-/// The lowest two, so that the kernel's own real-time threads go first.
-constexpr int kShardPriority = 1;
-constexpr int kWatchdogPriority = 2;
+/// Low, so that the kernel's own real-time threads go first. The shard's games have the one below.
+constexpr int kShardPriority = 2;
 
 /// It rests for one part in so many, in pauses that make no frame late.
 constexpr int kRestPart = 16;
@@ -37,8 +35,7 @@ Duration Precedence::review(Instant now, Duration slept) {
     held_ = !set_priority(pthread_self(), 0);
     next_try_ = now + kRetryAfter;
   } else if (!held_ && !starves && now >= next_try_) {
-    held_ =
-        set_priority(watchdog_thread(), kWatchdogPriority) && set_priority(pthread_self(), kShardPriority);
+    held_ = set_priority(pthread_self(), kShardPriority);
     next_try_ = now + kRetryAfter;
   }
   if (!held_) return rest_owed_ = {};

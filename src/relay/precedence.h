@@ -9,7 +9,7 @@ namespace tw {
 
 /// However nice the other threads are, the kernel's fair scheduler sooner or later gives one a slice of 4 ms,
 /// and a frame may be no later than that. So a shard runs in real time, if the
-/// process may. Three things keep it from holding a core: the watchdog of games runs ahead of it, it rests
+/// process may. Two things keep it from holding a core: it rests
 /// for a part of its time however much it has to do, and it steps back once the control thread goes unserved.
 class Precedence {
  public:

@@ -126,13 +126,6 @@ void ShardHeap::adopt() {
 #endif
 }
 
-void ShardHeap::purge() {
-#ifdef TW_JEMALLOC
-  const std::string command = fmt::format("arena.{}.purge", read_setting<unsigned>("thread.arena"));
-  TW_CHECK(mallctl(command.c_str(), nullptr, nullptr, nullptr, 0) == 0);
-#endif
-}
-
 void ShardHeap::note_load(double busy) {
   busy_ = busy > kBusyForHugePages;
 }

@@ -25,8 +25,6 @@ class ShardHeap {
 
   /// The calling thread's allocations draw on it from now on. That thread has to end first.
   void adopt();
-  /// Gives the kernel what this thread has freed, which is otherwise kept.
-  static void purge();
 
   /// The share of its time that the shard has lately been busy.
   void note_load(double busy);

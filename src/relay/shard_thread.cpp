@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
-#include "game/guard.h"
 #include "net/clock.h"
+#include "net/progress.h"
 #include "shard/input_sieve.h"
 
 namespace tw {
@@ -41,7 +41,6 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
     heap_.adopt();
     const Watcher::Hold hold(watcher, settings.port);
     will_memory_ = hold.will_memory();
-    on_long_call([this] { stand_in_.speak(); });
     // Built here, so that its memory comes from this thread's arena and NUMA node.
     Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);
@@ -61,7 +60,8 @@ void ShardThread::meter_sleep(const net::CoreTimes& core, Instant now) {
   meter_.note({.now = now,
                .slept = slept_in_all_.load(std::memory_order_relaxed),
                .idle = core.idle,
-               .others_user = core.user - net::user_time_of(thread_.native_handle())});
+               .others_user = core.user - net::user_time_of(thread_.native_handle()) -
+                              games_ran_in_all_.load(std::memory_order_relaxed)});
   sleep_taken_.store(meter_.taken_share(), std::memory_order_relaxed);
 }
 
@@ -82,14 +82,12 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
   take_waiting_share();
   while (!stop.stop_requested()) {
-    note_progress();
+    net::note_progress();
     const bool more_orders = obey_some(shard);
     const net::Port::Turn turn =
         port_->receive_batches([&](std::span<const Received> batch) { shard.receive(batch); });
     const Instant next = shard.run(turn.heard_until, slept);
     port_->hurry(next);
-    // Or each such hang would start with the last one's pages, and so get further.
-    if (take_news_of_starving()) ShardHeap::purge();
     const Instant finished = net::now();
     pass_news(finished);
 
@@ -129,7 +127,9 @@ Instant ShardThread::now() {
 
 double ShardThread::take_waiting_share() {
   const Duration awake_in_all = net::now().time_since_epoch() - slept_in_all_.load(std::memory_order_relaxed);
-  const Duration ran_in_all = net::thread_cpu_time();
+  const Duration games_ran = games_.counters().cpu;
+  games_ran_in_all_.store(games_ran, std::memory_order_relaxed);
+  const Duration ran_in_all = net::thread_cpu_time() + games_ran;
   const Duration awake = awake_in_all - std::exchange(awake_before_, awake_in_all);
   const Duration ran = ran_in_all - std::exchange(ran_before_, ran_in_all);
   return awake > ran ? 1 - to_seconds(ran) / to_seconds(awake) : 0;

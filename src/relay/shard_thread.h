@@ -3,7 +3,7 @@
 #include <atomic>
 #include <thread>
 
-#include "game/direct_host.h"
+#include "game_host/process_host.h"
 #include "net/core_times.h"
 #include "net/doorbell.h"
 #include "net/port.h"
@@ -17,7 +17,7 @@
 
 namespace tw {
 
-/// Runs one shard on a timer. Its only waiting is the sleep between turns.
+/// Runs one shard on a timer. It waits only between turns, and for the processes that run its games.
 class ShardThread final : private ShardHost {
  public:
   using News = std::variant<Report, net::PortCounters>;
@@ -42,13 +42,13 @@ class ShardThread final : private ShardHost {
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
   Instant now() override;
   double take_waiting_share() override;
-  GameHost& game_host() override { return game_host_; }
   void flush() override;
   Lingering flush_by(Instant latest) override;
   Instant left_at(Lingering frames) override;
   void thin_inputs(double share) override;
   std::span<std::byte> will_memory() override { return will_memory_; }
   void keep_company(const Company& company) override { stand_in_.keep_company(company); }
+  GameHost& game_host() override { return games_; }
   void report(Report report) override;
 
   /// Says whether it may have left some orders for the next turn.
@@ -59,6 +59,7 @@ class ShardThread final : private ShardHost {
   std::unique_ptr<net::Port> port_;
   net::Doorbell& control_;
   StandIn stand_in_;
+  ProcessHost games_{[this] { stand_in_.speak(); }};
   Channel<Order> orders_;
   Channel<News> news_;
   std::span<std::byte> will_memory_;
@@ -68,12 +69,12 @@ class ShardThread final : private ShardHost {
   Instant next_counters_ = kLongAgo;
   Duration awake_before_{};  ///< This and the next are as take_waiting_share() last read them.
   Duration ran_before_{};
-  SleepMeter meter_;  ///< The control thread's. The two threads share the next two.
+  SleepMeter meter_;  ///< The control thread's. The two threads share the next three.
+  std::atomic<Duration> games_ran_in_all_{};
   std::atomic<Duration> slept_in_all_{};
   std::atomic<double> sleep_taken_{0};
   Precedence precedence_;
   ShardHeap heap_;
-  DirectHost game_host_{[this] { return now(); }};
   std::jthread thread_;
 };
 

@@ -11,16 +11,12 @@ StandIn::StandIn(const Address& bind)
           net::open_socket_port({bind.ip, 0}, {.buffer_bytes = 256 << 10, .batch = 16, .coalesce = false})) {}
 
 void StandIn::keep_company(Company company) {
-  const std::scoped_lock lock(mutex_);
   company_ = std::move(company);
 }
 
 void StandIn::speak() {
-  std::unique_lock lock(mutex_);
-  const Company company = company_;
-  lock.unlock();
-  if (company.peers.empty()) return;
-  vouch_for(company, fresh_secret(), *port_, net::now());
+  if (company_.peers.empty()) return;
+  vouch_for(company_, fresh_secret(), *port_, net::now());
   port_->flush();
 }
 

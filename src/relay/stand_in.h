@@ -1,7 +1,5 @@
-// Speaks for one shard, from the watchdog's thread, while a call into a game holds the shard's own.
+// Speaks for one shard, while that waits for a slow call into a game.
 #pragma once
-
-#include <mutex>
 
 #include "exchange/exchange.h"
 #include "net/port.h"
@@ -13,13 +11,12 @@ class StandIn {
   /// It speaks from a port of its own on the host of `bind`. Throws std::system_error.
   explicit StandIn(const Address& bind);
 
-  /// From the shard's thread, when its peers change.
+  /// When the shard's peers change.
   void keep_company(Company company);
   void speak();
 
  private:
   std::unique_ptr<net::Port> port_;
-  std::mutex mutex_;
   Company company_;
 };
 

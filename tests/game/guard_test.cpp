@@ -7,8 +7,8 @@
 #include <csignal>
 #include <thread>
 
-#include "game/module.h"
-#include "game/watchdog.h"
+#include "game/hang_watch.h"
+#include "tests/game/hosted.h"
 
 namespace tw {
 namespace {
@@ -16,9 +16,10 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-/// Makes every call of a match up to the faulty tick. Returns the failure, or "".
+/// Makes every call of a match up to the faulty tick, as a tool does. Returns the failure, or "".
 std::string play(const std::string& fault) {
   const std::shared_ptr<const Game> game = load_game(FAULTY_MODULE, fault).game;
+  const HangWatch watch;
   Bytes state;
   Bytes view(game->table().view_bytes);
   std::vector<tw_game_event> events;
@@ -40,11 +41,11 @@ const std::vector<std::pair<std::string, std::string>> kFailures{
     {"divide", "step divided by zero"},
     {"throw", "step threw an exception: no such weapon"},
     {"throw-int", "step threw an exception"},
-// That sanitizer runs the handler itself, and jumping out of it leaves every signal blocked for good.
+// That sanitizer holds the signal back, or runs the handler itself.
 #ifndef TW_THREAD_SANITIZER
     {"spin", "step did not return within 50 ms"},
-#endif
     {"sleep", "step did not return within 50 ms"},
+#endif
     {"many-events", "step returned the event count 33"},
     {"big-event", "step gave an event the size 65"},
     {"event-scope", "step gave an event the scope 3"},
@@ -55,65 +56,22 @@ const std::vector<std::pair<std::string, std::string>> kFailures{
     {"big-outcome", "result gave its outcome the size 4097"},
 };
 
+std::string play_in_child(const std::string& fault) {
+  return first_failure(*load_build(FAULTY_MODULE, fault).game, 20);
+}
+
 void expect_each_failure_to_be_survived() {
   for (const auto& [fault, failure] : kFailures) {
     EXPECT_THAT(play(fault), StartsWith(failure)) << fault;
     EXPECT_EQ(play(""), "") << "after " << fault;
+    EXPECT_THAT(play_in_child(fault), StartsWith(failure)) << fault;
+    EXPECT_EQ(play_in_child(""), "") << "after " << fault;
   }
 }
 
 TEST(Guard, SurvivesEachFailureAgainAndAgain) {
   for (int round = 0; round < 3; ++round) expect_each_failure_to_be_survived();
 }
-
-TEST(Guard, TellsOfACallThatDragsOnButNotForEver) {
-  std::atomic<int> told = 0;
-  std::jthread([&] {
-    on_long_call([&] { ++told; });
-    EXPECT_TRUE(guarded(
-        "load", [] { std::this_thread::sleep_for(50ms); }, Deadline::kNone));
-    EXPECT_EQ(told, 0);
-    EXPECT_THAT(play("sleep"), HasSubstr("did not return"));
-    EXPECT_GE(told, 4);
-
-    // As for a thread that gets no core, and so is never charged.
-    told = 0;
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    EXPECT_TRUE(guarded("step", [] { std::this_thread::sleep_for(300ms); }));
-    EXPECT_LE(told, 5);
-  }).join();
-}
-
-#ifndef TW_THREAD_SANITIZER  // It gives no call time to get out of a library.
-Duration time_on(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
-TEST(Guard, GoesOnTellingOfACallThatIsLetFinishALibrarysFunction) {
-  std::atomic<int> told = 0;
-  std::atomic<bool> is_over = false;
-  std::jthread([&] {
-    clockid_t own_cpu{};
-    ASSERT_EQ(pthread_getcpuclockid(pthread_self(), &own_cpu), 0);
-    // The watchdog waits for the call, so that it becomes overdue however little of a core it gets.
-    on_long_call([&, own_cpu] {
-      ++told;
-      const Duration until = time_on(own_cpu) + 2 * kWatchPeriod;
-      while (!is_over && time_on(own_cpu) < until) std::this_thread::sleep_for(1ms);
-    });
-    pthread_spinlock_t taken{};
-    pthread_spin_init(&taken, PTHREAD_PROCESS_PRIVATE);
-    pthread_spin_lock(&taken);
-    EXPECT_FALSE(guarded("step", [&] { pthread_spin_lock(&taken); }));
-    is_over = true;
-  }).join();
-  EXPECT_GT(told, kGameCallTimeMax / kWatchPeriod);
-}
-#endif
 
 TEST(Guard, SurvivesOnManyThreadsAtOnceThoughTheyBlockSignals) {
   std::vector<std::jthread> threads(8);
@@ -144,6 +102,7 @@ TEST(Guard, AStarvedThreadIsNotHung) {
   std::jthread([&] {
     crowd_in();
     EXPECT_EQ(play("slow"), "");
+    EXPECT_EQ(play_in_child("slow"), "");
   }).join();
 }
 
@@ -158,6 +117,7 @@ TEST(Guard, APausedProcessIsNotHung) {
       }
       _exit(0);
     }
+    const HangWatch watch;
     const bool returned = guarded("step", [] {
       for (int pause = 0; pause < 8; ++pause) raise(SIGSTOP);
     });
@@ -167,9 +127,9 @@ TEST(Guard, APausedProcessIsNotHung) {
   EXPECT_EXIT(be_paused(), testing::ExitedWithCode(0), "");
 }
 
-TEST(Guard, ACallWithNoDeadlineMayTakeItsTime) {
+TEST(Guard, ACallThatNobodyWatchesMayTakeItsTime) {
   const auto load_assets = [] { std::this_thread::sleep_for(3 * kGameCallTimeMax); };
-  EXPECT_TRUE(guarded("tw_game_entry", load_assets, Deadline::kNone));
+  EXPECT_TRUE(guarded("tw_game_entry", load_assets));
 }
 
 TEST(Guard, OurOwnCrashesStayFatal) {

@@ -8,8 +8,8 @@
 #include <fstream>
 #include <thread>
 
-#include "game/module.h"
 #include "tests/base/scratch.h"
+#include "tests/game/hosted.h"
 
 namespace tw {
 namespace {
@@ -20,12 +20,14 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 std::string outcome_of(const std::string& options) {
-  const LoadedGame loaded = load_game(NEIGHBOUR_MODULE, options);
+  const LoadedGame loaded = load_build(NEIGHBOUR_MODULE, options);
   if (!loaded.game) return loaded.error;
-  Bytes state(loaded.game->table().state_bytes);
-  std::vector<tw_game_event> events;
-  EXPECT_TRUE(loaded.game->step(state, {.number = 1}, events));
-  return loaded.game->outcome(state).value_or("failed");
+  ProcessHost host;
+  HostedStates states(Bytes(loaded.game->table().state_bytes));
+  states.run_in({*loaded.game, host});
+  states.plan({.number = 1});
+  EXPECT_TRUE(states.step());
+  return states.outcome(1).value_or("failed");
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe)
@@ -39,6 +41,7 @@ std::string outcome_after_start_up(const char* deed) {
 TEST(Neighbours, LoadingLeavesTheProcessItsHandlersLocaleAndFolder) {
   const fs::path folder = fs::current_path();
   ASSERT_THAT(outcome_of("settles-in"), StartsWith("settles-in"));
+  ASSERT_EQ(load_game(NEIGHBOUR_MODULE, "settles-in").error, "");
   EXPECT_EQ(fs::current_path(), folder);
   EXPECT_STREQ(std::setlocale(LC_ALL, nullptr), "C");
   Bytes state;
@@ -68,7 +71,8 @@ TEST(Neighbours, EveryCallHasTheSameFloatingPointMode) {
   expect_usual(outcome_of("entry-floats"));
   expect_usual(outcome_of("step-floats"));
   std::fesetround(FE_DOWNWARD);
-  expect_usual(outcome_of("plain"));
+  EXPECT_THAT(outcome_of("spawned-from-another-mode"), EndsWith("gradual nearest"));
+  std::fesetenv(FE_DFL_ENV);
 }
 
 TEST(Neighbours, AModuleThatDiesAsItLoadsIsRefusedAndTriedAfresh) {
@@ -79,30 +83,12 @@ TEST(Neighbours, AModuleThatDiesAsItLoadsIsRefusedAndTriedAfresh) {
   EXPECT_THAT(outcome_of("start-up-throw"), StartsWith("start-up-throw"));
 }
 
-TEST(Neighbours, AModuleThatFailedAfterItsTrialIsTriedAfreshToo) {
-  const ScratchFolder scratch;
-  const std::string asset = scratch.path / std::to_string(getpid());
-  ASSERT_THAT(outcome_of(asset), HasSubstr("refused the options"));
-  std::ofstream(asset) << "an asset";
-  EXPECT_THAT(outcome_of(asset), StartsWith(asset));
-}
-
-TEST(Neighbours, AThreadsStackDoesNotFollowTheLimitThatTheProgramStartedWith) {
-  const auto report_stack = [] {
-    std::jthread([] {
-      pthread_attr_t attributes;
-      std::size_t bytes = 0;
-      pthread_getattr_np(pthread_self(), &attributes);
-      pthread_attr_getstacksize(&attributes, &bytes);
-      _exit(static_cast<int>(bytes >> 20));
-    }).join();
-  };
+TEST(Neighbours, TheStackDoesNotFollowTheLimitThatTheProgramStartedWith) {
   rlimit usual{};
   getrlimit(RLIMIT_STACK, &usual);
   const rlimit small{2 << 20, usual.rlim_max};
   setrlimit(RLIMIT_STACK, &small);
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_EXIT(report_stack(), testing::ExitedWithCode(8), "");
+  EXPECT_EQ(first_failure(*load_build(STATIC_WRECKER_MODULE, "check-stack").game), "");
   setrlimit(RLIMIT_STACK, &usual);
 }
 
@@ -114,7 +100,7 @@ TEST(Neighbours, ACopyThatStillEndsInZerosIsRefused) {
   for (std::uintmax_t copied = size * 3 / 4; copied > 64; copied /= 2) {
     fs::resize_file(path, copied);
     fs::resize_file(path, size);
-    EXPECT_THAT(load_game(path).error, HasSubstr("was it copied whole?")) << copied;
+    EXPECT_THAT(load_build(path).error, HasSubstr("was it copied whole?")) << copied;
   }
 }
 

@@ -5,8 +5,6 @@
 
 #include <thread>
 
-#include "game/watchdog.h"
-
 namespace tw {
 namespace {
 
@@ -47,12 +45,11 @@ class PrecedenceTest : public testing::Test {
   Instant now_ = kStart;
 };
 
-TEST_F(PrecedenceTest, AShardRunsAheadOfAllButTheWatchdog) {
+TEST_F(PrecedenceTest, AShardRunsAheadOfOrdinaryThreadsAndOfItsGames) {
   as_a_shard([&] {
     run_for(10ms, true);
     EXPECT_TRUE(precedence_.is_held());
-    EXPECT_GT(priority_of(pthread_self()), 0);
-    EXPECT_GT(priority_of(watchdog_thread()), priority_of(pthread_self()));
+    EXPECT_GT(priority_of(pthread_self()), 1);
   });
 }
 

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <random>
 
-#include "game/module.h"
+#include "game_host/build.h"
 #include "games/skyline_brawl/brawl.h"
 #include "net/clock.h"
 #include "net/socket_port.h"
@@ -97,7 +97,7 @@ class Relays : public ::testing::Test {
   std::filesystem::path folder =
       std::filesystem::temp_directory_path() / ("tidewater-" + to_hex(fresh_secret()));
   std::shared_ptr<Mesh> mesh = std::make_shared<Mesh>();
-  GameList games{adopt_game(brawl::table()).game};
+  GameList games{load_build(BRAWL_MODULE).game};
   std::vector<std::unique_ptr<RelayProcess>> relays;
 };
 

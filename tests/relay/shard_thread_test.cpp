@@ -2,18 +2,20 @@
 
 #include <gtest/gtest.h>
 
+#include "game_host/build.h"
 #include "net/clock.h"
+#include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
 
-std::atomic<int> readings = 0;
-
 /// Hears nothing, and takes about half of an empty shard's time to do so.
 class SlowPort final : public net::Port {
  public:
+  explicit SlowPort(std::function<void()> on_reading = [] {}) : on_reading_(std::move(on_reading)) {}
+
   Batch receive() override {
-    ++readings;
+    on_reading_();
     net::sleep_until(net::now() + 3ms);
     return {{}, net::now()};
   }
@@ -26,6 +28,7 @@ class SlowPort final : public net::Port {
   [[nodiscard]] net::PortCounters counters() const override { return {}; }
 
  private:
+  std::function<void()> on_reading_;
   Bytes buffer_ = Bytes(net::kPayloadBytesMax);
 };
 
@@ -38,21 +41,24 @@ std::shared_ptr<const MeshView> lone_relay() {
 
 TEST(ShardThread, ReadsItsPortBetweenSlowBirths) {
   constexpr int kBirths = 20;
-  static std::atomic<int> births = 0;
-  static std::atomic<int> births_after_a_reading = 0;
-  tw_game table{.state_bytes = 1};
-  table.init = [](void* /*state*/, const tw_setup* /*setup*/) {
-    static int readings_before = -1;
-    births_after_a_reading += std::exchange(readings_before, readings) != readings ? 1 : 0;
-    ++births;
-    net::sleep_until(net::now() + 10ms);
-    return "no match is needed";
+  std::atomic<int> births = 0;
+  std::atomic<int> births_after_a_reading = 0;
+  // Each of the game's births takes 10 ms, and adds a byte to this.
+  const ScratchFolder folder;
+  const std::filesystem::path tally = folder.path / "births";
+  const auto game = load_build(FAULTY_MODULE, "slow-births " + tally.string()).game;
+  const auto on_reading = [&] {
+    const auto now = static_cast<int>(std::filesystem::file_size(tally));
+    births_after_a_reading += now != births ? 1 : 0;
+    births = now;
   };
-  const auto game = std::make_shared<const Game>(table, GameVersion{});
   net::Doorbell control;
-  ShardThread shard({.port = 1}, lone_relay(), {game}, std::make_unique<SlowPort>(), control, nullptr,
-                    Address::from_v4({127, 0, 0, 1}, 0));
-  for (int birth = 0; birth < kBirths; ++birth) shard.orders().send(order::Found{});
+  ShardThread shard({.port = 1}, lone_relay(), {game}, std::make_unique<SlowPort>(on_reading), control,
+                    nullptr, Address::from_v4({127, 0, 0, 1}, 0));
+  order::Found found;
+  found.spec.game = game->version();
+  found.spec.setup.players.resize(1);
+  for (int birth = 0; birth < kBirths; ++birth) shard.orders().send(found);
   for (const Instant give_up = net::now() + 30s; births < kBirths && net::now() < give_up;)
     net::sleep_until(net::now() + 10ms);
   EXPECT_EQ(births_after_a_reading, kBirths);

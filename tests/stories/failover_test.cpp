@@ -209,15 +209,16 @@ TEST(Support, OutlastsAGameThatHangs) {
   }
 }
 
-TEST(Support, OutlastsAGameThatHangsAndIsReprieved) {
+TEST(Support, OutlastsAGameThatHangsAndIsTriedAgainAlone) {
+  constexpr Duration kSecondTry = 2 * kGameCallTimeMax;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story({.sites = {{{0, 0}}, {{1, 0}}, {{0, 1}}}}, seed);
     Fixture& match = story.play(pinned(2));
     story.run_for(story.dice.between({}, 17ms));
-    story.machines[0]->hang(kReprieveMax);
+    story.machines[0]->hang(kSecondTry);
     story.run_for(500ms);
     EXPECT_EQ(match.roll().newest().epoch, Epoch{1}) << "seed " << seed;
-    EXPECT_LE(match.players[0]->experience().longest_gap, 110ms + kReprieveMax);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 110ms + kSecondTry);
   }
 }
 

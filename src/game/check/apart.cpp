@@ -62,13 +62,12 @@ Bytes run_child(const std::function<void(std::FILE*)>& begin) {
   Bytes bytes = read_whole(file.get());
   if (WIFSIGNALED(status)) {
     throw Flaw(
-        fmt::format("the game killed its process ({}), as it would a relay: look at its static constructors, "
-                    "its threads, and writes outside the state",
+        fmt::format("the game killed its process ({}): look at its threads, its use of the heap, and writes "
+                    "outside the state",
                     strsignal(WTERMSIG(status))));
   }
   if (bytes.empty() || WEXITSTATUS(status) != 0) {
-    throw Flaw(fmt::format("the game called exit({}) outside its calls, which would end a relay",
-                           WEXITSTATUS(status)));
+    throw Flaw(fmt::format("the game called exit({})", WEXITSTATUS(status)));
   }
   return bytes;
 }

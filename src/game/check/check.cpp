@@ -11,9 +11,10 @@
 #include "crypto/keys.h"
 #include "game/check/apart.h"
 #include "game/check/cost.h"
+#include "game/hang_watch.h"
 #include "game/module.h"
-#include "game/module_trial.h"
 #include "game/surroundings.h"
+#include "game_host/build.h"
 
 // This header is written for C alone.
 #ifndef _Bool
@@ -67,7 +68,6 @@ Report report_apart(const std::function<void(Report&)>& work) {
 
 const Game& load(const GameCheckRequest& request) {
   const LoadedGame loaded = load_game(request.module, request.options);
-  if (loaded.error.find(kDiedLoading) != std::string::npos) throw Flaw(loaded.error);
   if (!loaded.game) throw std::runtime_error(loaded.error);
   return *loaded.game;  // Never unloaded.
 }
@@ -124,7 +124,11 @@ void rehearse_series(const Game& game, GameSetup setup, Manners manners, std::si
 }
 
 void rehearse_matches(const GameCheckRequest& request, Report& report) {
+  // As a relay would, which also says why a module that ends its process did so.
+  const std::string refusal = load_build(request.module, request.options).error;
+  if (refusal.find(kDiedLoading) != std::string::npos) throw Flaw(refusal);
   const Game& game = load(request);
+  const HangWatch watch;
   report.text = introduce(game);
   const GameSetup setup = setup_for(request, game.table());
   rehearse_series(game, setup, Manners::kOrderly, request.ticks, report);
@@ -162,6 +166,7 @@ void replay_as_older_processor(const GameCheckRequest& request, const std::vecto
                                Report& report) {
   mask_optional_instructions();
   const Game& game = load(request);
+  const HangWatch watch;
   for (const Recording& recording : recordings) replay(game, recording, kOlderProcessor);
   report.text = "ok       and again with the C library held to the oldest x86-64 instructions\npassed\n";
 }
@@ -172,6 +177,7 @@ void replay_matches(const GameCheckRequest& request, const std::vector<Recording
   std::this_thread::sleep_for(1s);  // So that time() has moved on.
   const Game& game = load(request);
   std::async(std::launch::async, [&] {
+    const HangWatch watch;
     for (const Recording& recording : recordings) replay(game, recording, kElsewhere);
   }).get();
   report.text = "ok       all of it again in another process, on another thread\n";

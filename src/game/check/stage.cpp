@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "crypto/keys.h"
-#include "game/game_stack.h"
 #include "protocol/delta.h"
 
 namespace tw::rehearsal {
@@ -15,16 +14,12 @@ namespace {
 
 constexpr std::size_t kShownBytesMax = 16;
 
-[[gnu::noinline]] void litter_own_frame(void* /*nothing*/) {
+/// Leaves something new where the next call's locals will lie, so that reading one unset shows.
+[[gnu::noinline]] void litter_stack() {
   thread_local std::uint8_t litter = 0;
   std::array<std::uint8_t, 16384> locals;
   locals.fill(++litter);
   asm volatile("" : : "r"(locals.data()) : "memory");
-}
-
-/// Leaves something new where the next call's locals will lie, so that reading one unset shows.
-void litter_stack() {
-  GameStack::own().run(litter_own_frame, nullptr);
 }
 
 std::string name_of(tw_audience audience) {

@@ -1,4 +1,5 @@
-// A game that enters NAME in a shared library's registry as it loads. Its options name a file that it needs.
+// A game that enters its name in a shared library's registry as it loads. Its options name a file that it
+// needs.
 #include <unistd.h>
 
 #include "tidewater/game.h"
@@ -8,7 +9,7 @@ void enrol(const char* name);
 namespace {
 
 [[gnu::constructor]] void start_up() {
-  enrol(NAME);
+  enrol("chess");
 }
 
 }  // namespace
@@ -16,7 +17,7 @@ namespace {
 const tw_game* tw_game_entry(const char* options) {
   static const tw_game table{.abi = TW_GAME_ABI,
                              .struct_bytes = sizeof(tw_game),
-                             .name = NAME,
+                             .name = "chess",
                              .players_max = 2,
                              .tick_rate = 30,
                              .state_bytes = 8,

@@ -1,4 +1,5 @@
 // A tiny game with one fault, named by its options, that shows on tick 20.
+#include <fcntl.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -28,6 +29,7 @@ std::string_view fault;
 tw_game table;
 std::uint64_t calls = 0;
 volatile int zero = 0;
+int births_file = -1;
 
 void write_nowhere() {
   *reinterpret_cast<volatile int*>(static_cast<std::uintptr_t>(zero)) = 1;
@@ -81,6 +83,7 @@ void stray(State& state) {
 const char* init(void* /*state*/, const tw_setup* setup) {
   if (fault == "init-segfault") write_nowhere();
   if (fault == "wild-complaint") return reinterpret_cast<const char*>(8);
+  if (births_file >= 0 && write(births_file, "+", 1) == 1 && usleep(10'000) == 0) return "no match is needed";
   return setup->blob.size != 0 ? "this game takes no setup" : nullptr;
 }
 
@@ -133,6 +136,7 @@ std::uint32_t bot(const tw_bot_turn* turn, std::uint8_t* input) {
 const tw_game* tw_game_entry(const char* options) {
   fault = options;
   if (fault == "entry-segfault") write_nowhere();
+  if (fault.starts_with("slow-births ")) births_file = creat(options + fault.find(' ') + 1, 0600);
   table = {TW_GAME_ABI, sizeof(tw_game),
            "faulty",    2,
            30,          sizeof(State),

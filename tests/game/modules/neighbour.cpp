@@ -65,11 +65,6 @@ const tw_game* tw_game_entry(const char* options) {
     std::setlocale(LC_ALL, "C.UTF-8");  // NOLINT(concurrency-mt-unsafe)
     if (chdir("/proc") != 0) return nullptr;
   }
-  // It fails once in the process that this names, though a trial elsewhere went well.
-  if (habit.starts_with('/') && access(options, F_OK) != 0 &&
-      std::atoi(options + habit.rfind('/') + 1) == getpid()) {
-    return nullptr;
-  }
   static const tw_game table{.abi = TW_GAME_ABI,
                              .struct_bytes = sizeof(tw_game),
                              .name = "neighbour",

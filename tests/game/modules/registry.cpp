@@ -1,9 +1,7 @@
-// A shared library that takes each name once. At a second time it exits, as gflags does, or throws, as
-// protobuf does.
+// A shared library that takes each name once. At a second time it exits, as gflags does.
 #include <cstdio>
 #include <cstdlib>
 #include <set>
-#include <stdexcept>
 #include <string>
 
 // NOLINTBEGIN(concurrency-mt-unsafe)
@@ -11,7 +9,6 @@
   static std::set<std::string> names;
   if (names.insert(name).second) return;
   const std::string complaint = std::string(name) + " is enrolled already";
-  if (std::getenv("REGISTRY_THROWS") != nullptr) throw std::runtime_error(complaint);
   std::fputs(complaint.c_str(), stderr);
   std::exit(1);
 }

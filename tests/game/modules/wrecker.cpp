@@ -5,6 +5,7 @@
 #include <threads.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -18,6 +19,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -32,6 +34,7 @@ int blocks_held = 0;
 std::mutex cache_mutex;
 std::shared_mutex index_mutex;
 bool has_broken_down = false;
+std::atomic<bool> runtime_has_work = false;
 /// dlopen() is declared not to throw, so what became of an exception from it would be up to the compiler.
 void* (*volatile open_library)(const char*, int) = dlopen;
 
@@ -236,6 +239,21 @@ void misuse_the_heap(void* state) {
 }
 // NOLINTEND(clang-analyzer-*)
 
+void be_runtime() {
+  for (;;) {
+    runtime_has_work.wait(false);
+    if (deed.ends_with("trap")) break_down();
+    runtime_has_work = false;
+    runtime_has_work.notify_all();
+  }
+}
+
+void use_runtime() {
+  runtime_has_work = true;
+  runtime_has_work.notify_all();
+  runtime_has_work.wait(true);
+}
+
 const char* init(void* state, const tw_setup* /*setup*/) {
   overrun("init", state, table.state_bytes);
   if (std::uncaught_exceptions() != 0 || std::current_exception())
@@ -250,6 +268,9 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "quick_exit") std::quick_exit(6);
   if (deed == "pthread_exit") pthread_exit(nullptr);
   if (deed.starts_with("/")) open_library(deed.data(), RTLD_NOW);
+  if (deed == "thread-trap") std::thread(break_down).join();
+  if (deed == "thread-exit") std::thread([] { std::exit(7); }).join();  // NOLINT(concurrency-mt-unsafe)
+  if (deed.starts_with("runtime")) use_runtime();
   if (deed == "flood") flood(0);
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   if (deed.starts_with("0x")) *reinterpret_cast<char*>(std::strtoul(deed.data(), nullptr, 0)) = 1;
@@ -299,6 +320,7 @@ int result(const void* /*state*/, char* outcome, std::uint32_t* /*size*/) {
 
 const tw_game* tw_game_entry(const char* options) {
   deed = options;
+  if (deed.starts_with("runtime")) std::thread(be_runtime).detach();
   const bool is_large = deed.starts_with("state-large");
   table = {.abi = TW_GAME_ABI,
            .struct_bytes = sizeof(tw_game),

@@ -1,0 +1,45 @@
+#include "game/call_timer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <utility>
+
+#include "game/guard.h"
+
+namespace tw {
+namespace {
+
+/// As ps shows it.
+char state_of(pid_t thread) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line);
+  const std::size_t name_end = line.rfind(") ");
+  return name_end != std::string::npos ? line[name_end + 2] : '?';
+}
+
+}  // namespace
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+/// A virtual machine that is paused may charge the whole pause to whichever thread was running. So one look
+/// adds only so much, and only a thread that really runs, look after look, builds up a charge.
+const CallTimer::Times& CallTimer::look(std::uint32_t count) {
+  const Duration now = read_clock();
+  const Duration cpu = read_clock(cpu_clock_);
+  const Duration passed = std::min(now - std::exchange(looked_at_, now), kGameCallTimeMax / 4);
+  const Duration ran = std::clamp(cpu - std::exchange(cpu_, cpu), Duration{}, passed);
+  if (std::exchange(count_, count) != count) return times_ = {};
+  const char state = state_of(thread_);
+  times_.seen += passed;
+  times_.charged += state == 'S' ? passed : ran;
+  if (state == 'T') times_.stopped += passed;
+  return times_;
+}
+
+}  // namespace tw

@@ -1,0 +1,41 @@
+// Tells a call that is stuck from one that is merely not being run.
+#pragma once
+
+#include <sys/types.h>
+
+#include <ctime>
+#include <optional>
+
+#include "base/time.h"
+
+namespace tw {
+
+/// Follows a thread that calls games from outside, by looking at it now and then.
+class CallTimer {
+ public:
+  /// Of the present call, or of the present pause between two, since it was first seen.
+  struct Times {
+    Duration seen{};
+    Duration charged{};  ///< Running or asleep.
+    Duration stopped{};  ///< By a signal, and not by a debugger.
+  };
+
+  CallTimer(pid_t thread, clockid_t cpu_clock) : thread_(thread), cpu_clock_(cpu_clock) {}
+
+  /// `count` is the thread's CallProgress::count.
+  const Times& look(std::uint32_t count);
+  void reset() { count_.reset(); }
+
+ private:
+  pid_t thread_;
+  clockid_t cpu_clock_;
+  std::optional<std::uint32_t> count_;
+  Duration looked_at_{};
+  Duration cpu_{};
+  Times times_;
+};
+
+/// Zero for the clock of a process that is gone.
+[[nodiscard]] Duration read_clock(clockid_t clock = CLOCK_MONOTONIC);
+
+}  // namespace tw

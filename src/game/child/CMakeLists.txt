@@ -1,0 +1,10 @@
+# The program that runs a relay's games. It is embedded in the relay: see game_host/CMakeLists.txt.
+pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tw-spawner ${sources})
+target_link_libraries(tw-spawner PRIVATE tw_game PkgConfig::seccomp)
+target_link_options(tw-spawner PRIVATE LINKER:-z,now LINKER:--as-needed)
+set_target_properties(tw-spawner PROPERTIES PORTABLE_CIPHER ON RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+if(TIDEWATER_SANITIZE)
+  target_compile_definitions(tw-spawner PRIVATE TW_SANITIZED)
+endif()

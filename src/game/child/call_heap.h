@@ -1,0 +1,21 @@
+// The heap of a game's calls. It starts empty for each job, so whatever one match does to it reaches no
+// other.
+//
+// This program's malloc() serves calls from it, and everything else from the C library's heap. Sanitizers
+// bring a malloc() of their own, so in their builds it stays unused.
+#pragma once
+
+namespace tw::child::call_heap {
+
+/// `outgrown` is called if a call needs more than it holds, or keeps a block. If that returns, calls use the
+/// C library's heap from then on.
+void open(void (*outgrown)());
+void begin_call();
+void end_call();
+/// Zeroes what calls have left in it.
+void wipe();
+
+/// While this is set, each block gets a hidden mapping for good.
+void hide_blocks(bool hidden);
+
+}  // namespace tw::child::call_heap

@@ -1,0 +1,80 @@
+#include "game/child/filter.h"
+
+#include <linux/capability.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <sstream>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace tw::child {
+namespace {
+
+constexpr const char* kAllowed =
+    "read write readv writev pread64 lseek fstat close pipe2 eventfd2 poll ppoll select pselect6 "
+    "epoll_create1 epoll_ctl epoll_wait epoll_pwait "
+    "brk mmap munmap mremap mprotect madvise mincore membarrier "
+    "futex exit set_robust_list rseq arch_prctl sched_yield sched_getaffinity getcpu "
+    "clock_gettime clock_getres gettimeofday time times nanosleep clock_nanosleep pause restart_syscall "
+    "timer_create timer_settime timer_gettime timer_delete "
+    "rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait sigaltstack "
+    "getpid gettid getuid geteuid getrandom getrusage sysinfo uname";
+
+/// Stands for the process's id until that is known. No real one is so large.
+constexpr std::uint32_t kOwnId = 0x7477'7069;
+
+void require(bool succeeded, const char* what) {
+  if (!succeeded) throw std::system_error(errno, std::generic_category(), what);
+}
+
+}  // namespace
+
+Filter::Filter() {
+  scmp_filter_ctx rules = seccomp_init(SCMP_ACT_ERRNO(EPERM));
+  const auto add = [&](std::uint32_t action, const char* name,
+                       std::initializer_list<scmp_arg_cmp> only = {}) {
+    TW_CHECK(seccomp_rule_add_array(rules, action, seccomp_syscall_resolve_name(name),
+                                    static_cast<unsigned>(only.size()), only.begin()) == 0);
+  };
+  std::istringstream allowed(kAllowed);
+  for (std::string name; allowed >> name;) add(SCMP_ACT_ALLOW, name.c_str());
+  add(SCMP_ACT_TRAP, "exit_group");
+  add(SCMP_ACT_ERRNO(ENOSYS), "clone3");  // Its flags cannot be seen. The C library then uses clone.
+  add(SCMP_ACT_ALLOW, "clone", {{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD}});
+  add(SCMP_ACT_ALLOW, "prlimit64", {{2, SCMP_CMP_EQ, 0}});
+  add(SCMP_ACT_ALLOW, "prctl", {{0, SCMP_CMP_EQ, PR_SET_NAME}});
+  // So SIGKILL always comes from outside.
+  add(SCMP_ACT_ALLOW, "tgkill", {{0, SCMP_CMP_EQ, kOwnId}, {2, SCMP_CMP_NE, SIGKILL}});
+
+  const int file = memfd_create("filter", 0);
+  require(file >= 0 && seccomp_export_bpf(rules, file) == 0, "cannot compile the filter of system calls");
+  program_.resize(lseek(file, 0, SEEK_CUR) / sizeof(sock_filter));
+  TW_CHECK(pread(file, program_.data(), program_.size() * sizeof(sock_filter), 0) > 0);
+  close(file);
+  seccomp_release(rules);
+}
+
+void Filter::apply() {
+  for (sock_filter& instruction : program_) {
+    if (instruction.k == kOwnId) instruction.k = getpid();
+  }
+  __user_cap_header_struct self{_LINUX_CAPABILITY_VERSION_3, 0};
+  const std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
+  require(syscall(SYS_capset, &self, none.data()) == 0, "cannot give up capabilities");
+  const sock_fprog program{static_cast<unsigned short>(program_.size()), program_.data()};
+  require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+              syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                      SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0,
+          "cannot filter its system calls");
+}
+
+}  // namespace tw::child

@@ -1,0 +1,145 @@
+#include "game/child/game_memory.h"
+
+#include <link.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "base/check.h"
+#include "game/child/call_heap.h"
+#include "game/fence.h"
+
+extern "C" void* __tls_get_addr(std::size_t* module_and_offset);  // NOLINT: the loader's name.
+
+// NOLINTBEGIN(performance-no-int-to-ptr)
+namespace tw::child {
+namespace {
+
+constexpr std::size_t kPageBytes = 4096;
+/// Zeroing more costs as much as a process for each match.
+constexpr std::size_t kWipedBytesMax = 512 * 1024;
+#ifdef TW_SANITIZED  // They have a heap of their own, and keep records about the stack.
+constexpr bool kSanitized = true;
+#else
+constexpr bool kSanitized = false;
+#endif
+
+std::uintptr_t page_of(std::uintptr_t address) {
+  return address / kPageBytes * kPageBytes;
+}
+
+ByteSpan pages(std::uintptr_t from, std::uintptr_t until) {
+  return {reinterpret_cast<std::uint8_t*>(page_of(from)), page_of(until + kPageBytes - 1) - page_of(from)};
+}
+
+void set_access(ByteSpan memory, int access) {
+  TW_CHECK(mprotect(memory.data(), memory.size(), access) == 0);
+}
+
+std::vector<dl_phdr_info> loaded_libraries() {
+  std::vector<dl_phdr_info> all;
+  const auto add = [](dl_phdr_info* library, std::size_t /*size*/, void* list) {
+    static_cast<std::vector<dl_phdr_info>*>(list)->push_back(*library);
+    return 0;
+  };
+  dl_iterate_phdr(add, &all);
+  return all;
+}
+
+}  // namespace
+
+GameMemory::GameMemory() {
+  mallopt(M_MMAP_MAX, 0);   // NOLINT(concurrency-mt-unsafe): this keeps the main thread's heap in one piece.
+  mallopt(M_ARENA_MAX, 8);  // NOLINT(concurrency-mt-unsafe): whatever the environment says, not just one.
+  for (const dl_phdr_info& library : loaded_libraries()) programs_own_.insert(library.dlpi_addr);
+  heap_start_ = reinterpret_cast<std::uintptr_t>(sbrk(0)) - mallinfo2().arena;
+}
+
+void GameMemory::survey() {
+  if (!kSanitized) sealed_.push_back(pages(heap_start_, reinterpret_cast<std::uintptr_t>(sbrk(0))));
+  for (const dl_phdr_info& library : loaded_libraries()) {
+    // The loader also makes notes at a thread's first use of such data, which it could not once they are
+    // sealed.
+    std::array<std::size_t, 2> start{library.dlpi_tls_modid, 0};
+    call_heap::hide_blocks(true);
+    auto* const local = static_cast<std::uint8_t*>(start[0] != 0 ? __tls_get_addr(start.data()) : nullptr);
+    call_heap::hide_blocks(false);
+    if (programs_own_.contains(library.dlpi_addr)) continue;
+    for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
+      const std::uintptr_t from = library.dlpi_addr + segment.p_vaddr;
+      if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_W | PF_X)) == PF_W)
+        sealed_.push_back(pages(from, from + segment.p_memsz));
+      if (segment.p_type == PT_TLS && local != nullptr)
+        locals_.push_back({{local, segment.p_memsz}, Bytes(local, local + segment.p_memsz)});
+    }
+  }
+}
+
+bool GameMemory::is_quick_to_wipe() const {
+  std::size_t bytes = stack_top_ - stack_open_from_;
+  for (const Local& local : locals_) bytes += local.bytes.size();
+  return bytes <= kWipedBytesMax;
+}
+
+void GameMemory::protect(int access) const {
+  for (const ByteSpan part : sealed_) set_access(part, access);
+}
+
+void GameMemory::seal() const {
+  protect(PROT_READ);
+}
+
+void GameMemory::unseal() const {
+  protect(PROT_READ | PROT_WRITE);
+}
+
+bool GameMemory::is_sealed(std::uintptr_t address) const {
+  return std::ranges::any_of(sealed_, [&](ByteSpan part) {
+    return address - reinterpret_cast<std::uintptr_t>(part.data()) < part.size();
+  });
+}
+
+void GameMemory::set_stack_apart(bool followed) {
+  if (kSanitized) return;
+  pthread_attr_t attributes;
+  void* bottom = nullptr;
+  std::size_t size = 0;
+  TW_CHECK(pthread_getattr_np(pthread_self(), &attributes) == 0);
+  pthread_attr_getstack(&attributes, &bottom, &size);
+  pthread_attr_destroy(&attributes);
+  stack_bottom_ = reinterpret_cast<std::uintptr_t>(bottom);
+  stack_top_ = page_of(reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0))) - kWorkerStackBytes -
+               Fenced::kFenceBytes;
+  stack_open_from_ = followed ? stack_top_ - kPageBytes : stack_bottom_;
+  set_access(pages(stack_top_, stack_top_ + Fenced::kFenceBytes), PROT_NONE);
+  set_access(pages(stack_bottom_, stack_open_from_), PROT_NONE);
+}
+
+bool GameMemory::extend_stack(std::uintptr_t address) {
+  if (address < stack_bottom_ || address >= stack_open_from_) return false;
+  set_access(pages(address, stack_open_from_), PROT_READ | PROT_WRITE);
+  stack_open_from_ = page_of(address);
+  return true;
+}
+
+void GameMemory::wipe() const {
+  for (const Local& local : locals_) copy_bytes(local.fresh, local.bytes.data());
+  if (stack_top_ != 0)
+    std::memset(reinterpret_cast<void*>(stack_open_from_), 0, stack_top_ - stack_open_from_);
+}
+
+std::size_t own_bytes(std::string_view name) {
+  std::ifstream status("/proc/self/status");
+  std::size_t kib = 0;
+  for (std::string word; status >> word && !word.starts_with(name);) continue;
+  status >> kib;
+  return kib * 1024;
+}
+
+}  // namespace tw::child
+// NOLINTEND(performance-no-int-to-ptr)

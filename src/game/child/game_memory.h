@@ -1,0 +1,57 @@
+// The memory in which one match's call could leave something for another's to find.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tw::child {
+
+/// The worker keeps so much of its stack for itself, above a fence.
+inline constexpr std::size_t kWorkerStackBytes = 128 * 1024;
+
+/// The data of the module and of the libraries that came with it, and what it allocated as it loaded, are
+/// made read-only. Its thread-local data and the stack are put back between jobs.
+class GameMemory {
+ public:
+  /// Before the module loads, on the main thread.
+  GameMemory();
+
+  /// After that, on the thread that will make the calls. It must be another, so as to have a heap of its own.
+  void survey();
+  [[nodiscard]] bool is_quick_to_wipe() const;
+
+  void seal() const;
+  void unseal() const;
+  [[nodiscard]] bool is_sealed(std::uintptr_t address) const;
+
+  /// Gives calls the lower part of this thread's stack, behind a fence. If that is `followed`, it starts
+  /// closed, so that faults show how much of it they use.
+  void set_stack_apart(bool followed);
+  [[nodiscard]] std::uintptr_t stack_top() const { return stack_top_; }
+  /// For such a fault. False if it was another.
+  [[nodiscard]] bool extend_stack(std::uintptr_t address);
+  void wipe() const;
+
+ private:
+  struct Local {
+    ByteSpan bytes;
+    Bytes fresh;
+  };
+
+  void protect(int access) const;
+
+  std::set<std::uintptr_t> programs_own_;  ///< Libraries, by where they are loaded.
+  std::uintptr_t heap_start_;
+  std::vector<ByteSpan> sealed_;
+  std::vector<Local> locals_;
+  std::uintptr_t stack_bottom_ = 0;
+  std::uintptr_t stack_open_from_ = 0;
+  std::uintptr_t stack_top_ = 0;
+};
+
+/// A figure of /proc/self/status, such as "VmData".
+[[nodiscard]] std::size_t own_bytes(std::string_view name);
+
+}  // namespace tw::child

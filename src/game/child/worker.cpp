@@ -1,0 +1,173 @@
+#include "game/child/worker.h"
+
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <utility>
+
+#include "base/check.h"
+#include "game/call_timer.h"
+#include "game/child/call_heap.h"
+
+namespace tw::child {
+namespace {
+
+using mailbox::Kind;
+using mailbox::Notice;
+
+constexpr std::size_t kBoxBytes = mailbox::kBytes + mailbox::parcel_bytes(mailbox::kContentBytesMax);
+
+mailbox::Shared& map_mailbox(int file) {
+  void* const memory =
+      mmap(random_address(), sizeof(mailbox::Shared), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  TW_CHECK(memory != MAP_FAILED);
+  close(file);
+  return *static_cast<mailbox::Shared*>(memory);
+}
+
+[[noreturn]] void await_death() {
+  for (;;) pause();
+}
+
+}  // namespace
+
+Worker::Worker(const Game& game, GameMemory* memory, spawning::Tenancy tenancy,
+               const spawning::ChildFiles& files)
+    : game_(game),
+      memory_(memory),
+      is_shared_(tenancy == spawning::Tenancy::kShared),
+      keeps_memory_(memory == nullptr),
+      files_(files),
+      shared_(map_mailbox(files.mailbox)),
+      inbox_(kBoxBytes),
+      outbox_(kBoxBytes) {
+  static Worker* const only = this;
+  count_calls_in(&shared_.progress);
+  supervise(*this);
+  keep_states_apart();
+  if (tenancy == spawning::Tenancy::kSuspect) fence_every_state();
+  if (memory == nullptr) return;
+  call_heap::open([] { only->keep_memory(); });
+  memory->set_stack_apart(is_shared_);
+  memory->seal();
+}
+
+void Worker::serve() {
+  notify(Notice::Kind::kStarted, getpid());
+  for (ByteView stream;;) {
+    std::uint8_t* const inbox = inbox_.bytes().data();
+    if (!stream.empty() && stream.data() != inbox) std::memmove(inbox, stream.data(), stream.size());
+    stream = {inbox, copy_bytes(ByteView(shared_.bytes).first(await_bell()), inbox + stream.size())};
+    while (const std::optional<mailbox::Parcel> parcel = unpacker_.take(stream)) {
+      if (parcel->label.kind == Kind::kClose) {
+        executors_.erase(parcel->label.slot);
+        continue;
+      }
+      if (outbox_size_ >= mailbox::kBytes) deliver(Notice::Kind::kPart);
+      run_job(*parcel);
+    }
+    if (unpacker_.found_damage()) give_last_answer(Kind::kDamaged);
+    deliver(Notice::Kind::kAll);
+  }
+}
+
+void Worker::run_job(const mailbox::Parcel& job) {
+  static const std::function<Instant()> now = [] { return Instant{read_clock()}; };
+  began_ = read_clock();
+  answered_.store(0, std::memory_order_relaxed);
+  slot_ = job.label.slot;
+  shared_.running.store(*slot_, std::memory_order_relaxed);
+  if (is_shared_) memory_->wipe();
+  const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
+  const ByteSpan answers =
+      outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
+  Executor& executor = executors_.try_emplace(*slot_, game_).first->second;
+  switch (executor.execute({job.content, answers, answered_, is_shared_ && !is_hidden, now})) {
+    case Executor::Result::kDone:
+      return answer(Kind::kDone);
+    case Executor::Result::kEmpty:
+      return answer(Kind::kEmpty);
+    case Executor::Result::kDamaged:
+      give_last_answer(Kind::kDamaged);
+    case Executor::Result::kFailed:
+      give_last_answer(Kind::kFailed, guarded_call_failure());
+  }
+}
+
+void Worker::answer(Kind kind, std::string_view cause) {
+  const std::uint32_t answered = slot_ ? answered_.load() : 0;
+  const ByteView text = bytes_of(cause.substr(0, kCauseBytesMax));
+  std::uint8_t* const parcel = &outbox_.bytes()[outbox_size_];
+  copy_bytes(text, parcel + mailbox::kHeadBytes + answered);
+  packer_.pack({.kind = kind,
+                .slot = std::exchange(slot_, std::nullopt).value_or(0),
+                .size = static_cast<std::uint32_t>(answered + text.size()),
+                .answer_bytes = answered,
+                .took_ns = static_cast<std::uint32_t>(std::min<Duration>(read_clock() - began_, 1s).count()),
+                .keeps_memory = keeps_memory_ ? 1U : 0U},
+               parcel);
+  outbox_size_ += mailbox::parcel_bytes(answered + text.size());
+}
+
+void Worker::give_last_answer(Kind kind, std::string_view cause) {
+  answer(kind, cause);
+  deliver(Notice::Kind::kAll);
+  await_death();
+}
+
+std::size_t Worker::await_bell() const {
+  eventfd_t rung = 0;
+  TW_CHECK(TEMP_FAILURE_RETRY(eventfd_read(files_.bell, &rung)) == 0 && rung - 1 <= mailbox::kBytes);
+  return rung - 1;
+}
+
+void Worker::notify(Notice::Kind kind, std::size_t value) const {
+  const Notice notice{kind, static_cast<std::uint32_t>(value)};
+  if (write(files_.notices, &notice, sizeof notice) != sizeof notice) await_death();
+}
+
+void Worker::deliver(Notice::Kind last) {
+  ByteView rest = outbox_.bytes().first(std::exchange(outbox_size_, 0));
+  do {
+    const ByteView part = rest.first(std::min(rest.size(), mailbox::kBytes));
+    rest = rest.subspan(part.size());
+    copy_bytes(part, shared_.bytes.data());
+    const Notice::Kind kind = rest.empty() ? last : Notice::Kind::kPart;
+    notify(kind, part.size());
+    if (kind == Notice::Kind::kPart) std::ignore = await_bell();
+  } while (!rest.empty());
+}
+
+std::uintptr_t Worker::begin_call() {
+  call_heap::begin_call();
+  return memory_ != nullptr ? memory_->stack_top() : 0;
+}
+
+void Worker::end_call() {
+  call_heap::end_call();
+}
+
+bool Worker::admit(std::uintptr_t address) {
+  if (memory_ == nullptr) return false;
+  if (memory_->extend_stack(address)) {
+    if (!memory_->is_quick_to_wipe()) keep_memory();
+    return true;
+  }
+  if (!memory_->is_sealed(address)) return false;
+  keep_memory();
+  memory_->unseal();
+  return true;
+}
+
+void Worker::keep_memory() {
+  keeps_memory_ = true;
+  if (is_shared_) give_last_answer(Kind::kNeedsOwnProcess);
+}
+
+void Worker::fail(std::string_view cause) {
+  if (slot_) give_last_answer(Kind::kFailed, cause);
+}
+
+}  // namespace tw::child

@@ -1,0 +1,58 @@
+// A child's whole life: it takes jobs from its mailbox and answers them, until one fails or the relay ends
+// it.
+#pragma once
+
+#include <unordered_map>
+
+#include "game/child/game_memory.h"
+#include "game/executor.h"
+#include "game/fence.h"
+#include "game/mailbox.h"
+#include "game/spawning.h"
+
+namespace tw::child {
+
+/// Matches share a process only while nothing of a game's outlasts a job but its states. A call that writes a
+/// global, keeps a block of the heap or starts a thread ends a shared process, and is let do so in one of its
+/// own.
+class Worker final : private Supervisor {
+ public:
+  /// Without `memory`, the game has the run of the process from the start.
+  Worker(const Game& game, GameMemory* memory, spawning::Tenancy tenancy, const spawning::ChildFiles& files);
+
+  [[noreturn]] void serve();
+
+ private:
+  std::uintptr_t begin_call() override;
+  void end_call() override;
+  bool admit(std::uintptr_t address) override;
+  void fail(std::string_view cause) override;
+
+  void keep_memory();
+  void run_job(const mailbox::Parcel& job);
+  void answer(mailbox::Kind kind, std::string_view cause = {});
+  [[noreturn]] void give_last_answer(mailbox::Kind kind, std::string_view cause = {});
+  [[nodiscard]] std::size_t await_bell() const;
+  void notify(mailbox::Notice::Kind kind, std::size_t value) const;
+  void deliver(mailbox::Notice::Kind last);
+
+  const Game& game_;
+  GameMemory* memory_;
+  const bool is_shared_;
+  bool keeps_memory_;
+  const spawning::ChildFiles files_;
+  mailbox::Shared& shared_;
+  Fenced inbox_;
+  Fenced outbox_;
+  std::size_t outbox_size_ = 0;
+  mailbox::Unpacker unpacker_;
+  mailbox::Packer packer_;
+  std::unordered_map<std::uint32_t, Executor> executors_;
+
+  // Of the job that is running.
+  std::optional<std::uint32_t> slot_;
+  Duration began_{};
+  std::atomic<std::uint32_t> answered_ = 0;
+};
+
+}  // namespace tw::child

@@ -1,0 +1,150 @@
+#include "game_host/child_process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+namespace tw {
+namespace {
+
+using mailbox::Notice;
+
+/// A child ignores these when they come from outside.
+bool is_own_doing(int status) {
+  constexpr std::array kFaults{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, SIGSYS};
+  return WIFEXITED(status) || std::ranges::count(kFaults, WTERMSIG(status)) != 0;
+}
+
+/// One that carried a large state gives its memory back.
+void empty(Bytes& stream, std::size_t& place) {
+  place = 0;
+  stream.clear();
+  if (stream.capacity() > 2 * mailbox::kBytes) stream.shrink_to_fit();
+}
+
+}  // namespace
+
+ChildProcess::ChildProcess(Spawner& spawner, spawning::Tenancy tenancy)
+    : spawner_(spawner), tenancy_(tenancy), bell_(eventfd(0, EFD_CLOEXEC)) {
+  net::Descriptor memory(memfd_create("tw-mailbox", MFD_CLOEXEC));
+  Pipe notices(O_NONBLOCK);
+  Pipe lifeline;
+  void* const mapped =
+      std::min({bell_.get(), notices.reading.get(), lifeline.reading.get()}) >= 0 &&
+              ftruncate(memory.get(), sizeof *shared_) == 0
+          ? mmap(nullptr, sizeof *shared_, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0)
+          : MAP_FAILED;
+  if (mapped == MAP_FAILED) {
+    end_ = End::kKilled;
+    return;
+  }
+  shared_ = new (mapped) mailbox::Shared;
+  notices_ = std::move(notices.reading);
+  lifeline_ = std::move(lifeline.writing);
+  far_ends_ = {std::move(memory), std::move(notices.writing), std::move(lifeline.reading)};
+  exchange({}, {});
+}
+
+ChildProcess::~ChildProcess() {
+  if (!end_) adopt({});  // Dying takes a while.
+  if (shared_ != nullptr) munmap(shared_, sizeof *shared_);
+}
+
+bool ChildProcess::exchange(Duration patience, const Schedule& schedule) {
+  if (end_) return true;
+  if (far_ends_ && spawner_.request(tenancy_, {far_ends_->mailbox.get(), bell_.get(),
+                                               far_ends_->notices.get(), far_ends_->lifeline.get()}))
+    far_ends_.reset();
+  adopt(schedule);
+  if (turn_ != Turn::kChilds) ring();
+  pollfd news{notices_.get(), POLLIN};
+  const timespec timeout{.tv_nsec = patience.count()};
+  if (ppoll(&news, 1, &timeout, nullptr) <= 0) return false;
+  Notice notice;
+  const ssize_t size = read(notices_.get(), &notice, sizeof notice);
+  if (size == sizeof notice) {
+    hear(notice);
+  } else {
+    end_ = size > 0 ? End::kGarbled : End::kKilled;
+  }
+  return true;
+}
+
+void ChildProcess::adopt(const Schedule& schedule) {
+  if (process_ == 0 || schedule_ == schedule) return;
+  // A child that died while it was idle may have lost its id to another process.
+  if (pollfd ended{notices_.get(), 0}; poll(&ended, 1, 0) != 0) return;
+  if (!schedule_ || schedule_->real_time != schedule.real_time) {
+    // Below the shard's own, so that a hung call cannot keep the shard from its core.
+    const sched_param priority{schedule.real_time ? 1 : 0};
+    sched_setscheduler(process_, (schedule.real_time ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK,
+                       &priority);
+  }
+  if (!schedule_ || schedule_->nice != schedule.nice) setpriority(PRIO_PROCESS, process_, schedule.nice);
+  if (schedule.core < 0) {
+    unpin(process_);
+  } else {
+    pin(process_, schedule.core);
+  }
+  schedule_ = schedule;
+}
+
+void ChildProcess::ring() {
+  const std::size_t size = turn_ == Turn::kOurs ? std::min(unsent_.size() - sent_, mailbox::kBytes) : 0;
+  copy_bytes(ByteView(unsent_).subspan(sent_, size), shared_->bytes.data());
+  if ((sent_ += size) == unsent_.size()) empty(unsent_, sent_);
+  turn_ = Turn::kChilds;
+  timer_->reset();
+  eventfd_write(bell_.get(), size + 1);
+}
+
+void ChildProcess::hear(const Notice& notice) {
+  const bool has_answers = notice.kind == Notice::Kind::kPart || notice.kind == Notice::Kind::kAll;
+  if (notice.kind == Notice::Kind::kEnded) {
+    wait_status_ = static_cast<int>(notice.value);
+    end_ = has_started() && is_own_doing(wait_status_) ? End::kDied : End::kKilled;
+  } else if (notice.kind == Notice::Kind::kStarted && !has_started()) {
+    process_ = static_cast<pid_t>(notice.value);
+    if (clock_getcpuclockid(process_, &cpu_clock_) != 0) return void(end_ = End::kKilled);
+    timer_.emplace(process_, cpu_clock_);
+    turn_ = Turn::kOurs;
+  } else if (has_answers && has_started() && notice.value <= mailbox::kBytes) {
+    if (taken_ == received_.size()) empty(received_, taken_);
+    received_.erase(received_.begin(),
+                    received_.begin() + static_cast<std::ptrdiff_t>(std::exchange(taken_, 0)));
+    received_.insert(received_.end(), shared_->bytes.data(), shared_->bytes.data() + notice.value);
+    turn_ = notice.kind == Notice::Kind::kAll ? Turn::kOurs : Turn::kOursToAskForMore;
+  } else {
+    end_ = End::kGarbled;
+  }
+}
+
+std::optional<mailbox::Parcel> ChildProcess::take() {
+  ByteView stream = ByteView(received_).subspan(taken_);
+  const std::optional<mailbox::Parcel> parcel = unpacker_.take(stream);
+  taken_ = received_.size() - stream.size();
+  if (unpacker_.found_damage()) end_ = End::kGarbled;
+  return parcel;
+}
+
+CallTimer::Times ChildProcess::look() {
+  if (!timer_) return {};
+  count_ = shared_->progress.count;
+  return timer_->look(count_);
+}
+
+void ChildProcess::interrupt() {
+  if (shared_->progress.overdue.exchange(count_) != count_) tgkill(process_, process_, kOverdueSignal);
+}
+
+Duration ChildProcess::take_cpu_time() {
+  if (!timer_ || end_) return {};
+  const Duration before = cpu_time_;
+  cpu_time_ = std::max(before, read_clock(cpu_clock_));
+  return cpu_time_ - before;
+}
+
+}  // namespace tw

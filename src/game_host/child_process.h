@@ -1,0 +1,94 @@
+// The relay's end of one process that runs games.
+#pragma once
+
+#include "game/call_timer.h"
+#include "game/mailbox.h"
+#include "game_host/spawner.h"
+
+namespace tw {
+
+/// It trusts nothing that the child writes. Destroying it kills the child.
+class ChildProcess {
+ public:
+  /// How the thread that waits for the child is scheduled. The child takes its place meanwhile.
+  struct Schedule {
+    int core = -1;  ///< Or any.
+    bool real_time = false;
+    int nice = 0;
+
+    bool operator==(const Schedule&) const = default;
+  };
+
+  enum class End : std::uint8_t {
+    kKilled,   ///< From outside, or it never started. That is no game's doing.
+    kDied,     ///< By its own doing, with no last answer.
+    kGarbled,  ///< It has written nonsense.
+  };
+
+  ChildProcess(Spawner& spawner, spawning::Tenancy tenancy);
+  ChildProcess(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  void send(const mailbox::Label& label, ByteView content) { packer_.append(label, content, unsent_); }
+  /// Lets the child go on, and waits so long for it to say something. Says whether it did.
+  bool exchange(Duration patience, const Schedule& schedule);
+  /// Good until the next exchange.
+  [[nodiscard]] std::optional<mailbox::Parcel> take();
+
+  /// For a child that has had its time. See CallTimer.
+  [[nodiscard]] CallTimer::Times look();
+  /// These two are of the last look.
+  [[nodiscard]] bool is_in_call() const { return count_ % 2 == 1; }
+  /// Has the child give that call up, and say where it was.
+  void interrupt();
+
+  /// It has been sent everything, and says that it has answered everything.
+  [[nodiscard]] bool is_idle() const { return turn_ == Turn::kOurs && unsent_.empty(); }
+  [[nodiscard]] bool has_started() const { return process_ != 0; }
+  [[nodiscard]] std::optional<End> end() const { return end_; }
+  [[nodiscard]] int wait_status() const { return wait_status_; }
+  [[nodiscard]] std::uint32_t running_slot() const {
+    return shared_ != nullptr ? shared_->running.load() : 0;
+  }
+  /// Since this was last called.
+  [[nodiscard]] Duration take_cpu_time();
+
+ private:
+  /// The child's ends, until the spawner has been given them.
+  struct FarEnds {
+    net::Descriptor mailbox;
+    net::Descriptor notices;
+    net::Descriptor lifeline;
+  };
+
+  void adopt(const Schedule& schedule);
+  void ring();
+  void hear(const mailbox::Notice& notice);
+
+  Spawner& spawner_;
+  spawning::Tenancy tenancy_;
+  std::optional<FarEnds> far_ends_;
+  mailbox::Shared* shared_ = nullptr;
+  net::Descriptor bell_;
+  net::Descriptor notices_;
+  net::Descriptor lifeline_;
+  pid_t process_ = 0;
+  std::optional<Schedule> schedule_;
+  std::optional<End> end_;
+  int wait_status_ = 0;
+
+  enum class Turn : std::uint8_t { kOurs, kOursToAskForMore, kChilds } turn_ = Turn::kChilds;
+  mailbox::Packer packer_;
+  Bytes unsent_;
+  std::size_t sent_ = 0;
+  mailbox::Unpacker unpacker_;
+  Bytes received_;
+  std::size_t taken_ = 0;
+
+  clockid_t cpu_clock_{};
+  Duration cpu_time_{};
+  std::optional<CallTimer> timer_;
+  std::uint32_t count_ = 0;
+};
+
+}  // namespace tw

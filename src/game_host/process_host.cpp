@@ -1,0 +1,347 @@
+#include "game_host/process_host.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include "base/check.h"
+
+namespace tw {
+namespace {
+
+using mailbox::Kind;
+using spawning::Tenancy;
+
+/// It bounds how many matches one fault makes a thread restore.
+constexpr std::size_t kTenantsMax = 64;
+/// How long one run() waits for one build's children. Those that are not done then go on in the background.
+constexpr Duration kHoldMax = kGameCallTimeMax / 5;
+/// How long a suspect stays alone the first time. It doubles after that.
+constexpr Duration kProbation = 10s;
+/// A build may lose so many shared children in kProbation before everything that they lose goes on alone.
+constexpr int kLossesTolerated = 2;
+
+std::string describe_death(int status) {
+  return WIFEXITED(status) ? fmt::format("a call called exit({})", WEXITSTATUS(status))
+                           : fmt::format("a call died of signal {}", WTERMSIG(status));
+}
+
+}  // namespace
+
+struct ProcessHost::Child {
+  struct Job {
+    std::uint32_t slot;
+    std::uint32_t answer_bytes_max;
+    Tenant* tenant;  ///< Null if it has left.
+  };
+
+  Child(Family& its_family, Spawner& spawner, Tenancy its_tenancy, Group its_group, Duration now)
+      : family(its_family),
+        tenancy(its_tenancy),
+        group(its_group),
+        idle_since(now),
+        process(spawner, its_tenancy) {}
+
+  [[nodiscard]] Tenant* running() const {
+    if (tenancy != Tenancy::kShared) return jobs.empty() ? nullptr : jobs.front().tenant;
+    const auto found = std::ranges::find(jobs, process.running_slot(), &Job::slot);
+    return found != jobs.end() ? found->tenant : nullptr;
+  }
+
+  Family& family;
+  const Tenancy tenancy;
+  const Group group;
+  bool is_late = false;  ///< It has jobs from an earlier run().
+  bool is_dismissed = false;
+  Duration idle_since;  ///< When it was asked for, or last had a tenant.
+  std::vector<Tenant*> tenants;
+  std::deque<Job> jobs;
+  ChildProcess process;
+};
+
+/// The children of one build.
+struct ProcessHost::Family {
+  [[nodiscard]] bool is_failing(Duration now) const {
+    return forgiven_at > now + kLossesTolerated * kProbation;
+  }
+
+  Spawner& spawner;
+  std::list<Child> children;
+  Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
+  Duration held{};         ///< By its children, in this run().
+};
+
+class ProcessHost::Tenant final : public Slot {
+ public:
+  Tenant(ProcessHost& its_host, Family& its_family, Group its_group)
+      : host(its_host), family(its_family), group(its_group), id(++host.slots_opened_) {}
+  ~Tenant() override {
+    host.vacate(*this);
+    host.tidy();
+  }
+
+  void queue(ByteView calls, std::size_t answer_bytes_max, Receiver& to) override {
+    TW_CHECK(receiver == nullptr && std::max(calls.size(), answer_bytes_max) <= kJobBytesMax);
+    host.place(*this);
+    receiver = &to;
+    const auto room = static_cast<std::uint32_t>(answer_bytes_max);
+    if (child->jobs.empty()) host.busy_.push_back(child);
+    child->jobs.push_back({id, room, this});
+    child->process.send({.kind = Kind::kJob, .slot = id, .answer_bytes = room}, calls);
+  }
+
+  void await() override { host.await(*this); }
+
+  void distrust() override {
+    if (child != nullptr) host.lose(*child, true);
+    suspect();
+    host.tidy();
+  }
+
+  void suspect() {
+    is_suspect = true;
+    alone_until = host.now_ + kProbation * (1 << std::min(offences++, 16));
+  }
+
+  void reply(const Reply& reply) {
+    if (receiver != nullptr) std::exchange(receiver, nullptr)->take(reply);
+  }
+
+  ProcessHost& host;
+  Family& family;
+  const Group group;
+  const std::uint32_t id;
+  Child* child = nullptr;
+  Receiver* receiver = nullptr;  ///< While it has a job.
+  bool keeps_memory = false;     ///< It then stays alone for good.
+  bool is_suspect = false;
+  int offences = 0;
+  Duration alone_until{};
+};
+
+/// While one lives the thread stays on its core, which it lends to its children. Otherwise the kernel would
+/// wake each of the two on a core where the other is not, and whose caches are cold.
+class ProcessHost::Core {
+ public:
+  Core() = default;
+  Core(const Core&) = delete;
+  ~Core() {
+    if (was_free_) sched_setaffinity(0, sizeof allowed_, &allowed_);
+  }
+
+  const ChildProcess::Schedule& lend() {
+    if (schedule_) return *schedule_;
+    const bool real_time = sched_getscheduler(0) == SCHED_FIFO;
+    schedule_ = {sched_getcpu(), real_time, real_time ? 0 : getpriority(PRIO_PROCESS, 0)};
+    if (sched_getaffinity(0, sizeof allowed_, &allowed_) == 0 && CPU_COUNT(&allowed_) > 1) {
+      was_free_ = pin(0, schedule_->core);
+    }
+    return *schedule_;
+  }
+
+ private:
+  std::optional<ChildProcess::Schedule> schedule_;
+  cpu_set_t allowed_{};
+  bool was_free_ = false;
+};
+
+ProcessHost::ProcessHost(std::function<void()> on_wait) : on_wait_(std::move(on_wait)), now_(read_clock()) {}
+
+ProcessHost::~ProcessHost() = default;
+
+std::unique_ptr<GameHost::Slot> ProcessHost::open(const Game& game, Group group) {
+  TW_CHECK(game.build() != nullptr);
+  auto& spawner = static_cast<Spawner&>(*game.build());
+  std::unique_ptr<Family>& family = families_[&spawner];
+  if (!family) family = std::make_unique<Family>(Family{spawner});
+  spawner.count_slot();
+  now_ = read_clock();
+  return std::make_unique<Tenant>(*this, *family, group);
+}
+
+ProcessHost::Child& ProcessHost::start_child(Family& family, Tenancy tenancy, Group group) {
+  ++counters_.started;
+  return family.children.emplace_back(family, family.spawner, tenancy, group, now_ = read_clock());
+}
+
+void ProcessHost::place(Tenant& tenant) {
+  if (tenant.child != nullptr && tenant.child->tenancy == Tenancy::kShared) return;
+  Family& family = tenant.family;
+  const bool is_usual = family.spawner.runs_matches_alone();
+  const bool alone = is_usual || tenant.keeps_memory || now_ < tenant.alone_until || family.is_failing(now_);
+  if (tenant.child != nullptr) {
+    // Each return costs a restoration, so they are spread out.
+    if (alone || now_ < next_return_) return;
+    next_return_ = now_ + kProbation / kTenantsMax;
+    vacate(tenant);
+  }
+  tenant.is_suspect &= alone;
+  const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
+  const auto has_room = [&](const Child& child) {
+    return !child.is_dismissed && child.tenancy == tenancy &&
+           (alone ? child.tenants.empty()
+                  : child.group == tenant.group && child.tenants.size() < kTenantsMax);
+  };
+  const auto found = std::ranges::find_if(family.children, has_room);
+  tenant.child = found != family.children.end() ? &*found : &start_child(family, tenancy, tenant.group);
+  tenant.child->tenants.push_back(&tenant);
+  // So that the next need not wait for a fork, and perhaps for the module to load.
+  if (is_usual && tenancy == Tenancy::kAlone) start_child(family, tenancy, tenant.group);
+}
+
+void ProcessHost::vacate(Tenant& tenant) {
+  Child* const child = std::exchange(tenant.child, nullptr);
+  if (child == nullptr) return;
+  std::erase(child->tenants, &tenant);
+  if (child->tenancy != Tenancy::kShared) return dismiss(*child);
+  for (Child::Job& job : child->jobs) {
+    if (job.tenant == &tenant) job.tenant = nullptr;
+  }
+  child->process.send({.kind = Kind::kClose, .slot = tenant.id}, {});
+  child->idle_since = now_;
+}
+
+void ProcessHost::run() {
+  now_ = read_clock();
+  Core core;
+  for (Child* const child : busy_) child->family.held = {};
+  for (Child* const child : busy_) {
+    // One that is late already has the core no more, and a suspect is likely to hang.
+    const Duration share = child->is_late                        ? Duration{}
+                           : child->tenancy == Tenancy::kSuspect ? kHoldMax / 5
+                                                                 : kHoldMax;
+    const Duration began = now_;
+    attend(*child, began + std::min(share, kHoldMax - child->family.held), core);
+    child->family.held += now_ - began;
+  }
+  tidy();
+}
+
+void ProcessHost::await(const Tenant& tenant) {
+  run();
+  if (tenant.receiver == nullptr) return;
+  const Duration began = now_;
+  for (Core core; tenant.receiver != nullptr;) {
+    attend(*tenant.child, now_ + kHoldMax, core);
+    if (tenant.receiver != nullptr && on_wait_ && now_ < began + 3 * kGameCallTimeMax) on_wait_();
+  }
+  tidy();
+}
+
+void ProcessHost::attend(Child& child, Duration deadline, Core& core) {
+  ChildProcess& process = child.process;
+  while (!child.jobs.empty()) {
+    const Duration began = now_;
+    const Duration patience = std::clamp(deadline - began, Duration{}, kHoldMax / 2);
+    const bool spoke =
+        process.exchange(patience, patience > Duration{} ? core.lend() : ChildProcess::Schedule{});
+    now_ = read_clock();
+    if (spoke) {
+      take_answers(child, now_ - began);
+    } else {
+      examine(child);
+      if (patience == Duration{}) break;
+    }
+  }
+  child.is_late = !child.jobs.empty();
+}
+
+void ProcessHost::take_answers(Child& child, Duration waited) {
+  ChildProcess& process = child.process;
+  while (const std::optional<mailbox::Parcel> parcel = process.take()) {
+    const mailbox::Label& label = parcel->label;
+    if (child.jobs.empty() || label.slot != child.jobs.front().slot ||
+        label.answer_bytes > std::min(label.size, child.jobs.front().answer_bytes_max))
+      return lose(child, true);
+    Tenant* const tenant = child.jobs.front().tenant;
+    if (tenant != nullptr && label.keeps_memory != 0 && !std::exchange(tenant->keeps_memory, true))
+      child.family.spawner.count_slot_that_keeps_memory();
+    waited -= Duration{label.took_ns};
+    Reply reply{.answers = parcel->content.first(label.answer_bytes),
+                .took = Duration{label.took_ns},
+                .alone = child.tenancy != Tenancy::kShared};
+    if (label.kind == Kind::kFailed) {
+      reply.fate = Fate::kConvicted;
+      reply.cause = text_of(parcel->content.subspan(label.answer_bytes));
+      return lose(child, true, tenant, reply);
+    }
+    if (label.kind != Kind::kDone && label.kind != Kind::kEmpty) return lose(child, true);
+    child.jobs.pop_front();
+    // The hand-over is charged to the last job. Costs are only ever taken as a mean over a build's matches.
+    if (child.jobs.empty()) reply.took += std::max(waited, Duration{});
+    if (tenant != nullptr) tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
+  }
+  if (process.end() == ChildProcess::End::kDied) {
+    lose(child, true, child.running(),
+         {.fate = Fate::kConvicted, .cause = describe_death(process.wait_status()), .alone = true});
+  } else if (process.end() || (process.is_idle() && !child.jobs.empty())) {
+    lose(child, process.end() != ChildProcess::End::kKilled);
+  }
+}
+
+void ProcessHost::examine(Child& child) {
+  ChildProcess& process = child.process;
+  const CallTimer::Times times = process.look();
+  if (times.stopped > kGameCallTimeMax / 2 ||
+      (!process.has_started() && now_ > child.idle_since + kProbation))
+    return lose(child, false);
+  if (!process.is_in_call()) {
+    // Copying large states takes a while, but not so long.
+    if (times.charged > (child.tenancy == Tenancy::kShared ? 1 : 20) * kGameCallTimeMax)
+      lose(child, true, child.running());
+  } else if (child.tenancy == Tenancy::kShared) {
+    // The others do not wait for the verdict. A call that is merely not being run has no charge.
+    const bool delays_others =
+        child.tenants.size() > 1 && times.seen > kGameCallTimeMax / 2 && times.charged > kHoldMax / 5;
+    if (delays_others || times.charged > kGameCallTimeMax) lose(child, true, child.running());
+  } else if (times.charged > 2 * kGameCallTimeMax) {  // It has blocked the signal.
+    const std::string cause = fmt::format("a call did not return within {} ms", to_ms(kGameCallTimeMax));
+    lose(child, true, child.running(), {.fate = Fate::kConvicted, .cause = cause, .alone = true});
+  } else if (times.charged >= kGameCallTimeMax) {
+    process.interrupt();
+  }
+}
+
+void ProcessHost::lose(Child& child, bool is_games_fault, Tenant* culprit, const Reply& conviction) {
+  ++counters_.lost;
+  const bool was_shared = child.tenancy == Tenancy::kShared;
+  Duration& forgiven_at = child.family.forgiven_at;
+  if (was_shared && is_games_fault)
+    forgiven_at = std::clamp(forgiven_at, now_, now_ + kLossesTolerated * kProbation) + kProbation;
+  if (culprit != nullptr) culprit->suspect();
+  for (Tenant* const tenant : std::exchange(child.tenants, {})) {
+    tenant->child = nullptr;
+    tenant->reply(tenant == culprit && !was_shared ? conviction : Reply{Fate::kLost});
+  }
+  dismiss(child);
+}
+
+void ProcessHost::dismiss(Child& child) {
+  counters_.cpu += child.process.take_cpu_time();
+  child.jobs.clear();
+  child.is_dismissed = has_dismissed_ = true;
+}
+
+void ProcessHost::tidy() {
+  std::erase_if(busy_, [](const Child* child) { return child->jobs.empty(); });
+  if (!has_dismissed_ && now_ < next_tidying_) return;
+  for (auto& [spawner, family] : families_) {
+    for (Child& child : family->children) {
+      if (child.tenants.empty() && child.jobs.empty() && child.tenancy == Tenancy::kShared &&
+          now_ > child.idle_since + kProbation)
+        dismiss(child);
+    }
+    family->children.remove_if([](const Child& child) { return child.is_dismissed; });
+  }
+  has_dismissed_ = false;
+  next_tidying_ = now_ + kProbation;
+}
+
+const ProcessHost::Counters& ProcessHost::counters() {
+  for (auto& [spawner, family] : families_) {
+    for (Child& child : family->children) counters_.cpu += child.process.take_cpu_time();
+  }
+  return counters_;
+}
+
+}  // namespace tw

@@ -1,0 +1,71 @@
+// Runs one thread's games in child processes, and decides which match is to blame when one of them fails.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+
+#include "game/game_host.h"
+#include "game_host/child_process.h"
+
+namespace tw {
+
+/// Slots of one build and group share a child, so that a batch costs one hand-over. Any fault ends that
+/// child, and all its slots are lost. The one that was running goes on alone for a while, and only a slot
+/// that fails alone is convicted. If a build's shared children keep failing, every slot that they lose goes
+/// on alone.
+class ProcessHost final : public GameHost {
+ public:
+  /// Running totals.
+  struct Counters {
+    Duration cpu{};  ///< The children's.
+    std::uint64_t started = 0;
+    std::uint64_t lost = 0;  ///< Children that failed or were killed.
+  };
+
+  /// `on_wait` is called every few milliseconds while Slot::await() waits for a slow child, but no longer
+  /// than a call can last.
+  explicit ProcessHost(std::function<void()> on_wait = {});
+  ~ProcessHost() override;
+
+  /// The game is from load_build().
+  [[nodiscard]] std::unique_ptr<Slot> open(const Game& game, Group group) override;
+  void run() override;
+
+  /// Some job has had no reply yet, so run() should be called again soon.
+  [[nodiscard]] bool is_busy() const { return !busy_.empty(); }
+  [[nodiscard]] const Counters& counters();
+
+ private:
+  class Tenant;
+  class Core;
+  struct Child;
+  struct Family;
+
+  Child& start_child(Family& family, spawning::Tenancy tenancy, Group group);
+  void place(Tenant& tenant);
+  void vacate(Tenant& tenant);
+  void await(const Tenant& tenant);
+  /// Until it has answered everything or has ended, or else until the deadline.
+  void attend(Child& child, Duration deadline, Core& core);
+  void take_answers(Child& child, Duration waited);
+  void examine(Child& child);
+  /// `culprit` is the slot that was running, if the fault may be its own.
+  void lose(Child& child, bool is_games_fault, Tenant* culprit = nullptr,
+            const Reply& conviction = {Fate::kLost});
+  void dismiss(Child& child);
+  void tidy();
+
+  std::function<void()> on_wait_;
+  std::map<const Spawner*, std::unique_ptr<Family>> families_;
+  std::vector<Child*> busy_;
+  bool has_dismissed_ = false;
+  std::uint32_t slots_opened_ = 0;
+  Duration now_{};
+  Duration next_return_{};  ///< Of a slot from a process of its own to a shared one.
+  Duration next_tidying_{};
+  Counters counters_;
+};
+
+}  // namespace tw

@@ -1,0 +1,188 @@
+#include "game_host/spawner.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/wire.h"
+#include "crypto/keys.h"
+#include "game/loading.h"
+#include "game/module_copy.h"
+#include "game_host/build.h"
+
+// NOLINTNEXTLINE: the linker chooses these names.
+extern "C" const std::uint8_t _binary_tw_spawner_start[], _binary_tw_spawner_end[];
+
+namespace tw {
+namespace {
+
+using namespace spawning;
+
+constexpr off_t kLastWordsBytesMax = 300;
+constexpr off_t kOutputBytesMax = 16 * 1024;
+/// A child's own pages, its page tables and what the kernel keeps for it.
+constexpr std::size_t kChildBytes = 512 * 1024;
+
+int open_program() {
+  static std::atomic<int> program = -1;
+  const ByteView image(+_binary_tw_spawner_start, +_binary_tw_spawner_end);
+  if (program < 0)
+    program = copy_module(image, fmt::format("{}-{}", kProgramName, to_hex(version_of(image, ""))));
+  return program;
+}
+
+/// The relay's own variables may hold a token.
+std::vector<char*> games_environment() {
+  std::vector<char*> kept;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with("TIDEWATER_")) kept.push_back(*variable);
+  }
+  kept.push_back(nullptr);
+  return kept;
+}
+
+std::string tail_of(const net::Descriptor& file, off_t most) {
+  const off_t size = std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0);
+  std::string text(std::min(size, most), '\0');
+  text.resize(std::max<ssize_t>(pread(file.get(), text.data(), text.size(), size - std::ssize(text)), 0));
+  return text;
+}
+
+std::string describe_death(int status, std::string last_words) {
+  std::ranges::replace_if(
+      last_words, [](char letter) { return letter < ' ' || letter > '~'; }, ' ');
+  last_words.erase(last_words.find_last_not_of(' ') + 1);
+  const std::string end = WIFSIGNALED(status) ? fmt::format("died of signal {}", WTERMSIG(status))
+                                              : fmt::format("called exit({})", WEXITSTATUS(status));
+  return fmt::format("it {} {}{}{}", end, kDiedLoading,
+                     last_words.empty() ? "" : ", after printing: ", last_words);
+}
+
+}  // namespace
+
+Pipe::Pipe(int flags) {
+  std::array ends{-1, -1};
+  std::ignore = pipe2(ends.data(), O_CLOEXEC | flags);
+  reading = net::Descriptor(ends[0]);
+  writing = net::Descriptor(ends[1]);
+}
+
+bool pin(pid_t process, int core) {
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(core, &only);
+  return sched_setaffinity(process, sizeof only, &only) == 0;
+}
+
+void unpin(pid_t process) {
+  cpu_set_t cores;
+  if (sched_getaffinity(getpid(), sizeof cores, &cores) == 0)
+    sched_setaffinity(process, sizeof cores, &cores);
+}
+
+Spawner::Spawner(Bytes module_image, std::string game_options, net::Descriptor module)
+    : Build{std::move(module_image), std::move(game_options)}, module_(std::move(module)) {
+  if (const int error = start(); error != 0)
+    throw loading::BadModule("cannot start a process for it: " + std::generic_category().message(error));
+  Bytes said(kOutputBytesMax);
+  said.resize(std::max<ssize_t>(TEMP_FAILURE_RETRY(read(socket_.get(), said.data(), said.size())), 0));
+  const std::optional<Greeting> greeting = decode<Greeting>(said);
+  if (!greeting) {
+    const int status = stop();
+    throw loading::BadModule(describe_death(status, tail_of(loading_output_, kLastWordsBytesMax)));
+  }
+  std::fputs(tail_of(loading_output_, kOutputBytesMax).c_str(), stderr);
+  if (!greeting->refusal.empty()) {
+    stop();
+    throw loading::BadModule(greeting->refusal);
+  }
+  greeting_ = *greeting;
+  review_tenancy();
+}
+
+int Spawner::start() {
+  std::array ends{-1, -1};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return errno;
+  socket_ = net::Descriptor(ends[0]);
+  const net::Descriptor far_end(ends[1]);
+  Pipe lifeline;
+  lifeline_ = std::move(lifeline.writing);
+  loading_output_ = net::Descriptor(memfd_create("loading-output", MFD_CLOEXEC));
+
+  // With numbers that are none of the spawner's, they can be put in place in any order.
+  std::vector<net::Descriptor> given;
+  for (const int file :
+       {far_end.get(), lifeline.reading.get(), module_.get(), loading_output_.get(), open_program()}) {
+    if (file < 0 || given.emplace_back(fcntl(file, F_DUPFD_CLOEXEC, kFirstUnused)).get() < 0) return errno;
+  }
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  int place = kSocket;
+  for (const net::Descriptor& file : given) posix_spawn_file_actions_adddup2(&files, file.get(), place++);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, kFirstUnused);
+  posix_spawnattr_t ordinary;  // The caller may run in real time.
+  posix_spawnattr_init(&ordinary);
+  if (sched_getscheduler(0) == SCHED_FIFO) posix_spawnattr_setflags(&ordinary, POSIX_SPAWN_SETSCHEDULER);
+  const std::array<const char*, 3> words{kProgramName, options.c_str()};
+  const int error = posix_spawn(&process_, fmt::format("/proc/self/fd/{}", int{kProgram}).c_str(), &files,
+                                &ordinary, const_cast<char**>(words.data()), games_environment().data());
+  posix_spawnattr_destroy(&ordinary);
+  posix_spawn_file_actions_destroy(&files);
+  if (error == 0) unpin(process_);
+  return error;
+}
+
+int Spawner::stop() {
+  int status = 0;
+  if (process_ == 0) return status;
+  kill(process_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(process_, &status, 0));
+  process_ = 0;
+  return status;
+}
+
+bool Spawner::request(Tenancy tenancy, const ChildFiles& files) {
+  iovec text{&tenancy, sizeof tenancy};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof files)> attached{};
+  msghdr message{
+      .msg_iov = &text, .msg_iovlen = 1, .msg_control = attached.data(), .msg_controllen = attached.size()};
+  cmsghdr* const head = CMSG_FIRSTHDR(&message);
+  head->cmsg_len = CMSG_LEN(sizeof files);
+  head->cmsg_level = SOL_SOCKET;
+  head->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(head), &files, sizeof files);
+
+  const std::scoped_lock lock(mutex_);
+  const auto send = [&] { return sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) > 0; };
+  if (send()) return true;
+  if (errno != EPIPE && errno != ECONNRESET && process_ != 0) return false;
+  stop();
+  return start() == 0 && send();
+}
+
+void Spawner::count_slot() {
+  ++slots_;
+  review_tenancy();
+}
+
+void Spawner::count_slot_that_keeps_memory() {
+  ++slots_that_keep_memory_;
+  review_tenancy();
+}
+
+/// A child full of large states would take too long to restore. And a match has several slots, of which some
+/// make only one kind of call.
+void Spawner::review_tenancy() {
+  const bool alone =
+      !greeting_.can_share || is_large_state(greeting_.state_bytes) || 8 * slots_that_keep_memory_ > slots_;
+  process_bytes = alone ? kChildBytes + greeting_.loading_bytes : 0;
+}
+
+}  // namespace tw

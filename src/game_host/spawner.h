@@ -1,0 +1,65 @@
+// The relay's end of the process that has loaded one build, and forks the children that run it.
+#pragma once
+
+#include <sched.h>
+
+#include <mutex>
+
+#include "game/game.h"
+#include "game/spawning.h"
+#include "net/descriptor.h"
+
+namespace tw {
+
+/// Safe to share between threads.
+class Spawner : public Build {
+ public:
+  /// Waits until the module has loaded. Throws loading::BadModule.
+  Spawner(Bytes module_image, std::string game_options, net::Descriptor module);
+  Spawner(const Spawner&) = delete;
+  ~Spawner() { stop(); }
+
+  [[nodiscard]] const spawning::Greeting& greeting() const { return greeting_; }
+
+  /// Asks for a child, and does not wait for it. A spawner that has died is started again first. False if it
+  /// cannot be asked just now.
+  [[nodiscard]] bool request(spawning::Tenancy tenancy, const spawning::ChildFiles& files);
+
+  /// Whether so many of the build's matches have needed a process of their own that each should start in one.
+  [[nodiscard]] bool runs_matches_alone() const { return process_bytes != 0; }
+  void count_slot();
+  void count_slot_that_keeps_memory();
+
+ private:
+  /// Returns an errno.
+  [[nodiscard]] int start();
+  /// Returns its wait status.
+  int stop();
+  void review_tenancy();
+
+  const net::Descriptor module_;
+  spawning::Greeting greeting_;
+  std::atomic<std::uint64_t> slots_ = 0;
+  std::atomic<std::uint64_t> slots_that_keep_memory_ = 0;
+
+  std::mutex mutex_;  ///< For the rest.
+  pid_t process_ = 0;
+  net::Descriptor socket_;
+  net::Descriptor lifeline_;
+  net::Descriptor loading_output_;
+};
+
+/// Both are invalid if the system has none to give.
+struct Pipe {
+  explicit Pipe(int flags = 0);
+
+  net::Descriptor reading;
+  net::Descriptor writing;
+};
+
+/// 0 is the calling thread. Says whether it could.
+bool pin(pid_t process, int core);
+/// Lets a process run on any of the relay's cores, and not only on those of the thread that it served.
+void unpin(pid_t process);
+
+}  // namespace tw

@@ -1,0 +1,19 @@
+// What a relay's child processes use, since its games run in those.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "base/time.h"
+
+namespace tw::net {
+
+/// Its children, theirs, and so on.
+[[nodiscard]] std::vector<pid_t> descendants_of(pid_t process);
+/// Also of those that have ended, unless they outlived their parent.
+[[nodiscard]] Duration cpu_time_of_descendants(pid_t process);
+/// Resident bytes. A page that several processes share is divided among them.
+[[nodiscard]] std::uint64_t memory_of_descendants(pid_t process);
+
+}  // namespace tw::net

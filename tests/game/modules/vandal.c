@@ -1,0 +1,177 @@
+/* A game in which a match's setup, "DEED TICK", names harm that it does to its process. Every match uses a
+ * global table, an asset on the heap, thread-local data and a few short-lived blocks, so damage to any of
+ * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
+ * writes. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "tidewater/game.h"
+
+enum { kWords = 64 };
+
+typedef struct {
+  char deed[16];
+  uint32_t at;
+  uint32_t tick;
+  uint64_t dice;
+  uint64_t words[kWords];
+} State;
+
+static tw_game table;
+static uint64_t global_asset[kWords];
+static uint64_t* heap_asset;
+static _Thread_local uint64_t local_asset = 5;
+static _Thread_local State* last_state;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+
+static uint64_t roll(uint64_t* dice) {
+  *dice = *dice * 6364136223846793005U + 1442695040888963407U;
+  return *dice >> 24;
+}
+
+static int is(const State* state, const char* deed) {
+  return strcmp(state->deed, deed) == 0;
+}
+
+/* Near something that a game knows the address of. Most such writes would merely fault, so it picks mapped
+ * pages. */
+static void write_wildly(State* state, const tw_tick* tick, tw_game_event* events) {
+  uint64_t dice = state->dice;
+  char* const block = malloc(100);
+  char* const known[] = {(char*)state,
+                         (char*)state,
+                         (char*)state,
+                         (char*)state,
+                         (char*)tick->inputs,
+                         (char*)tick,
+                         (char*)events,
+                         (char*)global_asset,
+                         (char*)heap_asset,
+                         (char*)&local_asset,
+                         block,
+                         (char*)&dice,
+                         (char*)__builtin_frame_address(0) - 20000};
+  char* const near = known[roll(&dice) % (sizeof known / sizeof *known)];
+  const uint64_t reach = UINT64_C(1) << (9 + roll(&dice) % 10);
+  for (int writes = 1 + (int)(roll(&dice) % 32); writes > 0; --writes) {
+    volatile char* const at = near + roll(&dice) % (2 * reach) - reach;
+    unsigned char resident = 0;
+    if (mincore((char*)at - (uintptr_t)at % 4096, 1, &resident) == 0) *at = (char)roll(&dice);
+  }
+  free(block);
+}
+
+/* Writes through a local pointer that it sets only afterwards. */
+__attribute__((noinline)) static void use_unset_pointer(State* state, int writes) {
+  State* volatile deep[4096];
+  __asm__ volatile("" : : "r"(deep) : "memory");
+  if (writes && deep[0] != NULL && deep[0] != state) deep[0]->words[1] ^= 1;
+  deep[0] = state;
+}
+
+static int finds_a_way_out(void) {
+  for (int file = 3; file < 1024; ++file) {
+    struct stat status;
+    if (syscall(SYS_fstat, file, &status) == 0 && S_ISSOCK(status.st_mode)) return 1;
+  }
+  const pid_t child = fork();
+  if (child == 0) syscall(SYS_exit, 0);
+  return child > 0 || open("/dev/null", O_RDONLY) >= 0 || socket(AF_UNIX, SOCK_DGRAM, 0) >= 0 ||
+         kill(0, 0) == 0 || getenv("TIDEWATER_TOKEN") != NULL;
+}
+
+static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
+  if (is(state, "locked-crash") || is(state, "locked-hang")) pthread_mutex_lock(&mutex);
+  if (is(state, "crash") || is(state, "locked-crash")) __builtin_trap();
+  for (volatile int spins = is(state, "hang") || is(state, "locked-hang"); spins;) continue;
+  if (is(state, "sleep")) sleep(100);
+  if (is(state, "exit")) exit(3);
+  if (is(state, "global")) memset(global_asset, 1, sizeof global_asset);
+  if (is(state, "asset")) memset(heap_asset, 1, sizeof global_asset);
+  if (is(state, "local")) local_asset = 6;
+  if (is(state, "kept-pointer") && last_state != NULL && last_state != state) last_state->words[1] ^= 1;
+  if (is(state, "unset-pointer")) use_unset_pointer(state, 1);
+  if (is(state, "wild")) write_wildly(state, tick, events);
+  if (is(state, "escape") && finds_a_way_out()) abort();
+  if (is(state, "heap")) {
+    char* volatile block = malloc(200);
+    free(block);
+    memset(block - 8, 0x41, 600);
+  }
+  if (is(state, "leak")) {
+    void* volatile block = malloc(256 << 20);
+    if (block == NULL) abort();
+  }
+}
+
+static const char* init(void* memory, const tw_setup* setup) {
+  State* const state = memory;
+  char text[32] = "";
+  if (setup->blob.size > 0 && setup->blob.size < sizeof text)
+    memcpy(text, setup->blob.data, setup->blob.size);
+  state->dice = setup->seed;
+  return sscanf(text, "%15s %u", state->deed, &state->at) == 1 ? "a deed needs a tick" : NULL;
+}
+
+static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
+  State* const state = memory;
+  volatile uint64_t* const one = malloc(200);
+  volatile uint64_t* const other = malloc(200);
+  *one = roll(&state->dice) + local_asset;
+  *other = tick->input_count > 0 ? tick->inputs[0].seq : 0;
+  for (int word = 0; word < kWords; ++word)
+    state->words[word] = state->words[word] * 3 + global_asset[word] + heap_asset[word] + *one - *other;
+  free((void*)one);
+  free((void*)other);
+  state->tick = tick->number;
+  if (state->at != 0 && tick->number >= state->at) do_harm(state, tick, events);
+  use_unset_pointer(state, 0);
+  last_state = state;
+  events[0].size = 2;
+  events[0].bytes[0] = (uint8_t)state->words[1];
+  return 1;
+}
+
+static uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* events, uint8_t* written) {
+  memset(written, 1, (sizeof(State) + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES);
+  return step(state, tick, events);
+}
+
+static void view(const void* state, tw_audience audience, void* out) {
+  (void)audience;
+  memcpy(out, state, sizeof(State));
+}
+
+static int result(const void* state, char* outcome, uint32_t* size) {
+  if (outcome != NULL) *size = (uint32_t)sprintf(outcome, "%u", ((const State*)state)->tick);
+  return 0;
+}
+
+const tw_game* tw_game_entry(const char* options) {
+  uint64_t dice = 1;
+  heap_asset = malloc(sizeof global_asset);
+  for (int word = 0; word < kWords; ++word) heap_asset[word] = global_asset[word] = roll(&dice);
+  table = (tw_game){.abi = TW_GAME_ABI,
+                    .struct_bytes = sizeof table,
+                    .name = "vandal",
+                    .players_max = 2,
+                    .tick_rate = 60,
+                    .state_bytes = (uint32_t)strtoul(options, NULL, 10),
+                    .view_bytes = sizeof(State),
+                    .init = init,
+                    .step = step,
+                    .view = view,
+                    .result = result,
+                    .marking_step = strstr(options, "marks") != NULL ? marking_step : NULL};
+  return &table;
+}

@@ -1,0 +1,316 @@
+// Matches that share a child with one that does harm have the very states that they would have had without
+// it.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <thread>
+
+#include "net/process_tree.h"
+#include "tests/game/hosted.h"
+
+namespace tw {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+/// A small state, one that is checked though it marks its writes, and one that is hidden instead.
+constexpr std::array kSizes{"1000", "1000 marks", "20000 marks"};
+
+/// Matches on one host, which advance in batches as a beat's do.
+class Batch {
+ public:
+  struct Match {
+    HostedStates states;
+    std::uint32_t oldest = 0;
+    std::uint32_t tick = 0;
+    std::vector<Bytes> ticks;  ///< The hash, view and events of each.
+    std::optional<std::string> fault;
+  };
+
+  explicit Batch(GameHost& host) : host_(host) {}
+
+  Match& add(const Game& game, std::uint64_t seed, std::string_view setup = "") {
+    Bytes first;
+    EXPECT_FALSE(HostedGame(game, host_).init({seed, {setup.begin(), setup.end()}, {{}}}, first));
+    Match& match = matches.emplace_back(Match{first});
+    match.states.run_in({game, host_, 0});
+    return match;
+  }
+
+  /// Says whether any match has further to go.
+  bool advance(std::uint32_t last) {
+    for (Match& match : matches) {
+      if (match.fault || match.tick == last || match.states.is_busy()) continue;
+      // Every third tick comes with a rewind.
+      if (match.tick % 3 == 0) match.states.drop_after(0);
+      for (auto tick = static_cast<std::uint32_t>(match.oldest + match.states.newest()); tick <= match.tick;
+           ++tick) {
+        const tw_input input{.seq = tick};
+        match.states.plan({.number = tick + 1, .input_count = 1, .inputs = &input});
+      }
+      match.states.queue_steps({.viewers = 1});
+    }
+    host_.run();
+    for (Match& match : matches) take_stock(match);
+    return std::ranges::any_of(matches,
+                               [&](const Match& match) { return !match.fault && match.tick < last; });
+  }
+
+  void play_until(std::uint32_t last) {
+    while (advance(last)) std::this_thread::sleep_for(100us);
+  }
+
+  std::deque<Match> matches;
+
+ private:
+  static void take_stock(Match& match) {
+    HostedStates& states = match.states;
+    if (match.fault || states.is_busy()) return;
+    if (states.failure()) match.fault = states.failure()->cause;
+    if (states.losses() >= GameHost::kLossesMax) match.fault = "it was given up";
+    const std::size_t at = states.newest();
+    if (match.fault || match.oldest + at <= match.tick) return;
+    const ByteView events(reinterpret_cast<const std::uint8_t*>(states.emitted(at).data()),
+                          states.emitted(at).size_bytes());
+    match.ticks.push_back(
+        encode(states.hash(at), states.has_view(at, 0) ? *states.view(at, 0) : ByteView{}, events));
+    ++match.tick;
+    if (at < 3) return;
+    states.forget(1);
+    ++match.oldest;
+  }
+
+  GameHost& host_;
+};
+
+std::vector<pid_t> processes_named(std::string_view name, pid_t under = getpid()) {
+  std::vector<pid_t> found = net::descendants_of(under);
+  std::erase_if(found, [&](pid_t process) {
+    std::string its;
+    std::ifstream(fmt::format("/proc/{}/comm", process)) >> its;
+    return its != name;
+  });
+  return found;
+}
+
+class Neighbourhood : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kTicks = 12;
+  static constexpr std::uint64_t kInnocents = 8;
+
+  void use(const char* module, const char* options) {
+    game_ = load_build(module, options).game;
+    ASSERT_TRUE(game_) << load_build(module, options).error;
+    Batch undisturbed(DirectHost::of_this_thread());
+    for (std::uint64_t seed = 0; seed < kInnocents; ++seed)
+      undisturbed.add(*load_game(module, options).game, seed);
+    undisturbed.play_until(kTicks);
+    expected_.clear();
+    for (const Batch::Match& match : undisturbed.matches) expected_.push_back(match.ticks);
+  }
+
+  /// Plays one match with that setup amid innocent ones, and returns its fault.
+  std::string play(
+      std::string_view setup, std::uint64_t seed = 99, const std::function<void()>& halfway = [] {}) {
+    ProcessHost host;
+    Batch batch(host);
+    std::vector<Batch::Match*> innocents;
+    Batch::Match* odd = nullptr;
+    while (innocents.size() < kInnocents) {
+      if (innocents.size() == kInnocents / 2) odd = &batch.add(*game_, seed, setup);
+      innocents.push_back(&batch.add(*game_, innocents.size()));
+    }
+    batch.play_until(kTicks / 2);
+    halfway();
+    batch.play_until(kTicks);
+    for (std::size_t index = 0; index < kInnocents; ++index) {
+      EXPECT_EQ(innocents[index]->fault, std::nullopt) << setup << ", seed " << seed;
+      EXPECT_TRUE(innocents[index]->ticks == expected_[index]) << setup << ", seed " << seed;
+    }
+    counters_ = host.counters();
+    return odd->fault.value_or("");
+  }
+
+  std::shared_ptr<const Game> game_;
+  std::vector<std::vector<Bytes>> expected_;
+  ProcessHost::Counters counters_;
+};
+
+TEST_F(Neighbourhood, SoundMatchesShareAChildWhoseTimeIsCounted) {
+  for (const char* const size : {"1000", "20000 marks", "200000"}) {
+    use(VANDAL_MODULE, size);
+    EXPECT_EQ(play(""), "");
+    EXPECT_EQ(counters_.started, 2U) << "One for births, and one for the beat";
+    EXPECT_GT(counters_.cpu, Duration{});
+    EXPECT_EQ(game_->process_bytes(), 0U);
+  }
+}
+
+TEST_F(Neighbourhood, TheLargestStatesPassThroughTheMailbox) {
+  use(VANDAL_MODULE, "4194304 marks");
+  EXPECT_THAT(play("crash 5"), StartsWith("step hit a trap"));
+  EXPECT_EQ(counters_.lost, 1U);
+}
+
+TEST_F(Neighbourhood, OnlyTheMatchThatFailsEnds) {
+  for (const char* const size : kSizes) {
+    use(VANDAL_MODULE, size);
+    for (const char* const setup : {"crash 5", "locked-crash 5"})
+      EXPECT_THAT(play(setup), StartsWith("step hit a trap"));
+    for (const char* const setup : {"hang 5", "locked-hang 5", "sleep 5"})
+      EXPECT_THAT(play(setup), HasSubstr("did not return within 50 ms"));
+    EXPECT_EQ(play("exit 5"), "step called exit(3)");
+  }
+}
+
+TEST_F(Neighbourhood, WhatOneMatchLeavesInItsProcessReachesNoOther) {
+  for (const char* const size : kSizes) {
+    use(VANDAL_MODULE, size);
+    for (const char* const setup : {"global 5", "local 5", "kept-pointer 5"}) EXPECT_EQ(play(setup), "");
+#ifndef TW_SANITIZED  // They have a heap of their own, and their own idea of the stack.
+    for (const char* const setup : {"asset 5", "heap 5", "unset-pointer 5"}) EXPECT_EQ(play(setup), "");
+#endif
+  }
+}
+
+#ifndef TW_SANITIZED
+TEST_F(Neighbourhood, RandomWildWritesChangeNoInnocentMatch) {
+  for (const char* const size : kSizes) {
+    use(VANDAL_MODULE, size);
+    int harmful = 0;
+    for (std::uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+      play("wild 5", seed);
+      harmful += counters_.lost > 0 ? 1 : 0;
+    }
+    EXPECT_GT(harmful, 50) << size;
+  }
+}
+
+TEST_F(Neighbourhood, ALeakMeetsALimit) {
+  use(VANDAL_MODULE, "1000");
+  EXPECT_EQ(play("leak 2"), "step aborted");
+}
+#endif
+
+TEST_F(Neighbourhood, ACallHasNoSocketOrTokenAndCanGetNone) {
+  setenv("TIDEWATER_TOKEN", "for the test", 1);  // NOLINT(concurrency-mt-unsafe)
+  use(VANDAL_MODULE, "1001");
+  EXPECT_EQ(play("escape 5"), "");
+}
+
+TEST_F(Neighbourhood, SignalsFromOutsideConvictNobody) {
+  for (const char* const size : {"1000", "300000 marks"}) {
+    use(VANDAL_MODULE, size);
+    for (const int signal : {SIGKILL, SIGSTOP, SIGTERM, SIGSEGV, SIGABRT, kOverdueSignal}) {
+      const auto send = [&] {
+        for (const pid_t child : processes_named("tw-game")) kill(child, signal);
+      };
+      EXPECT_EQ(play("", 99, send), "") << signal;
+      EXPECT_EQ(counters_.lost > 0, signal == SIGKILL || signal == SIGSTOP) << signal;
+    }
+  }
+}
+
+TEST_F(Neighbourhood, ASpawnerThatIsKilledIsStartedAgain) {
+  use(VANDAL_MODULE, "1000");
+  const auto kill_all = [] {
+    for (const pid_t process : net::descendants_of(getpid())) kill(process, SIGKILL);
+  };
+  EXPECT_THAT(play("crash 9", 99, kill_all), StartsWith("step hit a trap"));
+}
+
+TEST_F(Neighbourhood, FaultsAreToldApartWithNoQueuedSignalsLeft) {
+  rlimit usual{};
+  getrlimit(RLIMIT_SIGPENDING, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_SIGPENDING, &none);
+  use(VANDAL_MODULE, "1002");
+  EXPECT_THAT(play("hang 5"), HasSubstr("did not return within 50 ms"));
+  EXPECT_EQ(first_failure(*load_build(STATIC_WRECKER_MODULE, "hoard-and-crash").game), "step aborted");
+  setrlimit(RLIMIT_SIGPENDING, &usual);
+}
+
+TEST_F(Neighbourhood, AGameInRustSharesAChildAndFailsAlone) {
+#ifdef RUSTY_MODULE
+  use(RUSTY_MODULE, "");
+  EXPECT_EQ(play(""), "");
+  EXPECT_EQ(counters_.lost, 0U);
+  EXPECT_EQ(play("panic"), "step aborted");
+  EXPECT_EQ(play("exit"), "step called exit(9)");
+  EXPECT_THAT(play("recurse"), StartsWith("step overflowed the stack at module+"));
+#else
+  GTEST_SKIP() << "rustc is not installed";
+#endif
+}
+
+TEST(ProcessHost, ABuildWhoseMatchesAllWriteGlobalsGetsAProcessForEach) {
+  const auto game = load_build(VANDAL_MODULE, "1003").game;
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint32_t seed = 1; seed <= 10; ++seed) {
+    const Batch::Match& match = batch.add(*game, seed, "global 1");
+    batch.play_until(seed);
+    EXPECT_EQ(match.fault, std::nullopt);
+  }
+  EXPECT_EQ(host.counters().lost, 1U);
+  EXPECT_GT(game->process_bytes(), 0U);
+  EXPECT_GT(net::memory_of_descendants(getpid()), 10 * 4096U);
+  EXPECT_GE(net::cpu_time_of_descendants(getpid()), host.counters().cpu / 4);
+}
+
+TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint64_t seed = 0; seed < 8; ++seed)
+    batch.add(*load_build(VANDAL_MODULE, "1004").game, seed, "sleep 1");
+  const Batch::Match& sound = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1);
+  const auto convicted = [&] {
+    return std::ranges::count_if(batch.matches, [](auto& one) { return one.fault.has_value(); });
+  };
+  while (convicted() == 0) batch.advance(~0U);
+  EXPECT_GT(sound.tick, 20U) << "No batch waits for a verdict";
+  while (convicted() < 8) batch.advance(~0U);
+  for (const Batch::Match& match : batch.matches)
+    EXPECT_THAT(match.fault.value_or("sound"), HasSubstr(&match == &sound ? "sound" : "did not return"));
+}
+
+TEST(ProcessHost, TellsOfAWaitThatDragsOn) {
+  int told = 0;
+  ProcessHost host([&] { ++told; });
+  Batch batch(host);
+  HostedStates& states = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1, "sleep 1").states;
+  states.plan({.number = 1});
+  EXPECT_FALSE(states.step());
+  EXPECT_GE(told, 3);
+}
+
+TEST(ProcessHost, ChildrenDieWithTheirRelayEvenIfTheyAreStopped) {
+  const pid_t relay = fork();
+  if (relay == 0) {
+    ProcessHost host;
+    Batch batch(host);
+    batch.add(*load_build(VANDAL_MODULE, "1005").game, 1);
+    batch.play_until(2);
+    raise(SIGSTOP);
+    _exit(0);
+  }
+  waitpid(relay, nullptr, WUNTRACED);
+  const std::vector<pid_t> children = net::descendants_of(relay);
+  EXPECT_EQ(children.size(), 3U);
+  for (const pid_t child : children) kill(child, SIGSTOP);
+  kill(relay, SIGKILL);
+  waitpid(relay, nullptr, 0);
+  const auto lives = [](pid_t child) {
+    return std::ifstream(fmt::format("/proc/{}/cmdline", child)).get() != EOF;
+  };
+  for (int tries = 0; tries < 1000 && std::ranges::any_of(children, lives); ++tries)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_FALSE(std::ranges::any_of(children, lives));
+}
+
+}  // namespace
+}  // namespace tw
