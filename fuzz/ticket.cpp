@@ -18,6 +18,11 @@ void fuzz(FuzzedDataProvider& input) {
   const Secret checksum = keyed_hash({}, bytes);
   bytes.insert(bytes.end(), checksum.begin(), checksum.begin() + 4);
   const auto outcome = ticket_from_text(to_base64(bytes));
+  if (expected && expected->relays.back().site.find('\0') != std::string::npos) {
+    if (const auto* const read = std::get_if<Ticket>(&outcome))
+      TW_CHECK(decode<Ticket>(encode(*read)).has_value());
+    return;
+  }
   TW_CHECK(expected ? encode(std::get<Ticket>(outcome)) == encode(*expected)
                     : !std::get<std::string>(outcome).empty());
 }

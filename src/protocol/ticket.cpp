@@ -12,6 +12,40 @@ Bytes checksum(ByteView bytes) {
   return {hash.begin(), hash.begin() + kChecksumBytes};
 }
 
+Bytes extension_of(Ticket& ticket) {
+  Bytes bytes;
+  {
+    Writer writer(bytes);
+    ticket.extension(writer);
+  }
+  return bytes;
+}
+
+/// Clients of 0.5 refuse bytes after the fields, but read a site only up to a NUL. So the extension follows
+/// one in the last relay's site. An entry relay's must stay as it is, so that relay is listed once more.
+void pack_extension(Ticket& ticket) {
+  Ticket plain;
+  const Bytes extension = extension_of(ticket);
+  if (ticket.relays.empty() || extension == extension_of(plain)) return;
+  if (const TicketRelay last = ticket.relays.back(); last.is_entry())
+    ticket.relays.push_back({last.relay, "", last.address});
+  ticket.relays.back().site.append(1, '\0').append(text_of(extension));
+}
+
+bool unpack_extension(Ticket& ticket) {
+  std::vector<TicketRelay>& relays = ticket.relays;
+  std::string& site = relays.back().site;
+  const std::size_t end = site.find('\0');
+  if (end == std::string::npos) return true;
+  Reader reader(bytes_of(site).subspan(end + 1));
+  ticket.extension(reader);
+  site.resize(end);
+  if (relays.size() > std::max<std::size_t>(ticket.seat_count + ticket.detour_count, 1) &&
+      relays[relays.size() - 2].address == relays.back().address)
+    relays.pop_back();
+  return reader.ok();
+}
+
 }  // namespace
 
 Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player, TicketNumber ticket) {
@@ -19,7 +53,8 @@ Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex p
                      : derive(mesh_secret, "reissued", match, player, ticket);
 }
 
-std::string ticket_to_text(const Ticket& ticket) {
+std::string ticket_to_text(Ticket ticket) {
+  pack_extension(ticket);
   Bytes bytes = encode(kProtocolVersion, ticket);
   const Bytes sum = checksum(bytes);
   Writer{bytes}.raw(sum);
@@ -42,7 +77,7 @@ std::variant<Ticket, std::string> ticket_from_text(std::string_view text) {
            std::to_string(kProtocolVersion);
   }
   std::optional<Ticket> ticket = decode<Ticket>(body.subspan(1));
-  if (!ticket) return "the ticket is malformed";
+  if (!ticket || !unpack_extension(*ticket)) return "the ticket is malformed";
   return *std::move(ticket);
 }
 

@@ -35,6 +35,15 @@ struct TicketRelay {
   void fields(auto& io) { io(relay, site, address); }
 };
 
+/// Where a player without UDP can open a tunnel.
+struct TicketGateway {
+  std::string url;   ///< "wss://HOST:PORT", or "ws://" on loopback.
+  std::string site;  ///< Only in a ping ticket.
+
+  bool operator==(const TicketGateway&) const = default;
+  void fields(auto& io) { io(url, site); }
+};
+
 struct Ticket {
   MatchId match;
   PlayerIndex player = 0;
@@ -55,6 +64,12 @@ struct Ticket {
   ConnectionId pass{};
   std::vector<RelayId> sources;
 
+  std::vector<TicketGateway> gateways{};  ///< The best first.
+
+  /// What the text of a ticket holds beside `fields`, where clients of 0.5 do not look. A reader ignores
+  /// whatever follows the fields that it knows.
+  void extension(auto& io) { io(gateways); }
+
   void fields(auto& io) {
     io(match, player, key, team, player_count, tick_rate, view_bytes, seat_count, detour_count, relays);
     io.require(!relays.empty() && std::size_t{seat_count} + detour_count <= relays.size());
@@ -69,7 +84,7 @@ struct Ticket {
 Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player,
                   TicketNumber ticket = 0);
 
-std::string ticket_to_text(const Ticket& ticket);
+std::string ticket_to_text(Ticket ticket);
 
 /// The ticket, or what is wrong with the text.
 std::variant<Ticket, std::string> ticket_from_text(std::string_view text);

@@ -38,6 +38,30 @@ TEST(Ticket, ComesBackHoweverItWasPasted) {
   }
 }
 
+/// As a client of 0.5 reads it: the fields, with nothing after them.
+Ticket without_extension(const std::string& text) {
+  const Bytes bytes = from_base64(text).value();
+  return decode<Ticket>(ByteView{bytes}.subspan(1, bytes.size() - 5)).value();
+}
+
+TEST(Ticket, ItsExtensionComesBackAndShowsOlderClientsTheSameRelaysAndSites) {
+  for (const std::string_view site : {"lima", "", "*"}) {
+    Ticket ticket = good_ticket();
+    ticket.relays.back().site = site;
+    ticket.gateways = {{"wss://a.example:443", "paris"}, {"wss://b.example:443", ""}};
+    const std::string text = ticket_to_text(ticket);
+    const Ticket read = std::get<Ticket>(ticket_from_text(text));
+    EXPECT_EQ(encode(read), encode(ticket));
+    EXPECT_EQ(read.gateways, ticket.gateways);
+
+    const Ticket older = without_extension(text);
+    EXPECT_EQ(older.relays[1].site.c_str(), site);
+    EXPECT_EQ(older.relays[1].is_entry(), site == "*");
+    EXPECT_EQ(older.relays.back().relay, ticket.relays.back().relay);
+    EXPECT_EQ(older.relays.back().address, ticket.relays.back().address);
+  }
+}
+
 TEST(Ticket, AnyDamageIsNoticedAndNamed) {
   const std::string text = ticket_to_text(good_ticket());
   for (std::size_t size = 0; size < text.size(); ++size) {
