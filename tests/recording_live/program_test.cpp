@@ -35,11 +35,16 @@ class Recordings : public Program {
     }));
   }
 
-  void start(const std::string& relay) {
+  void launch(const std::string& relay) {
     relays_.erase(relay);
     relays_.try_emplace(
         relay, std::vector<std::string>{TIDEWATER_PROGRAM, "relay", "--mesh", path_, "--name", relay},
         folder_ / relay);
+    ASSERT_TRUE(eventually([&] { return client(relay).status().ok(); }));
+  }
+
+  void start(const std::string& relay) {
+    launch(relay);
     ASSERT_TRUE(eventually([&] { return client(relay).ready().ok(); }));
   }
 
@@ -104,9 +109,10 @@ TEST_F(Recordings, OutliveTheAuthorityAndItsDiskAndARestartOfTheRest) {
   EXPECT_EQ(verified(match, "london-1"), result);
 
   for (const std::string& relay : kRelays) relays_.at(relay).kill();
-  start("paris-1");
+  launch("paris-1");
   start("frankfurt-1");
   start("london-1");
+  ASSERT_TRUE(eventually([&] { return client("paris-1").ready().ok(); }));
   EXPECT_EQ(verified(match, "paris-1"), result);
 }
 
