@@ -1,23 +1,13 @@
 #include "shard/authority.h"
 
-#include "group/timing.h"
-
 namespace tw {
 namespace {
 
 using Kind = report::Activity::Kind;
 
-/// A frame that leaves this soon after the one that it leans on may well arrive first, and be of no use.
-constexpr Duration kOvertaking = 3ms;
-
 /// A turn begins no further tick after this long, or after a tick's own length if that is more. So a game
 /// that is too slow holds back its own clock, and not its thread's other matches or its pulses.
 constexpr Duration kTurnMax = 20ms;
-
-/// Nor does it begin another audience's view after this long.
-constexpr Duration kViewsTimeMax = 10ms;
-/// The next frame then waits this long, or such turns would follow each other with no room between them.
-constexpr Duration kViewsRest = 30ms;
 
 /// The release that covers every authority whose records are in the log, if that is known.
 const seat::Release* release_of_predecessor(const Group& group) {
@@ -51,9 +41,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       charter_(charter),
       group_(group),
       epoch_(group.epoch()),
-      accession_(accession_of(group)),
-      predecessor_(group.last_authority().id.relay),
-      released_head_(succession_of(group, state, {}).published_max.value_or(Tick{})),
+      accession_{accession_of(group), group.last_authority().id.relay},
       referee_({*charter.game, context.host.game_host(), beat_of(inheritance.clock, moment.now)},
                std::move(inheritance.replica), succession_of(group, state, inheritance.kept.all()),
                inheritance.clock, moment.heard_until),
@@ -61,43 +49,38 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       sessions_(referee_, inheritance.kept, charter.id, charter.spec.setup, epoch_, context.egress,
                 context.scratch, moment.now),
       tally_(context.counters, charter.id, epoch_, moment.now),
-      will_(context.wills, charter.id, epoch_, published_max()),
+      will_(context.wills, charter.id, epoch_, referee_.gate().least_head()),
+      publisher_(context, {referee_, leader_, sessions_, will_, pace},
+                 succession_of(group, state, {}).published_max.value_or(Tick{})),
       last_due_(std::max(referee_.clock().tick_at(moment.heard_until), referee_.ledger().head())),
       last_frame_(last_due_),
       state_(state),
-      membership_(context, charter, group, leader_, moment.now),
-      handoff_(context, group, leader_, membership_, referee_, sessions_, state),
-      verification_(context, charter, group, leader_, referee_, state),
-      tape_(inheritance.tape),
-      next_measurements_(moment.now) {
+      orders_(context, charter, referee_, sessions_),
+      duties_(context, charter,
+              {group, referee_, leader_, sessions_, will_, publisher_, state, inheritance.tape}, moment.now) {
   do {
     write_record(moment);
   } while (referee_.has_backlog());
   if (inheritance.sole_heir) leader_.go_on_alone(moment.now);
   leader_.before_each_seating([this] { will_.bequeath(false); });
   take_commits(moment.now);
-  revise_will();
+  duties_.revise_will();
 }
 
 seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
-  if (decision.heir) {
-    announce(Kind::kHandingOff, decision.heir->relay, now);
-    sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),
-                       now);
-  } else if (!done_) {
-    announce(Kind::kSteppedDown, kNoRelay, now);
-  }
-  if (!done_) context_.host.flush();  // A frame that waited could follow the release.
+  duties_.announce_leaving(decision, now);
+  if (!done()) context_.host.flush();  // A frame that waited could follow the release.
   state_.leave_office(referee_.ledger().sealed());
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});
-  return {epoch_, published_max(), decision.cause};
+  return {epoch_, publisher_.published_max(), decision.cause};
 }
 
 Tick Authority::keep_time(const Moment& moment) {
   // A pause is slipped over at once, or each stretch of what came during it would be an outage of its own.
   const std::int64_t slip = referee_.keep_time(std::max(moment.heard_until, context_.awake_since));
-  for (Tick* const tick : {&last_due_, &last_frame_, &frame_due_}) *tick = *tick - slip;
+  for (Tick* const tick : {&last_due_, &last_frame_}) *tick = *tick - slip;
+  publisher_.slip(slip);
   return referee_.clock().tick_at(moment.heard_until);
 }
 
@@ -118,21 +101,22 @@ std::optional<StepDown> Authority::tick(const Moment& moment) {
   if (due <= last_due_) return std::nullopt;
   if (!leader_.review(moment)) return StepDown{};
   if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags()) make_frame(moment);
-  if (last_due_ >= frame_due_ && context_.egress.congested) publish_or_hold(moment.now);
+  if (context_.egress.congested) publisher_.retry_or_hold(last_due_, moment.now);
   tally_.report_if_due(context_.host, moment.now);
-  return serving_since_ && moment.now >= next_duties_ ? attend_to_duties(moment) : std::nullopt;
+  return duties_.are_due(moment.now) ? duties_.attend(moment, moment.now - clock().due(last_due_))
+                                     : std::nullopt;
 }
 
 void Authority::make_frame(const Moment& moment) {
   const Tick first = std::exchange(last_frame_, last_due_) + 1;
   const std::int64_t ticks = last_due_ + 1 - first;
-  const bool counts = serving_since_ && !referee_.aborted() && !referee_.ledger().ending();
+  const bool counts = duties_.is_serving() && !referee_.aborted() && !referee_.ledger().ending();
 
   const Referee::Progress progress = write_record(moment);
   take_commits(moment.now);
   // A slowed match that the gate holds waits for the commit, and does not pay for two frames.
   if (pace.stride == 1 || referee_.gate().publishable(last_due_) == last_due_ || referee_.ledger().ending())
-    publish(true);
+    publisher_.publish(last_due_, true);
   pace.made_frame(progress.steps, progress.replayed);
   if (!counts) return;
   // Its ticks are a successor's to serve, unless it keeps office after all. Then they were late.
@@ -155,7 +139,7 @@ void Authority::make_frame(const Moment& moment) {
 Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   sessions_.keep_unheard_events();
-  if (referee_.ledger().ending()) verification_.review(moment.now);
+  if (referee_.ledger().ending()) duties_.review_verification(moment.now);
   const Duration turn_max = std::max(kTurnMax, Duration{1s} / clock().tick_rate);
   const Instant start = moment.now - referee_.time_in_batch();
   const auto has_time = [&] { return context_.host.now() - start < turn_max; };
@@ -175,82 +159,27 @@ void Authority::receive(RelayId from, const seat::Message& message, const Moment
   leader_.receive(from, message, moment.now);
   if (group_.log().committed() > referee_.gate().committed().index) {
     take_commits(moment.now);
-    publish(false);
+    publisher_.publish(last_due_, false);
   }
-  if (serving_since_ && !saved_at_ && membership_.busy()) {
-    membership_.review(moment);
-    report_whereabouts(moment.now);
-  }
+  duties_.follow_reseating(moment);
 }
 
 bool Authority::at_ease() const {
-  return serving_since_ && sessions_.published() == referee_.ledger().head() && !sessions_.awaits_commit() &&
-         !sessions_.expects_players() && !membership_.busy();
+  return duties_.is_serving() && sessions_.published() == referee_.ledger().head() &&
+         !sessions_.awaits_commit() && !sessions_.expects_players() && !duties_.membership().busy();
 }
 
 void Authority::take_commits(Instant now) {
   if (!referee_.commit_through(group_.log().committed())) return;
   state_.take_commits();
-  if (!serving_since_) begin_serving(now);
+  if (!duties_.is_serving()) duties_.begin_serving(accession_, now);
   sessions_.answer_settled(now);
-  if (!answers_owed_.empty()) answer_orders();
-}
-
-void Authority::publish(bool again) {
-  if (!referee_.gate().open() || !referee_.may_publish()) return;
-  const Tick head = referee_.gate().publishable(referee_.ledger().head());
-  // Once the head has stopped at the final tick, frames go on carrying verdicts and confirmations.
-  const bool repeats = again && referee_.ledger().ending() && head == referee_.ledger().ending()->final_tick;
-  if (head <= sessions_.published() && !repeats) return;
-  // The predecessor's last head is no news, and the next frame could overtake it and so be of no use.
-  if (head <= released_head_ && !repeats) return;
-  send_frames(head, Sessions::To::kAll);
-}
-
-/// A successor can serve only players whom it has heard, and their answers to its route race its first
-/// frames. Those who lose would wait for another tick.
-void Authority::serve_latecomers() {
-  const Tick head = sessions_.published();
-  const bool is_busy = pace.stride > 1 || context_.one_path || context_.egress.congested;
-  if (head == Tick{} || head != referee_.ledger().head() || !referee_.may_publish() || is_busy ||
-      context_.host.now() + kOvertaking > next_tick())
-    return;
-  send_frames(head, Sessions::To::kLatecomers);
-}
-
-std::function<bool()> Authority::time_for_views(Instant start) const {
-  return [this, start] { return context_.host.now() - start < kViewsTimeMax; };
-}
-
-void Authority::send_frames(Tick head, Sessions::To to) {
-  // The clock is read afresh: the thread may have been stopped for any time since the turn began.
-  const Instant now = context_.host.now();
-  // A group of one has a lease without end, but may grow while a frame waits on its way.
-  const Instant lease_end = std::min(leader_.lease_end(), now + timing::kLeaselessMax);
-  if (now >= lease_end || now < rests_until_ || !context_.egress.admits_frames(now - clock().due(frame_due_)))
-    return;
-  will_.note_head(head);
-  frame_due_ = last_due_ + pace.stride;
-  const std::size_t bytes = sessions_.publish(
-      {head, pace.stride, context_.one_path, lease_end, line_is_poor_}, to, now, time_for_views(now));
-  if (sessions_.ran_out_of_time()) rests_until_ = context_.host.now() + kViewsRest;
-  if (to == Sessions::To::kAll) pace.sent(bytes);
-  context_.egress.frame_bytes += bytes;
-}
-
-/// One that is cut off from its seats may have a successor, whom players must be free to look for.
-void Authority::publish_or_hold(Instant now) {
-  publish(false);
-  if (last_due_ < frame_due_ || now < held_at_ + down::Hold::kPeriod || !serving_since_ ||
-      now - timing::kHarmAfter > leader_.quorum_heard_at())
-    return;
-  held_at_ = now;
-  sessions_.hold_all(now);
+  if (orders_.owes_answers()) orders_.answer(duties_.whereabouts().seats);
 }
 
 bool Authority::has_its_seats() const {
   const auto is_silent = [](const Leader::Standby& standby) { return standby.peer->is_silent(); };
-  return membership_.whole() && std::ranges::none_of(leader_.standbys(), is_silent);
+  return duties_.membership().whole() && std::ranges::none_of(leader_.standbys(), is_silent);
 }
 
 bool Authority::wants_snapshot() const {

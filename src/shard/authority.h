@@ -1,13 +1,12 @@
-// A seat in office. It sets the pace of everything that an authority does, and holds none of the rules.
+// A seat in office. It turns each tick that is due into a record, and each commit into acknowledgements.
 #pragma once
 
-#include "recording/tape.h"
 #include "session/sessions.h"
+#include "shard/backend_orders.h"
 #include "shard/committed_state.h"
-#include "shard/handoff.h"
+#include "shard/duties.h"
 #include "shard/pace.h"
 #include "shard/tally.h"
-#include "shard/verification.h"
 
 namespace tw {
 
@@ -32,7 +31,7 @@ class Authority {
   void receive(const Origin& origin, const up::Message& message) {
     sessions_.receive(origin, message);
     if (sessions_.is_latecomer(origin.player)) [[unlikely]]
-      serve_latecomers();
+      publisher_.serve_latecomers(last_due_);
   }
   void receive_run(const Origin& origin, const up::Inputs& message) {
     sessions_.receive_run(origin, message);
@@ -40,7 +39,7 @@ class Authority {
   /// Any message that does not depose it.
   void receive(RelayId from, const seat::Message& message, const Moment& moment);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
-    membership_.hear_reply(from, reply, now);
+    duties_.hear_reply(from, reply, now);
   }
 
   /// Puts the steps of a due tick in the game host's next batch. Once that has run, tick() is next.
@@ -61,13 +60,15 @@ class Authority {
 
   /// The group is whole, and none of it is silent.
   [[nodiscard]] bool has_its_seats() const;
-  [[nodiscard]] bool lacks_a_seat() const { return !saved_at_ && membership_.lacks_a_seat(); }
+  [[nodiscard]] bool lacks_a_seat() const {
+    return !duties_.is_saved() && duties_.membership().lacks_a_seat();
+  }
   /// As of its last record, the gate lets no frame through until the record before that frame has committed.
   [[nodiscard]] bool holds_gate() const { return holds_gate_; }
   /// Nothing that a player or a standby can say would make it act before its next tick.
   [[nodiscard]] bool at_ease() const;
   void trace(Footprint& footprint) const {
-    footprint.add(this, reinterpret_cast<const char*>(&handoff_) - reinterpret_cast<const char*>(this));
+    footprint.add(this, duties_.cold_part() - reinterpret_cast<const char*>(this));
     footprint.add_elements(leader_.standbys());
     if (will_.memory() != nullptr) footprint.add(will_.memory(), 1);
     sessions_.trace(footprint);
@@ -75,20 +76,20 @@ class Authority {
   }
 
   void end(EndReason reason) { referee_.end(reason); }
-  void obey(const order::Obey& obey);
-  void saved(Instant now);
+  void obey(const order::Obey& obey) { orders_.obey(obey, group_.log().last()); }
+  void saved(Instant now) { duties_.saved(now); }
   /// The result is saved, and the players have had time to hear so.
-  [[nodiscard]] bool done() const { return done_; }
+  [[nodiscard]] bool done() const { return duties_.done(); }
 
   /// True once, if its predecessor's word of the handoff had a bad line to cross.
-  [[nodiscard]] bool should_announce_itself() { return std::exchange(unannounced_, false); }
+  [[nodiscard]] bool should_announce_itself() { return duties_.should_announce_itself(); }
 
   [[nodiscard]] const Leader& leader() const { return leader_; }
   [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
   [[nodiscard]] const Ledger& ledger() const { return referee_.ledger(); }
   [[nodiscard]] bool aborted() const { return referee_.aborted(); }
   [[nodiscard]] std::span<const Referee::Offer> uncommitted() const { return referee_.uncommitted(); }
-  [[nodiscard]] report::Details::Live details() const;
+  [[nodiscard]] report::Details::Live details() const { return duties_.details(); }
   [[nodiscard]] std::size_t players_heard_since(Instant since) const {
     return sessions_.attendance(since).count;
   }
@@ -96,7 +97,6 @@ class Authority {
   Pace pace;
 
  private:
-  // authority.cpp: ticks and frames.
   /// Returns the newest tick that is due.
   Tick keep_time(const Moment& moment);
   /// The head is short of the tick of the last frame.
@@ -104,78 +104,29 @@ class Authority {
   void make_frame(const Moment& moment);
   Referee::Progress write_record(const Moment& moment);
   void take_commits(Instant now);
-  /// Sends the newest head that the gate and the lease allow, unless it has gone already.
-  void publish(bool again);
-  void serve_latecomers();
-  [[nodiscard]] std::function<bool()> time_for_views(Instant start) const;
-  void send_frames(Tick head, Sessions::To to);
-  void publish_or_hold(Instant now);
-  /// No authority, this one or an earlier, has published past it.
-  [[nodiscard]] Tick published_max() const {
-    return std::max(sessions_.published(), referee_.gate().least_head());
-  }
   [[nodiscard]] bool wants_snapshot() const;
-
-  // duties.cpp: the slower business of office.
-  void begin_serving(Instant now);
-  [[nodiscard]] std::optional<StepDown> attend_to_duties(const Moment& moment);
-  void report_whereabouts(Instant now);
-  void revise_will();
-  void see_to_the_end(Instant now);
-  [[nodiscard]] Whereabouts whereabouts() const;
-  void announce(report::Activity::Kind kind, RelayId other, Instant now);
-
-  // backend_orders.cpp
-  struct OwedAnswer {
-    LogIndex decided_after;
-    report::Obeyed answer;
-  };
-  void answer_orders();
 
   ShardContext& context_;
   const Charter& charter_;
   Group& group_;
   Epoch epoch_;
-  report::Activity::Kind accession_;
-  RelayId predecessor_;
-  Tick released_head_;  ///< The last that the predecessor published, if it said.
+  Duties::Accession accession_;
   Referee referee_;
   Leader leader_;
   Sessions sessions_;
   Tally tally_;
   Will will_;
+  Publisher publisher_;
 
   Tick last_due_;                     ///< The newest tick that tick() has seen due.
   Tick last_frame_;                   ///< And the newest for which it made a frame.
-  Tick frame_due_;                    ///< By then its players expect a frame.
   std::int64_t leaseless_ticks_ = 0;  ///< Not yet in the tally.
-  Instant rests_until_ = kLongAgo;    ///< After a frame whose views took too long.
-  std::optional<Instant> serving_since_;
+  bool holds_gate_ = false;
+  bool measured_for_the_end_ = false;
 
   CommittedState& state_;
-
-  std::vector<OwedAnswer> answers_owed_;
-  Instant next_duties_ = kLongAgo;
-  std::optional<Instant> saved_at_;
-  bool done_ = false;
-  bool unannounced_ = false;
-  bool holds_gate_ = false;
-  bool line_is_poor_ = false;
-  Membership membership_;
-
-  // An ordinary tick touches nothing from here on.
-  HandoffPolicy handoff_;
-  Verification verification_;
-  recording::Tape* tape_;
-  Instant held_at_ = kLongAgo;
-  Instant next_measurements_;
-  Instant next_refresh_ = kLongAgo;
-  Instant next_finished_ =
-      kLongAgo;  ///< When to report the result again or, once it is saved, to tell the players.
-  Whereabouts reported_;
-  std::vector<SeatId> willed_;
-  int routes_owed_ = 0;
-  bool measured_for_the_end_ = false;
+  BackendOrders orders_;
+  Duties duties_;
 };
 
 }  // namespace tw

@@ -1,7 +1,4 @@
-// An authority's answers to the backend's orders. None is given until a later record commits, not even a
-// refusal: an authority that has been deposed may know nothing of what its successor did.
-
-#include "shard/authority.h"
+#include "shard/backend_orders.h"
 
 namespace tw {
 namespace {
@@ -11,7 +8,7 @@ constexpr std::size_t kAnswersOwedMax = 256;
 
 }  // namespace
 
-void Authority::obey(const order::Obey& obey) {
+void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
   const bool decidable = referee_.has_room() || referee_.ledger().outcome();
   if (!decidable || answers_owed_.size() >= kAnswersOwedMax) return;
   const tw_game& game = charter_.game->table();
@@ -23,7 +20,7 @@ void Authority::obey(const order::Obey& obey) {
   const auto* const receipt = std::get_if<Receipt>(&outcome);
   const SecretMark mark =
       receipt != nullptr ? ledger().orders().secret_mark_of(player, receipt->ticket) : SecretMark{};
-  answers_owed_.push_back({group_.log().last(),
+  answers_owed_.push_back({logged,
                            {.asker = obey.asker,
                             .question = obey.question,
                             .outcome = outcome,
@@ -35,14 +32,14 @@ void Authority::obey(const order::Obey& obey) {
 }
 
 /// A receipt also waits until the game has stepped its tick, since a game that breaks may never get there.
-void Authority::answer_orders() {
+void BackendOrders::answer(const std::vector<RelayId>& seats) {
   std::erase_if(answers_owed_, [&](OwedAnswer& owed) {
     const auto* const receipt = std::get_if<Receipt>(&owed.answer.outcome);
     const Tick tick = receipt != nullptr ? receipt->tick : Tick{};
     if (owed.decided_after >= referee_.gate().committed().index || !referee_.has_played(tick)) return false;
     if (ledger().cut_short() && tick > ledger().ending()->final_tick)
       owed.answer.outcome = OrderRefusal::kMatchOver;
-    owed.answer.seats = whereabouts().seats;
+    owed.answer.seats = seats;
     context_.host.report(std::move(owed.answer));
     return true;
   });

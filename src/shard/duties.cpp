@@ -1,7 +1,6 @@
-// What an authority sees to between frames: its seats, its homes and its end.
+#include "shard/duties.h"
 
 #include "group/timing.h"
-#include "shard/authority.h"
 
 namespace tw {
 namespace {
@@ -31,21 +30,38 @@ std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
 
 }  // namespace
 
-void Authority::begin_serving(Instant now) {
+Duties::Duties(ShardContext& context, const Charter& charter, const Office& office, Instant now)
+    : membership_(context, charter, office.group, office.leader, now),
+      handoff_(context, office.group, office.leader, membership_, office.referee, office.sessions,
+               office.state),
+      verification_(context, charter, office.group, office.leader, office.referee, office.state),
+      context_(context),
+      charter_(charter),
+      group_(office.group),
+      referee_(office.referee),
+      leader_(office.leader),
+      sessions_(office.sessions),
+      will_(office.will),
+      publisher_(office.publisher),
+      tape_(office.tape),
+      epoch_(office.group.epoch()),
+      next_measurements_(now) {}
+
+void Duties::begin_serving(const Accession& accession, Instant now) {
   serving_since_ = now;
   if (referee_.needs_heir()) membership_.await_a_fit_seat(now);
-  context_.counters.takeovers += accession_ == Kind::kTookOver ? 1 : 0;
-  context_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
-  announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);
-  if (accession_ == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
-    membership_.note_troubled(predecessor_, now);
+  context_.counters.takeovers += accession.kind == Kind::kTookOver ? 1 : 0;
+  context_.counters.handoffs += accession.kind == Kind::kInherited ? 1 : 0;
+  announce(accession.kind, accession.kind == Kind::kBorn ? kNoRelay : accession.predecessor, now);
+  if (accession.kind == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
+    membership_.note_troubled(accession.predecessor, now);
     handoff_.note_troubled_predecessor(now);
     unannounced_ = true;
   }
   report_whereabouts(now);
 }
 
-std::optional<StepDown> Authority::attend_to_duties(const Moment& moment) {
+std::optional<StepDown> Duties::attend(const Moment& moment, Duration behind) {
   const Instant now = moment.now;
   if (!saved_at_) {
     membership_.review(moment);
@@ -68,8 +84,8 @@ std::optional<StepDown> Authority::attend_to_duties(const Moment& moment) {
   if (referee_.gate().committed().concluded) see_to_the_end(now);
 
   const std::optional<StepDown> decision =
-      saved_at_ ? std::nullopt : handoff_.review(moment, now - *serving_since_, now - clock().due(last_due_));
-  line_is_poor_ = handoff_.is_line_poor();
+      saved_at_ ? std::nullopt : handoff_.review(moment, now - *serving_since_, behind);
+  publisher_.note_poor_line(handoff_.is_line_poor());
   revise_will();
   const bool urgent = !membership_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
                       context_.draining || referee_.aborted();
@@ -77,7 +93,23 @@ std::optional<StepDown> Authority::attend_to_duties(const Moment& moment) {
   return decision;
 }
 
-void Authority::revise_will() {
+void Duties::follow_reseating(const Moment& moment) {
+  if (!serving_since_ || saved_at_ || !membership_.busy()) return;
+  membership_.review(moment);
+  report_whereabouts(moment.now);
+}
+
+void Duties::announce_leaving(const StepDown& decision, Instant now) {
+  if (decision.heir) {
+    announce(Kind::kHandingOff, decision.heir->relay, now);
+    sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),
+                       now);
+  } else if (!done_) {
+    announce(Kind::kSteppedDown, kNoRelay, now);
+  }
+}
+
+void Duties::revise_will() {
   const std::span<const Leader::Standby> standbys = leader_.standbys();
   const Leader::Standby* const heir = handoff_.heir();
   std::array<SeatId, 2 * kSeatsMax> names;
@@ -95,7 +127,7 @@ void Authority::revise_will() {
   will_.bequeath(membership_.lacks_a_third() && leader_.may_change_seats());
 }
 
-Whereabouts Authority::whereabouts() const {
+Whereabouts Duties::whereabouts() const {
   const Seating& seating = group_.log().seating_at(group_.log().committed());
   Whereabouts here{.match = charter_.id,
                    .epoch = epoch_,
@@ -110,7 +142,7 @@ Whereabouts Authority::whereabouts() const {
   return here;
 }
 
-void Authority::report_whereabouts(Instant now) {
+void Duties::report_whereabouts(Instant now) {
   const bool reseated =
       reported_.epoch != epoch_ ||
       reported_.revision != group_.log().seating_at(group_.log().committed()).revision.value;
@@ -127,12 +159,12 @@ void Authority::report_whereabouts(Instant now) {
   context_.host.report(report::Leading{reported_, !changed});
 }
 
-void Authority::see_to_the_end(Instant now) {
+void Duties::see_to_the_end(Instant now) {
   const Ledger& ledger = referee_.ledger();
   if (saved_at_) {
     if (context_.egress.admits_frames(now - next_finished_)) {
       next_finished_ = now;
-      sessions_.tell_end(now, time_for_views(context_.host.now()));
+      sessions_.tell_end(now, publisher_.time_for_views(context_.host.now()));
     }
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
     done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? report::kLingerMax
@@ -150,18 +182,18 @@ void Authority::see_to_the_end(Instant now) {
   }
 }
 
-void Authority::saved(Instant now) {
+void Duties::saved(Instant now) {
   if (saved_at_ || !referee_.gate().committed().concluded) return;
   saved_at_ = next_finished_ = now;
   leader_.append(Record::Kind::kClosed, encode(group_.log().committed()), now);
   next_duties_ = kLongAgo;
 }
 
-void Authority::announce(Kind kind, RelayId other, Instant now) {
+void Duties::announce(Kind kind, RelayId other, Instant now) {
   context_.host.report(report::Activity{kind, now, charter_.id, epoch_, other});
 }
 
-report::Details::Live Authority::details() const {
+report::Details::Live Duties::details() const {
   report::Details::Live live{whereabouts(), charter_.spec.reference, referee_.gate().committed().sealed};
   live.allowed_sites = charter_.spec.allowed_sites;
   // A backend that is told so stops asking for the end, which a takeover must therefore keep.
