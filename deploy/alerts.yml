@@ -68,6 +68,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} is full, failing, hung or corrupt"}
 
+      - alert: TidewaterMemoryFilling
+        expr: tidewater_memory_booked_bytes >= 0.7 * tidewater_memory_limit_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has booked most of its memory, so matches may be refused"}
+
       - alert: TidewaterDiskFilling
         expr: tidewater_disk_full_in_seconds < 7 * 86400
         for: 30m

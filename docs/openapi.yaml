@@ -571,6 +571,11 @@ components:
             limit_bytes_per_s: *count
             share: {type: number}
             queueing_ms: *count
+        memory:
+          type: object
+          description: What its seats have booked, and may book. See sizing.md.
+          required: [booked_bytes, limit_bytes]
+          properties: {booked_bytes: *count, limit_bytes: *count}
         results:
           type: object
           required: [stored, unsaved, caught_up, awaited, feed_keepers, trouble, disk_free_bytes, disk_days_left, disk_low, calendar_error_s]

@@ -32,6 +32,7 @@ void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
                  [&](const order::UseGames&) {},
                  [&](const order::Obey&) {},
                  [&](const order::ProbeLink&) {},
+                 [&](const order::LimitMemory&) {},
                  [&](const order::SeatCopy&) {},
                  [&](const order::Found& birth) { found(relay, port, birth); },
                  [&](const order::End& end) {

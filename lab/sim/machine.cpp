@@ -33,6 +33,7 @@ struct Machine::Process {
   unsigned reloads_due = 0;
   Instant paused_until = kLongAgo;
   Instant any_thread_stopped_until = kLongAgo;
+  std::map<PortIndex, std::uint64_t> states_held;
   std::unique_ptr<ControlThread> control;
   std::vector<std::unique_ptr<ShardThread>> shards;
 };
@@ -344,6 +345,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   void report(Report report) override {
     if (process_.ended) return;
     machine_.around_.observer.reported(machine_, report);
+    if (const auto* const load = std::get_if<report::Load>(&report)) machine_.weigh_memory(port_, *load);
     if (machine_.loses_cuts && std::holds_alternative<recording::Cut>(report)) return;
     after_work([this, news = std::move(report)] {
       process_.control->post(
@@ -385,6 +387,23 @@ void Machine::start() {
   for (PortIndex port = 1; port <= process_->threads; ++port) {
     process_->shards.emplace_back(std::make_unique<ShardThread>(*this, *process_, port))->wake_after({});
   }
+}
+
+/// By what real relays were seen to hold, and not by their own books.
+void Machine::weigh_memory(PortIndex port, const report::Load& load) {
+  constexpr std::uint64_t kIdleBytes = 30 << 20;
+  constexpr std::uint64_t kStandbyStates = 2;
+  if (memory_bytes == 0) return;
+  const Game& game = *around_.games.front();
+  const std::uint64_t authority_states = 5 + (game.marks_writes() ? 0 : window_ticks(game.table().tick_rate));
+  process_->states_held[port] = authority_states * load.leading + kStandbyStates * load.standing_by;
+  Memory memory{memory_bytes, kIdleBytes};
+  for (const auto& [shard, states] : process_->states_held) memory.used += states * game.table().state_bytes;
+  process_->control->post([memory](ControlPlane& plane, Instant /*now*/) { plane.set_memory(memory); });
+  if (memory.used <= memory.limit) return;
+  around_.timeline.note("{} runs out of memory", relay().name);
+  ran_out_of_memory = true;
+  around_.timeline.after({}, [this] { crash(); });
 }
 
 void Machine::crash() {

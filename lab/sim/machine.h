@@ -115,6 +115,9 @@ class Machine : public Host {
   GameProcesses game_processes;
   /// The share of a shard's spare time that other matches would fill. It counts as load, and delays nothing.
   double crowding = 0;
+  /// Its process is killed if it holds more, as by the kernel. 0 is no limit.
+  std::uint64_t memory_bytes = 0;
+  bool ran_out_of_memory = false;
   /// What its seats cut of recordings goes no further, as if each offer and spare of it were lost.
   bool loses_cuts = false;
 
@@ -123,6 +126,8 @@ class Machine : public Host {
   class ShardThread;
   class ControlThread;
   struct Process;
+
+  void weigh_memory(PortIndex port, const report::Load& load);
 
   Surroundings around_;
   std::shared_ptr<const Mesh> file_;

@@ -90,4 +90,10 @@ std::uint64_t total(const reply::Status& status, std::uint64_t spectate::Figures
   return value;
 }
 
+std::uint64_t memory_booked(const reply::Status& status) {
+  std::uint64_t sum = 0;
+  for (const report::Load& load : status.shards) sum += load.memory_booked;
+  return sum;
+}
+
 }  // namespace tw::api

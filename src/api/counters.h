@@ -22,5 +22,6 @@ decltype(ShardCounters::ticks_by_steps) ticks_by_steps(const reply::Status& stat
 /// Sums one field over the shards.
 std::uint64_t total(const reply::Status& status, std::uint32_t report::Load::*field);
 std::uint64_t total(const reply::Status& status, std::uint64_t spectate::Figures::*field);
+std::uint64_t memory_booked(const reply::Status& status);
 
 }  // namespace tw::api

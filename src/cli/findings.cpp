@@ -15,6 +15,8 @@ namespace {
 using api::Json;
 
 constexpr double kDaysLeftMin = 7;
+/// Most of the rest is its reserve for a neighbour's seats.
+constexpr double kMemoryBookedMax = 0.7;
 constexpr std::int64_t kCalendarErrorMaxS = 60;
 
 /// Each finding once, however many relays saw it, in the order of the alphabet.
@@ -112,6 +114,13 @@ void check_complaints(const Json& status, Findings& findings) {
     findings.insert(fmt::format("{} is not using AF_XDP: {}", name_of(status), why));
   for (const std::string& name : status.value("unresolved_names", std::vector<std::string>{}))
     findings.insert(fmt::format("{} cannot resolve {}", name_of(status), name));
+  if (const auto memory = status.find("memory"); memory != status.end()) {
+    const auto mib = [&](const char* key) { return memory->at(key).get<double>() / (1 << 20); };
+    if (mib("booked_bytes") >= kMemoryBookedMax * mib("limit_bytes")) {
+      findings.insert(fmt::format("{} is short of memory: its matches have booked {:.0f} of {:.0f} MiB",
+                                  name_of(status), mib("booked_bytes"), mib("limit_bytes")));
+    }
+  }
   const auto trouble = status.at("results").at("trouble").get<std::string>();
   if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
   if (const std::string why = status.value("recordings_trouble", ""); !why.empty())

@@ -95,6 +95,10 @@ void ControlPlane::set_cores(double cores) {
   parts_->set_cores(cores);
 }
 
+void ControlPlane::set_memory(const Memory& memory) {
+  parts_->set_memory(memory);
+}
+
 void ControlPlane::drain(Instant now) {
   at(now).drain();
 }

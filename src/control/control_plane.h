@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "control/admission/memory.h"
 #include "control/custody/lineage.h"
 #include "control/requests.h"
 #include "control/results/store.h"
@@ -88,6 +89,8 @@ class ControlPlane {
 
   /// How many cores the process can use. Until it is told, it assumes one for each thread.
   void set_cores(double cores);
+  /// Likewise its memory, which until then has no limit. Call it every few seconds.
+  void set_memory(const Memory& memory);
 
   /// Hands every match over and takes no more, for good. The same as request::Drain.
   void drain(Instant now);

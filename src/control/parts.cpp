@@ -62,6 +62,11 @@ void Parts::publish() {
   order_all(order::UseView{watch.view()});
 }
 
+void Parts::set_memory(const Memory& memory) {
+  capacity_.set_memory(memory);
+  order_all(order::LimitMemory{capacity_.seat_memory().value_or(0) / context.me().threads});
+}
+
 void Parts::order_all(const Order& order) {
   for (unsigned port = 1; port <= context.me().threads; ++port)
     context.host.order(static_cast<PortIndex>(port), order);
@@ -137,6 +142,7 @@ reply::Status Parts::status() const {
                        .counters = context.counters};
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
   std::ranges::copy(context.custody.stranded_without(), std::back_inserter(status.awaited));
+  status.seat_memory_bytes = capacity_.seat_memory().value_or(0);
   status.recordings = recorder.figures;
   status.drain_debt = recorder.figures.drain_debt.empty() ? hand_over_.debt() : recorder.figures.drain_debt;
   upkeep_.describe(status);

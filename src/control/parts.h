@@ -39,6 +39,7 @@ class Parts {
   }
   void drain();
   void set_cores(double cores) { capacity_.set_cores(cores); }
+  void set_memory(const Memory& memory);
 
   Context context;
   Watch watch{context};

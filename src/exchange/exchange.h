@@ -85,6 +85,11 @@ struct ProbeLink {
   double extra_bytes_per_s = 0;
 };
 
+/// Take no seat with which the shard's seats would be booked at more than this. See seat_bytes().
+struct LimitMemory {
+  std::uint64_t bytes = 0;
+};
+
 /// Answered by report::Details.
 struct Describe {
   std::uint64_t request = 0;
@@ -103,7 +108,7 @@ struct Obey {
 
 using Order =
     std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved, order::SeatCopy,
-                 order::Sighting, order::Drain, order::Describe, order::Obey, order::ProbeLink>;
+                 order::Sighting, order::Drain, order::Describe, order::Obey, order::ProbeLink, order::LimitMemory>;
 
 /// Totals since the shard started.
 struct ShardCounters {
@@ -230,12 +235,18 @@ struct Obeyed {
 struct GameLoad {
   /// Ten players are 1. About half of such a match's cost depends on how many there are.
   static double size_of(std::size_t players) { return static_cast<double>(players + 10) / 20; }
+  /// In a second. Each player sends one a tick, and gets one.
+  static double datagrams_of(std::size_t players, const Game& game) {
+    return 2.0 * static_cast<double>(players) * game.table().tick_rate;
+  }
 
   struct Role {
     double size = 0;
     double timed = 0;   ///< Those that had this role for the whole period.
     double joined = 0;  ///< Of those, the ones whose players have come. One that half have joined is a half.
     double time = 0;    ///< What the turns of the timed ones took.
+    double datagrams = 0;  ///< What all their players would exchange with an authority. See datagrams_of().
+    double memory = 0;  ///< What is booked for them.
   };
 
   GameVersion game{};
@@ -262,6 +273,11 @@ struct Load {
   bool link_limit_found = false;
   bool link_probing = false;
   bool link_limit_met = false;  ///< In the last few tenths of a second.
+  /// Datagrams a second, in and out together: what it needs to thin no frames, and its part of what the relay
+  /// was found or told to be allowed. The latter is 0 while none is known.
+  std::uint64_t datagram_use = 0;
+  std::uint64_t datagram_limit = 0;
+  std::uint64_t memory_booked = 0;  ///< For all its seats, in bytes.
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t lacking_a_seat = 0;  ///< Of those that it leads: see Membership::lacks_a_seat().

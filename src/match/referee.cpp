@@ -1,13 +1,10 @@
 #include "match/referee.h"
 
+#include "spec/seat_memory.h"
+
 namespace tw {
 namespace {
 
-/// The head waits rather than hold more states than this, from the confirmed one on.
-constexpr std::int64_t kStatesBytesMax = 4 << 20;
-constexpr std::int64_t kStatesMax = 128;
-/// But it may always hold so many windows of them: one that is open, and two for a commit's round trip.
-constexpr std::int64_t kWindowsHeld = 3;
 constexpr Tick kLastTick{~0U};
 constexpr std::size_t kDraftBytesMax = 48 * 1024;
 /// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no
@@ -49,11 +46,6 @@ Tick first_limit_after(const Ledger& ledger, std::optional<Tick> committed_head,
 bool has_state_to_show(const Ledger& ledger) {
   return !ledger.cut_short() ||
          (ledger.ending()->reason == EndReason::kGameFault && ledger.sealed() == ledger.ending()->final_tick);
-}
-
-std::int64_t states_max(const tw_game& table) {
-  return std::clamp(kStatesBytesMax / table.state_bytes, kWindowsHeld * (window_ticks(table.tick_rate) + 1),
-                    kStatesMax);
 }
 
 }  // namespace

@@ -31,12 +31,14 @@ struct RelayLoad {
   std::uint32_t standing_by = 0;
   std::uint16_t busy_permille = 0;  ///< The mean of its threads.
   std::uint32_t room = 0;           ///< How many more matches it offers to lead.
-  /// What it could add to its present work and still keep time. Its link may set that limit, and not its
-  /// cores.
+  /// What it could add to its present work and still keep time. If its memory, bytes or datagrams
+  /// would run out first, this is the cores' worth of the matches for which those have room.
   std::uint32_t free_millicores = 0;
   /// The largest first. Any other site counts as the last.
   std::array<SiteReserve, 4> reserves{};
   SeatCosts costs;  ///< Of the mix of games that it has.
+  /// The largest seat that its roomiest thread could still take, beside its reserve.
+  std::uint32_t seat_room_kib = ~0U;
   /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
@@ -53,7 +55,7 @@ struct RelayLoad {
   }
 
   void fields(auto& io) {
-    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, pressed);
+    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, pressed);
   }
 };
 

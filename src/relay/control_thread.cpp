@@ -8,6 +8,7 @@
 #include "net/clock.h"
 #include "net/progress.h"
 #include "relay/usable_cores.h"
+#include "relay/usable_memory.h"
 
 namespace tw {
 namespace {
@@ -129,7 +130,7 @@ void ControlThread::turn() {
   });
   hear_shards(net::now());
   meter_sleep(net::now());
-  count_cores(net::now());
+  count_resources(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
   if (auto task_done = recording_store_->take_task_done())
     plane_.task_done(std::move(*task_done), net::now());
@@ -176,10 +177,14 @@ void ControlThread::meter_sleep(Instant now) {
   }
 }
 
-void ControlThread::count_cores(Instant now) {
+void ControlThread::count_resources(Instant now) {
   if (now < next_count_) return;
   next_count_ = now + kCountingPeriod;
   plane_.set_cores(usable_cores(cpus_));
+  if (std::optional<Memory> memory = usable_memory()) {
+    memory->set_aside = shards_.size() * ShardHeap::stock_within(memory->limit / shards_.size());
+    plane_.set_memory(*memory);
+  }
 }
 
 void ControlThread::run_tasks(bool running) {

@@ -67,7 +67,7 @@ class ControlThread final : private ControlHost {
   void turn();
   void hear_shards(Instant now);
   void meter_sleep(Instant now);
-  void count_cores(Instant now);
+  void count_resources(Instant now);
   void run_tasks(bool running);
   void finish();
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <thread>
@@ -17,6 +18,12 @@ namespace tw {
 class ShardHeap {
  public:
   static constexpr std::size_t kChunkBytes = 2 << 20;
+  static constexpr std::size_t kChunksMax = 64;
+
+  /// The stock of a heap that takes so many bytes together with it.
+  static constexpr std::size_t stock_within(std::size_t bytes) {
+    return std::min(bytes / 3, kChunksMax * kChunkBytes);
+  }
 
   ShardHeap();
   ShardHeap(const ShardHeap&) = delete;
@@ -36,7 +43,7 @@ class ShardHeap {
  private:
   void restock(const std::stop_token& stop);
 
-  std::array<void*, 64> stock_{};  ///< A ring, from taken_ up to made_.
+  std::array<void*, kChunksMax> stock_{};  ///< A ring, from taken_ up to made_.
   std::atomic<std::size_t> taken_ = 0;
   std::atomic<std::size_t> made_ = 0;
   std::atomic<bool> busy_ = false;

@@ -27,6 +27,7 @@ double size_of(const Seat& seat, SeatMeter& meter) {
 void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
                  report::Load& load) {
   const auto share = [&](Duration time) { return std::chrono::duration<double>(time) / period; };
+  load.memory_booked = matches.memory_booked();
   matches.for_each_seated([&](LocalMatch& local) {
     Seat& seat = *local.seat;
     SeatMeter& meter = local.meter;
@@ -42,6 +43,8 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     report::GameLoad::Role& sum = role == Role::kLeading ? game.leading : game.standing_by;
     const double size = size_of(seat, meter);
     sum.size += size;
+    sum.datagrams += report::GameLoad::datagrams_of(meter.players, *meter.game);
+    sum.memory += static_cast<double>(meter.bytes);
     if (const auto authority = role == Role::kStandingBy ? heir_to(seat) : std::nullopt)
       game.heir_to[*authority] += size;
     if (!whole_period) return;

@@ -11,6 +11,7 @@
 #include "shard/inbox.h"
 #include "shard/seat.h"
 #include "shard/seat_meter.h"
+#include "spec/seat_memory.h"
 
 namespace tw {
 
@@ -95,13 +96,23 @@ class MatchTable {
     return &local;
   }
 
+  /// The same, and also null if the match has no seat here and there is no memory for one.
+  [[nodiscard]] LocalMatch* find_or_add_for_seat(const MatchId& match, const Game& game, const Mesh& mesh) {
+    if (LocalMatch* const local = find(match); local != nullptr && local->seat) return local;
+    return memory_booked_ + seat_bytes(game, mesh.seats) <= memory_limit_ ? find_or_add(match) : nullptr;
+  }
+
+  void limit_memory(std::uint64_t bytes) { memory_limit_ = bytes; }
+  [[nodiscard]] std::uint64_t memory_booked() const { return memory_booked_; }
+
   Seat& add_seat(LocalMatch& local, ShardContext& context, std::shared_ptr<const Game> game, Random& random,
                  Instant now) {
     SeatToken token{};
     while (token == SeatToken{} || by_token_.contains(token))
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
     by_token_[token] = &local;
-    local.meter = {.game = game.get()};
+    local.meter = {.game = game.get(), .bytes = seat_bytes(*game, context.mesh().seats)};
+    memory_booked_ += local.meter.bytes;
     local.seat =
         std::make_unique<Seat>(context, local.match, local.links, local.kept, std::move(game), token, now);
     return *local.seat;
@@ -110,6 +121,7 @@ class MatchTable {
   /// `local` may be gone afterwards.
   void remove_seat(LocalMatch& local) {
     by_token_.erase(local.seat->group().self().token);
+    memory_booked_ -= local.meter.bytes;
     local.seat.reset();
     local.inbox = {};
     local.scheduled = kNever;
@@ -139,6 +151,8 @@ class MatchTable {
   std::map<MatchId, LocalMatch> in_order_;
   absl::flat_hash_map<MatchId, LocalMatch*> by_match_;
   absl::flat_hash_map<SeatToken, LocalMatch*> by_token_;
+  std::uint64_t memory_booked_ = 0;
+  std::uint64_t memory_limit_ = ~std::uint64_t{0};
 };
 
 }  // namespace tw

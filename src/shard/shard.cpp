@@ -143,6 +143,7 @@ void Shard::Parts::obey(Order order) {
                    context_.draining = true;
                    context_.relieves = drain.relieves;
                  },
+                 [&](const order::LimitMemory& limit) { matches_.limit_memory(limit.bytes); },
                  [&](const order::Describe& question) { describe(question); },
              },
              order);
@@ -177,7 +178,7 @@ void Shard::Parts::found(order::Found order) {
   Bytes state;
   if (auto refusal = HostedGame(*game, context_.host.game_host()).init(order.spec.setup, state))
     return refuse(std::move(refusal->why), refusal->by_game);
-  LocalMatch* const local = matches_.find_or_add(order.match);
+  LocalMatch* const local = matches_.find_or_add_for_seat(order.match, *game, context_.mesh());
   if (local == nullptr || local->seat) return refuse("the relay has no room for the match");
 
   const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
@@ -345,7 +346,7 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   const bool may_sit = (!context_.draining || context_.relieves) && !me.entry &&
                        context_.mesh().sites[me.site].name == invite.site &&
                        context_.egress.is_self(me.id, invite.match);
-  LocalMatch* const local = game && may_sit ? matches_.find_or_add(invite.match) : nullptr;
+  LocalMatch* const local = game && may_sit ? matches_.find_or_add_for_seat(invite.match, *game, context_.mesh()) : nullptr;
   if (local != nullptr) {
     if (local->seat) local->seat->wanted_again(moment_.now);
     if (!local->seat) matches_.add_seat(*local, context_, std::move(game), random_, moment_.now);

@@ -7,6 +7,8 @@
 #include <fstream>
 #include <thread>
 
+#include "relay/usable_memory.h"
+
 namespace tw {
 namespace {
 
@@ -43,6 +45,46 @@ TEST_F(UsableCores, AreNoMoreThanTheTightestQuota) {
   EXPECT_EQ(usable_cores(pinned, root), 2.5);
   write("sys/fs/cgroup/cpu.max", "50000 100000\n");
   EXPECT_EQ(usable_cores(pinned, root), 0.5);
+}
+
+using UsableMemory = UsableCores;
+
+TEST_F(UsableMemory, IsWhatItAndItsDescendantsHoldAndTheMachineHasLeft) {
+  EXPECT_FALSE(usable_memory(root));
+  write("proc/meminfo", "MemTotal: 9000 kB\nMemFree: 10 kB\nMemAvailable: 5000 kB\n");
+  write("proc/self/status", "Name: RssAnon: 1\nRssAnon:\t 700 kB\n");
+  write("proc/self/task/8/children", "11 12 ");
+  write("proc/11/status", "RssAnon: 20 kB\n");
+  write("proc/11/task/11/children", "13 ");
+  write("proc/13/status", "RssAnon: 3 kB\n");
+  const Memory memory = usable_memory(root).value_or(Memory{});
+  EXPECT_EQ(memory.used, 723U << 10);
+  EXPECT_EQ(memory.limit, 5723U << 10);
+}
+
+TEST_F(UsableMemory, IsNoMoreThanOthersLeaveOfTheTightestGroup) {
+  const auto limit = [&] { return usable_memory(root).value_or(Memory{}).limit; };
+  write("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 9000 kB\n");
+  write("proc/self/status", "RssAnon: 1 kB\n");
+  write("proc/self/cgroup", "4:memory:/old\n0::/pods/relay\n");
+  write("sys/fs/cgroup/pods/relay/memory.max", "max\n");
+  EXPECT_EQ(limit(), 9000U << 10);
+  write("sys/fs/cgroup/pods/memory.max", "900000\n");
+  write("sys/fs/cgroup/pods/memory.current", "401024\n");
+  EXPECT_EQ(limit(), 500'000U);
+  write("sys/fs/cgroup/pods/memory.stat", "anon 5\ninactive_file 200000\nactive_file 100000\n");
+  EXPECT_EQ(limit(), 800'000U);
+  write("sys/fs/cgroup/pods/relay/memory.high", "700000\n");
+  EXPECT_EQ(limit(), 700'000U);
+  write("sys/fs/cgroup/memory/memory.limit_in_bytes", "600000\n");
+  EXPECT_EQ(limit(), 600'000U);
+}
+
+TEST(MemoryForSeats, IsNoMoreThanIsBookedOnceSomethingElseHasFilledTheRest) {
+  constexpr std::uint64_t kGib = 1 << 30;
+  EXPECT_GT((Memory{10 * kGib, kGib}.for_seats(4, 2 * kGib)), 7 * kGib);
+  EXPECT_LE((Memory{10 * kGib, 9 * kGib}.for_seats(4, 2 * kGib)), 2 * kGib);
+  EXPECT_EQ((Memory{1 << 20, 0}.for_seats(4, 0)), 0U);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "mesh/placement.h"
+#include "spec/seat_memory.h"
 
 namespace tw::control {
 namespace {
@@ -16,7 +17,11 @@ constexpr double kBusyEverydayAtPeak = 0.8;
 /// books may be too high by this factor, and are so after a burst, whose matches get cheaper as they come.
 constexpr double kBusyClearlyPastOpen = kBusyOpen + 0.03;
 constexpr double kBooksTooHigh = 1.2;
+/// Of a link's bytes, and of its datagrams.
 constexpr double kLinkLimit = 0.88;
+/// As a share of an authority's. Standbys share their datagrams on the trunks, and seldom hear from players.
+constexpr double kStandbyDatagrams = 0.05;
+constexpr std::size_t kUsualPlayers = 10;
 
 /// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
 constexpr Duration kProvingTime = 500ms;
@@ -48,6 +53,23 @@ double limit_in_real_time(const Cost& cost, double played) {
   return std::lerp(kBusyLimitInRealTime, std::lerp(kLimitIfHeavyAndNew, kLimitIfHeavy, played), weight);
 }
 
+Price price_from(const Cost& cost, double size, double memory, double datagrams) {
+  return {{size * cost.leading, memory, size * cost.leading, datagrams},
+          {size * cost.standing_by, memory, size * cost.standing_by, kStandbyDatagrams * datagrams}};
+}
+
+/// In cores, for the mean seat there.
+double standby_cost_at(const MeshView& view, SiteIndex site) {
+  double cores = 0;
+  double seats = 0;
+  for (const Relay* const relay : view.site_relays[site]) {
+    const RelayLoad& load = view.of(*relay).load;
+    cores += 1e-6 * load.costs.standing_by * (load.leading + load.standing_by);
+    seats += load.leading + load.standing_by;
+  }
+  return cores > 0 ? cores / seats : Resources::kUnlimited;
+}
+
 std::uint32_t millicores(double cores) {
   return static_cast<std::uint32_t>(std::clamp(1000 * cores, 0.0, 1e9));
 }
@@ -67,10 +89,21 @@ Capacity::Capacity(const Context& context, const Watch& watch)
   for (Lane& lane : lanes_) assess(lane);
 }
 
-double Capacity::Lane::open() const {
-  const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak) - ordered_cost;
-  const double quiet = kBusyClearlyPastOpen - std::max(essential, used / kBooksTooHigh) - ordered_cost;
-  return std::max({0.0, std::min(spare(), everyday), std::min(left(), quiet)});
+double Capacity::Lane::open(const Resources& price) const {
+  const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak) - ordered_price.cores;
+  const double quiet = kBusyClearlyPastOpen - std::max(essential, used / kBooksTooHigh) - ordered_price.cores;
+  // Only the reserve of time is given up for that: a thread that is quiet may be nearly out of the others.
+  Resources if_quiet = spare();
+  if_quiet.cores = std::min(left().cores, quiet);
+  if_quiet.link = left().link;
+  return std::max({0.0, std::min(spare().worth(price), everyday), if_quiet.worth(price)});
+}
+
+void Capacity::set_memory(const Memory& memory) {
+  std::uint64_t booked = 0;
+  for (const Lane& lane : lanes_) booked += lane.last.memory_booked;
+  seat_memory_ = memory.for_seats(lanes_.size(), booked);
+  for (Lane& lane : lanes_) assess(lane);
 }
 
 void Capacity::on(PortIndex port, report::Load load) {
@@ -92,7 +125,7 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.last = std::move(load);
   lane.reported_at = context_.now;
   lane.ordered = 0;
-  lane.ordered_cost = 0;
+  lane.ordered_price = {};
   assess(lane);
 }
 
@@ -118,55 +151,107 @@ void Capacity::assess(Lane& lane) const {
   lane.limit = lane.last.real_time ? limit_in_real_time(mean_cost(), played) : kBusyLimit;
   const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
   lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
-  lane.free = core * lane.limit - lane.used;
-  if (lane.link_share > 0) {
-    // More matches would use the link and the core in the same proportion as the present ones.
-    const double carried = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share;
-    lane.free = std::min(lane.free, carried - seats.all);
+  constexpr double kUnlimited = Resources::kUnlimited;
+  lane.free = {core * lane.limit - lane.used, kUnlimited, kUnlimited, kUnlimited};
+  const report::Load& load = lane.last;
+  if (seat_memory_) {
+    lane.free.memory = static_cast<double>(*seat_memory_) / static_cast<double>(lanes_.size()) -
+                       static_cast<double>(load.memory_booked);
   }
+  if (lane.link_share > 0)
+    lane.free.link = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share - seats.all;
+  if (load.datagram_limit > 0) {
+    lane.free.datagrams =
+        kLinkLimit * static_cast<double>(load.datagram_limit) - static_cast<double>(load.datagram_use);
+    for (const report::GameLoad& game : load.games) {
+      const report::GameLoad::Role& led = game.leading;
+      if (led.size > 0) lane.free.datagrams -= led.datagrams * (1 - led.joined / led.size);
+    }
+  }
+  assess_reserves(lane);
+}
 
+void Capacity::assess_reserves(Lane& lane) const {
   const Mesh& mesh = *cover_.view()->mesh;
+  const Resources standby = mean_price().standing_by;
   lane.reserves.clear();
   for (std::size_t index = 0; index < mesh.sites.size(); ++index) {
     const auto site = static_cast<SiteIndex>(index);
-    if (const double added = cover_.new_seats_after(site); added > 0) lane.reserves[site] = added;
+    const double cores = cover_.new_seats_after(site);
+    if (cores == 0) continue;
+    const double count = cores / standby_cost_at(*cover_.view(), site);
+    lane.reserves[site] = {cores, count * standby.memory, cores, count * standby.datagrams};
   }
   for (const report::GameLoad& game : lane.last.games) {
     const double paid = costs_.of(game.game).standing_by;
+    const double datagrams = (1 - kStandbyDatagrams) * game.standing_by.datagrams;
     for (const auto& [id, size] : game.heir_to) {
       const Relay* const authority = mesh.find(id);
-      if (authority != nullptr && (cover_.is_possible() || !cover_.is_up(authority->site)))
-        lane.reserves[authority->site] += size * std::max(0.0, costs_.to_inherit(id, game.game) - paid);
+      if (authority == nullptr || (!cover_.is_possible() && cover_.is_up(authority->site))) continue;
+      const double cores = size * std::max(0.0, costs_.to_inherit(id, game.game) - paid);
+      lane.reserves[authority->site] += {cores, 0, cores, datagrams * size / game.standing_by.size};
     }
   }
-  lane.worst_reserve = 0;
-  for (const auto& [site, reserve] : lane.reserves)
-    lane.worst_reserve = std::max(lane.worst_reserve, reserve);
+  lane.worst_reserve = {};
+  for (const auto& [site, reserve] : lane.reserves) lane.worst_reserve = most_of(lane.worst_reserve, reserve);
+}
+
+double Capacity::seat_room() const {
+  double most = 0;
+  for (const Lane& lane : lanes_) most = std::max(most, lane.spare().memory);
+  return most;
+}
+
+double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
+  if (bytes == 0 || !seat_memory_) return Resources::kUnlimited;
+  const MeshView& view = *cover_.view();
+  double here = 0;
+  for (const Lane& lane : lanes_) here += std::max(0.0, std::floor(lane.spare().memory / bytes));
+  const std::size_t standbys = (spec != nullptr ? group_size(*view.mesh, *spec) : view.mesh->group_size()) - 1;
+  std::multiset<double> roomiest;
+  for (std::size_t site = 0; site < view.site_relays.size() && standbys > 0; ++site) {
+    if (site == view.me().site || (spec != nullptr && !spec->allows(view.mesh->sites[site].name))) continue;
+    std::optional<double> there;
+    for (const Relay* const relay : view.site_relays[site]) {
+      const RelayCondition& condition = view.of(*relay);
+      if (spec != nullptr ? condition.can_host(spec->game) : condition.well())
+        there = there.value_or(0) + relay->threads * std::floor(1024.0 * condition.load.seat_room_kib / bytes);
+    }
+    if (there) roomiest.insert(*there);
+    if (roomiest.size() > standbys) roomiest.erase(roomiest.begin());
+    if (roomiest.size() == standbys && *roomiest.begin() >= here) break;
+  }
+  return roomiest.empty() ? here : std::min(here, *roomiest.begin());
 }
 
 /// The match must fit here through the loss of any other site, and in the cover of ours. It also adds to the
 /// work that each neighbour's cover must share. Every relay there is filling the same room on the same
 /// reports, so only our part of it is ours to give, unless the question is whether the `whole_cover` has any.
-double Capacity::slack(const Cost& cost, const MatchSpec* spec, bool whole_cover) const {
+double Capacity::slack(const Price& price, const MatchSpec* spec, bool whole_cover) const {
   double open = 0;
   double most = 0;
   std::set<SiteIndex> sites{cover_.view()->me().site};
   for (const Lane& lane : lanes_) {
-    open += lane.open();
-    most = std::max(most, lane.open());
+    open += lane.open(price.leading);
+    most = std::max(most, lane.open(price.leading));
     for (const auto& [site, reserve] : lane.reserves) sites.insert(site);
   }
-  double slack = (most >= cost.leading ? open : most) - cost.leading;
+  const double leading = price.leading.cores;
+  double slack = (most >= leading ? open : most) - leading;
   const std::size_t seats = spec != nullptr ? group_size(*context_.mesh, *spec) : context_.mesh->group_size();
+  // Memory cannot be overbooked even for a moment, and for each match that we found, our neighbours may be
+  // founding one with a seat in the same place.
+  const double matches = seats_left(price.leading.memory, spec) / static_cast<double>(seats);
+  slack = std::min(slack, leading * (matches - 1) / 2);
   if (!cover_.is_possible() || seats < 3) return slack;
 
-  const double whole = cost.leading + static_cast<double>(seats - 1) * cost.standing_by;
+  const double whole = leading + static_cast<double>(seats - 1) * price.standing_by.cores;
   for (const SiteIndex site : sites) {
     const Cover::Room room = cover_.room_after(site, site == cover_.view()->me().site ? spec : nullptr);
     const double ours = whole_cover ? 1 : static_cast<double>(lanes_.size()) / std::max(room.threads, 1.0);
     // Matches are whole, so each thread leaves half of one unused.
-    const double usable = room.cores - room.threads * cost.leading / 2;
-    slack = std::min(slack, ours * (usable - whole) * cost.leading / whole);
+    const double usable = room.cores - room.threads * leading / 2;
+    slack = std::min(slack, ours * (usable - whole) * leading / whole);
   }
   return slack;
 }
@@ -198,9 +283,10 @@ bool Capacity::is_ahead_of_probe() const {
 /// A burst is let in by waves, each of which takes about half of the room that is left.
 Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   follow_view();
-  const double size = report::GameLoad::size_of(spec.setup.players.size());
-  Cost cost = costs_.to_try(spec.game);
-  cost = {size * cost.leading, size * cost.standing_by};
+  const std::size_t players = spec.setup.players.size();
+  const double size = report::GameLoad::size_of(players);
+  const Price price = price_of(spec.game, costs_.to_try(spec.game), players);
+  if (seats_left(price.leading.memory, &spec) < 1) return {};
   const double doubt = unproven();
   // However dear the last matches were, an empty relay can try another.
   const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
@@ -208,18 +294,21 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
            lane.link_share < kBusyOpen;
   });
   if (!pinned && (!empty || doubt > 0)) {
-    const double left = slack(cost, &spec, false);
+    const double left = slack(price, &spec, false);
     if (left < doubt) return {.soon = left + kHope * doubt >= 0};
     if (is_ahead_of_probe()) return {.soon = true};
   }
 
   // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
   const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
-    return std::max(each.essential - kBusyOpen / 2, booked(each.last).all) + each.ordered_cost +
-           each.worst_reserve;
+    const double busy = std::max(each.essential - kBusyOpen / 2, booked(each.last).all) +
+                        each.ordered_price.cores + each.worst_reserve.cores;
+    Resources spare = each.spare();
+    spare.cores = kBusyLimit - busy;
+    return std::pair(each.left().memory < price.leading.memory, -spare.worth(price.leading));
   });
   ++lane->ordered;
-  lane->ordered_cost += size * costs_.of(spec.game).leading;
+  lane->ordered_price += price_of(spec.game, costs_.of(spec.game), players).leading;
   fresh_[spec.game] += size;
   founded_at_ = context_.now;
   return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};
@@ -241,15 +330,39 @@ Cost Capacity::mean_cost() const {
   return costs_.of(context_.games.empty() ? GameVersion{} : context_.games.front()->version());
 }
 
+Price Capacity::price_of(const GameVersion& game, const Cost& cost, std::size_t players) const {
+  const double size = report::GameLoad::size_of(players);
+  const auto found = std::ranges::find(context_.games, game, &Game::version);
+  if (found == context_.games.end()) return price_from(cost, size, 0, 0);
+  return price_from(cost, size, static_cast<double>(seat_bytes(**found, context_.mesh->seats)),
+                    report::GameLoad::datagrams_of(players, **found));
+}
+
+Price Capacity::mean_price() const {
+  Resources sum;
+  double seats = 0;
+  for (const Lane& lane : lanes_) {
+    for (const report::GameLoad& game : lane.last.games) {
+      sum.memory += game.leading.memory + game.standing_by.memory;
+      sum.datagrams += game.leading.datagrams + game.standing_by.datagrams;
+    }
+    seats += lane.last.leading + lane.last.standing_by;
+  }
+  if (seats > 0) return price_from(mean_cost(), 1, sum.memory / seats, sum.datagrams / seats);
+  return price_of(context_.games.empty() ? GameVersion{} : context_.games.front()->version(), mean_cost(),
+                  kUsualPlayers);
+}
+
 /// Others cannot choose the thread on which their matches fall, so the worst thread speaks for all.
-void Capacity::fill_reserves(RelayLoad& load) const {
+void Capacity::fill_reserves(RelayLoad& load, const Resources& price) const {
   const auto threads = static_cast<double>(lanes_.size());
-  const double free = std::ranges::min_element(lanes_, {}, &Lane::left)->left();
+  double free = Resources::kUnlimited;
+  for (const Lane& lane : lanes_) free = std::min(free, lane.left().worth(price));
   std::map<SiteIndex, double> least_left;
   for (const Lane& lane : lanes_) {
     for (const auto& [site, reserve] : lane.reserves) {
       double& least = least_left.try_emplace(site, free).first->second;
-      least = std::min(least, lane.left() - reserve);
+      least = std::min(least, (lane.left() - reserve).worth(price));
     }
   }
   load.free_millicores = millicores(threads * free);
@@ -263,8 +376,10 @@ void Capacity::fill_reserves(RelayLoad& load) const {
 
 RelayLoad Capacity::load() {
   follow_view();
-  const Cost cost = mean_cost();
-  RelayLoad load{.costs = cost.published(), .pressed = strain_.is_pressed(context_.now)};
+  const Price price = mean_price();
+  RelayLoad load{.costs = mean_cost().published(),
+                 .seat_room_kib = static_cast<std::uint32_t>(std::min<double>(seat_room() / 1024, ~0U)),
+                 .pressed = strain_.is_pressed(context_.now)};
   double busy = 0;
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
@@ -274,11 +389,11 @@ RelayLoad Capacity::load() {
   load.busy_permille = static_cast<std::uint16_t>(millicores(busy));
   if (context_.draining) return load;
 
-  fill_reserves(load);
-  if (context_.me().entry) return load;
-  const double left = slack(cost, nullptr, true);
+  fill_reserves(load, price.leading);
+  if (context_.me().entry || seats_left(price.leading.memory, nullptr) < 1) return load;
+  const double left = slack(price, nullptr, true);
   if (left + kHope * unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
-    load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / cost.leading, 0.0, 1e6));
+    load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / price.leading.cores, 0.0, 1e6));
   return load;
 }
 

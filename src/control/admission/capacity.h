@@ -1,11 +1,13 @@
-// How much more this relay can take, so that it and its neighbours keep time through the loss of any one
-// site.
+// How much more this relay can take, so that it and its neighbours have the cores, memory, bytes and
+// datagrams for all their matches through the loss of any one site.
 #pragma once
 
 #include <map>
 #include <vector>
 
 #include "control/admission/costs.h"
+#include "control/admission/memory.h"
+#include "control/admission/resources.h"
 #include "control/admission/strain.h"
 #include "control/peers/watch.h"
 #include "mesh/cover.h"
@@ -26,8 +28,11 @@ class Capacity {
   void mesh_changed() { costs_.keep_only(*context_.mesh, context_.games); }
   /// How many cores the process may use.
   void set_cores(double cores) { cores_ = cores; }
+  void set_memory(const Memory& memory);
+  /// What the seats of all threads together may book. Nothing until it has been told its memory.
+  [[nodiscard]] std::optional<std::uint64_t> seat_memory() const { return seat_memory_; }
 
-  /// A match that is pinned here is always taken.
+  /// A match that is pinned here is taken whenever there is memory for it.
   [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned);
 
   [[nodiscard]] RelayLoad load();
@@ -49,19 +54,19 @@ class Capacity {
     double peak = 0;            ///< What its seats would come to at their dearest of late.
     double played_seats = 0;    ///< How many it has, smoothed over a quarter of a minute.
     std::uint32_t ordered = 0;  ///< Matches founded since its report.
-    double ordered_cost = 0;
+    Resources ordered_price;
 
     // As of its report, or of the view.
     double limit = kBusyLimit;
     double used = 0;
-    double free = 0;                       ///< Negative past the limit.
-    std::map<SiteIndex, double> reserves;  ///< What the loss of a site would add.
-    double worst_reserve = 0;
+    Resources free;                           ///< Negative past a limit.
+    std::map<SiteIndex, Resources> reserves;  ///< What the loss of a site would add.
+    Resources worst_reserve;
 
-    [[nodiscard]] double left() const { return free - ordered_cost; }
-    [[nodiscard]] double spare() const { return left() - worst_reserve; }
-    /// What it offers to its own site's matches.
-    [[nodiscard]] double open() const;
+    [[nodiscard]] Resources left() const { return free - ordered_price; }
+    [[nodiscard]] Resources spare() const { return left() - worst_reserve; }
+    /// What it offers to its own site's matches of that price, in cores.
+    [[nodiscard]] double open(const Resources& price) const;
   };
 
   /// What its seats cost by the books: all of them, and those whose players are there to be measured.
@@ -73,14 +78,21 @@ class Capacity {
   [[nodiscard]] Booked booked(const report::Load& load) const;
   void follow_view();
   void assess(Lane& lane) const;
-  /// The cores that could still be given to new matches after one that costs this. Negative if it does not
-  /// fit.
-  [[nodiscard]] double slack(const Cost& cost, const MatchSpec* spec, bool whole_cover) const;
+  void assess_reserves(Lane& lane) const;
+  /// The cores' worth that could still be given to new matches after one at this price. Negative if it does
+  /// not fit.
+  [[nodiscard]] double slack(const Price& price, const MatchSpec* spec, bool whole_cover) const;
+  /// For how many more seats of that size there is memory here, and at each of enough other sites for a group.
+  [[nodiscard]] double seats_left(double bytes, const MatchSpec* spec) const;
+  [[nodiscard]] double seat_room() const;
   /// The cost of the matches that were founded too lately to show in all measurements and reports.
   [[nodiscard]] double unproven();
   [[nodiscard]] bool is_ahead_of_probe() const;
   [[nodiscard]] Cost mean_cost() const;
-  void fill_reserves(RelayLoad& load) const;
+  /// `cost` is that of a ten-player match.
+  [[nodiscard]] Price price_of(const GameVersion& game, const Cost& cost, std::size_t players) const;
+  [[nodiscard]] Price mean_price() const;
+  void fill_reserves(RelayLoad& load, const Resources& price) const;
 
   const Context& context_;
   const Watch& watch_;
@@ -88,6 +100,7 @@ class Capacity {
   Strain strain_;
   Cover cover_;
   double cores_;
+  std::optional<std::uint64_t> seat_memory_;
   std::vector<Lane> lanes_;              ///< By port, from 1.
   std::map<GameVersion, double> fresh_;  ///< Matches lately founded, fading.
   Instant faded_at_;

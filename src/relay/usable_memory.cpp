@@ -1,0 +1,78 @@
+#include "relay/usable_memory.h"
+
+#include <array>
+#include <fstream>
+#include <limits>
+#include <string>
+
+#include "relay/control_groups.h"
+
+namespace tw {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kKib = 1024;
+
+/// What one version of control groups calls things.
+struct Names {
+  const char* controller;
+  const char* limit;
+  const char* use;
+  std::array<const char*, 2> cached;
+};
+/// Past `memory.high` the kernel holds a process up for longer than a match can wait.
+constexpr std::array kLimits{
+    Names{"", "memory.max", "memory.current", {"active_file", "inactive_file"}},
+    Names{"", "memory.high", "memory.current", {"active_file", "inactive_file"}},
+    Names{"memory", "memory.limit_in_bytes", "memory.usage_in_bytes", {"total_active_file", "total_inactive_file"}},
+};
+
+/// The number that follows `key` at the start of a line, or that starts the file.
+std::optional<std::uint64_t> number_in(const fs::path& path, std::string_view key = "") {
+  std::ifstream file(path);
+  for (std::string word; !key.empty() && file >> word && word != key;)
+    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  std::uint64_t number = 0;
+  return file >> number ? std::optional(number) : std::nullopt;
+}
+
+/// With its descendants', any of which may end meanwhile.
+std::uint64_t anonymous_bytes(const fs::path& proc, const std::string& process) {
+  std::uint64_t bytes = kKib * number_in(proc / process / "status", "RssAnon:").value_or(0);
+  std::error_code error;
+  for (fs::directory_iterator task(proc / process / "task", error); task != fs::directory_iterator();
+       task.increment(error)) {
+    std::ifstream children(task->path() / "children");
+    for (std::string child; children >> child;) bytes += anonymous_bytes(proc, child);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+std::optional<Memory> usable_memory(const fs::path& root) {
+  const std::uint64_t own = anonymous_bytes(root / "proc", "self");
+  std::optional<Memory> memory;
+  const auto keep_within = [&](std::uint64_t limit, std::uint64_t used_by_all) {
+    const std::uint64_t ours = limit - std::min(limit, used_by_all - std::min(used_by_all, own));
+    if (!memory || ours < memory->limit) memory = {ours, own};
+  };
+
+  const auto total = number_in(root / "proc/meminfo", "MemTotal:");
+  const auto available = number_in(root / "proc/meminfo", "MemAvailable:");
+  if (total && available) keep_within(kKib * *total, kKib * (*total - std::min(*total, *available)));
+  for (const Names& names : kLimits) {
+    for (const fs::path& group : control_groups(root, names.controller)) {
+      const std::optional<std::uint64_t> limit = number_in(group / names.limit);  // Or "max".
+      if (!limit) continue;
+      std::uint64_t used = number_in(group / names.use).value_or(0);
+      for (const char* const key : names.cached)
+        used -= std::min(used, number_in(group / "memory.stat", key).value_or(0));
+      keep_within(*limit, used);
+    }
+  }
+  return memory;
+}
+
+}  // namespace tw

@@ -1,0 +1,41 @@
+// How much memory one seat of a game may come to hold.
+#pragma once
+
+#include <algorithm>
+
+#include "game/game.h"
+#include "protocol/terms.h"
+
+namespace tw {
+
+inline constexpr std::int64_t kStatesMax = 128;
+
+/// The head waits rather than hold more states than this, from the confirmed one on.
+inline std::int64_t states_max(const tw_game& table) {
+  constexpr std::int64_t kBytesMax = 4 << 20;
+  // However large they are: one window that is open, and two for a commit's round trip.
+  constexpr std::int64_t kWindowsHeld = 3;
+  return std::clamp(kBytesMax / table.state_bytes, kWindowsHeld * (window_ticks(table.tick_rate) + 1),
+                    kStatesMax);
+}
+
+/// What an authority holds while its commits stall and all its standbys need a state. A standby is booked at
+/// the same, since it cannot refuse to take over: so no run of failures takes a relay past its memory.
+inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
+  // The ledger, the log, sessions and links.
+  constexpr std::uint64_t kBesideStates = 256 << 10;
+  constexpr std::uint64_t kViewsKept = std::uint64_t{2} * kFramesRemembered;
+  // A game that marks its writes keeps only the changes between its states.
+  constexpr std::uint64_t kChangedPerTick = 512 << 10;
+
+  const tw_game& table = game.table();
+  const std::uint64_t state = table.state_bytes;
+  const std::uint64_t history = static_cast<std::uint64_t>(states_max(table)) *
+                                (game.marks_writes() ? std::min(state, kChangedPerTick) : state);
+  // Three to step in, three checkpoints, and for each standby a base and what is on its way there.
+  const std::uint64_t copies = 6 + 2 * (group_size - 1);
+  const std::uint64_t audiences = table.view_scope == TW_SCOPE_EVERYONE ? 1 : table.players_max;
+  return kBesideStates + history + copies * state + kViewsKept * audiences * table.view_bytes;
+}
+
+}  // namespace tw

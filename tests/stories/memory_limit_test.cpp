@@ -1,0 +1,106 @@
+// Relays whose memory runs out long before their cores.
+#include "spec/seat_memory.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr std::uint64_t kMib = 1 << 20;
+
+class SmallMachines : public Stage {
+ public:
+  explicit SmallMachines(std::size_t sites, std::uint64_t seed = 1)
+      : Stage(prop_region({.tick_rate = 20, .state_bytes = 200'000}, sites), seed) {
+    for (const auto& machine : machines) machine->memory_bytes = 128 * kMib;
+    run_for(1s);
+  }
+
+  request::Create lobby_at(std::size_t site) {
+    request::Create wanted = lobby(1);
+    wanted.players[0].rtt_ms = {{mesh->sites[site % mesh->sites.size()].name, 5}};
+    return wanted;
+  }
+
+  /// Asks at every site in turn, so many at once. Every answer must be a match or `no_room`.
+  void ask_for(std::size_t count, std::size_t at_once = 1) {
+    std::size_t open = 0;
+    for (std::size_t asked = 1; asked <= count; ++asked) {
+      ++open;
+      machines.back()->ask(lobby_at(asked), [&](const Reply& reply) {
+        --open;
+        if (const auto* const made = std::get_if<reply::Created>(&reply)) return created.push_back(made->match);
+        EXPECT_TRUE(std::holds_alternative<reply::Full>(reply));
+      });
+      if (asked % at_once != 0 && asked != count) continue;
+      ASSERT_TRUE(run_until([&] { return open == 0; }, 11s));
+    }
+    run_for(1s);
+  }
+
+  void expect_all_whole() {
+    for (const auto& machine : machines) EXPECT_FALSE(machine->ran_out_of_memory);
+    for (const MatchId& match : created) {
+      ASSERT_EQ(roll(match).newest().seats.size(), 3U);
+      for (std::size_t rank = 0; rank < 3; ++rank) EXPECT_TRUE(machines[seat(match, rank)]->is_running());
+    }
+  }
+
+  std::vector<MatchId> created;
+};
+
+TEST(MemoryLimit, AFullMeshSaysNoRoomAndOpensAgainAsMatchesEnd) {
+  SmallMachines mesh(3);
+  mesh.ask_for(150);
+  mesh.expect_all_whole();
+  const std::uint64_t fit = Memory{128 * kMib}.for_seats(1, 0) / seat_bytes(*mesh.game, 3);
+  EXPECT_LE(mesh.created.size(), fit);
+  ASSERT_GE(mesh.created.size(), fit - 2);
+
+  for (const MatchId& match : std::exchange(mesh.created, {})) ASSERT_TRUE(mesh.saves(0, match));
+  mesh.run_for(35s);  // Seats may stay that long for their players.
+  mesh.ask_for(fit - 2);
+  EXPECT_EQ(mesh.created.size(), fit - 2);
+}
+
+TEST(MemoryLimit, AMeshThatABurstHasFilledSeatsEveryMatchAgainAfterTheLossOfASite) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    SmallMachines mesh(5, seed);
+    for (const auto& machine : mesh.machines) machine->memory_bytes = 256 * kMib;
+    mesh.run_for(1s);
+    mesh.ask_for(300, 60);
+    const std::uint64_t fit = 4 * (Memory{256 * kMib}.for_seats(1, 0) / seat_bytes(*mesh.game, 3)) / 3;
+    EXPECT_GE(mesh.created.size(), fit * 3 / 4);
+    fault::crash(mesh, static_cast<Node>(seed - 1), kForGood);
+    mesh.run_for(8s);
+    mesh.expect_all_whole();
+  }
+}
+
+TEST(MemoryLimit, HoldsForPinnedMatchesToo) {
+  SmallMachines mesh(3);
+  request::Create pinned = mesh.lobby(1);
+  pinned.pin = "a";
+  int count = 0;
+  while (count < 40 && std::holds_alternative<reply::Created>(mesh.ask(0, pinned))) ++count;
+  EXPECT_GT(count, 5);
+  EXPECT_TRUE(std::holds_alternative<reply::Full>(mesh.ask(1, pinned)));
+  mesh.expect_all_whole();
+}
+
+TEST(MemoryLimit, OneSmallRelayAmongLargeOnesTakesOnlyTheSeatsThatItCouldLead) {
+  for (const std::size_t sites : {3, 4}) {
+    SCOPED_TRACE(sites);
+    SmallMachines mesh(sites);
+    for (Node relay = 1; relay < sites; ++relay) mesh.machines[relay]->memory_bytes = 4096 * kMib;
+    mesh.run_for(1s);
+    for (int count = 0; count < 20; ++count) mesh.ask_for(1);
+    mesh.expect_all_whole();
+    EXPECT_EQ(mesh.created.size() == 20, sites == 4) << "Without it, three sites must be left";
+    const auto status = std::get<reply::Status>(mesh.ask(0, request::Status{}));
+    EXPECT_LE(status.shards[0].memory_booked, status.seat_memory_bytes);
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
