@@ -18,6 +18,7 @@ CarrierFigures& CarrierFigures::operator+=(const CarrierFigures& other) {
   bytes += other.bytes;
   datagrams += other.datagrams;
   cpu_time += other.cpu_time;
+  peers += other.peers;
   return *this;
 }
 

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "config/mesh_file.h"
+#include "lab/mesh/peer_count.h"
 #include "lab/mesh/weather.h"
 #include "lab/shaping/delay_line.h"
 #include "lab/shaping/distribution.h"
@@ -20,6 +21,7 @@ struct CarrierFigures {
   std::uint64_t bytes = 0;      ///< UDP payload taken from relays.
   std::uint64_t datagrams = 0;  ///< Likewise.
   Duration cpu_time{};
+  PeerCount peers;  ///< Of match threads, on the trunks.
 
   /// The slots from `first` up to `next` have just been done.
   void note_turn(Instant first, Instant next, const Weather& weather, bool timed);

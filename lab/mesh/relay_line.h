@@ -17,7 +17,11 @@ class alignas(kCacheLineBytes) RelayLine {
   static constexpr Duration kWaitOrdinary = 20ms;
 
   void set(const Bottleneck& bottleneck, bool timed);
-  [[nodiscard]] bool limits() const { return bit_s_.load(std::memory_order_relaxed) > 0; }
+  /// The other direction, whose allowance of datagrams it draws on. It must outlive this.
+  void share_allowance(RelayLine& other) { spent_until_ = other.spent_until_; }
+  [[nodiscard]] bool limits() const {
+    return bit_s_.load(std::memory_order_relaxed) > 0 || datagrams_s_.load(std::memory_order_relaxed) > 0;
+  }
 
   /// When the datagram comes out, or nothing if it is dropped. `now` is the present, not the datagram's own
   /// time: those reach the threads out of order.
@@ -29,12 +33,16 @@ class alignas(kCacheLineBytes) RelayLine {
   [[nodiscard]] Intervals full_times() const { return full_times_.all(); }
 
  private:
+  std::optional<Instant> allow(const Bottleneck& bottleneck, Instant now);
   void note_full(Instant now, Instant until);
 
   std::atomic<double> bit_s_ = 0;
   std::atomic<Duration> buffer_{};
+  std::atomic<double> datagrams_s_ = 0;
   std::atomic<bool> timed_ = false;
   std::atomic<Instant> empty_at_{};
+  std::atomic<Instant> own_spent_until_{};
+  std::atomic<Instant>* spent_until_ = &own_spent_until_;
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
   std::atomic<Instant> noted_until_{};

@@ -131,12 +131,25 @@ class TrunkProxy::Lane {
     return id - 1U;
   }
 
+  /// Only between match threads.
+  void count_peer(RelayNumber sender, const Door& door, const net::Datagram& datagram) {
+    const auto thread_at = [&](RelayNumber relay, const Address& address) {
+      const RelayEntry& entry = file_.relays[relay];
+      const int above = address.port - entry.address.port;
+      return above > 0 && above <= entry.threads ? static_cast<std::uint32_t>(relay << 8 | above) : 0;
+    };
+    const std::uint32_t from = thread_at(sender, datagram.from);
+    const std::uint32_t to = thread_at(door.relay, door.onward);
+    if (from != 0 && to != 0) figures_.peers.note(from, to, datagram.arrival);
+  }
+
   void admit(std::size_t door, const net::Datagram& datagram) {
     const std::optional<RelayNumber> sender = sender_of(datagram);
     if (!sender) return;
     if (outlook_.timed) {
       figures_.bytes += datagram.bytes.size();
       ++figures_.datagrams;
+      count_peer(*sender, doors_[door], datagram);
     }
     Trunk& trunk = trunks_[doors_[door].first_trunk + *sender];
     const std::size_t size = datagram.bytes.size();

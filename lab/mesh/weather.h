@@ -18,6 +18,8 @@ class Weather {
   };
 
   explicit Weather(const Scenario& scenario) : line_(scenario.line), lines_(2 * scenario.relays.size()) {
+    for (RelayNumber relay = 0; relay < scenario.relays.size(); ++relay)
+      line_to(relay).share_allowance(line_from(relay));
     set({}, false);
   }
 

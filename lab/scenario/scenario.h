@@ -129,7 +129,7 @@ struct Scenario {
 
   std::vector<City> sites;
   std::vector<RelayPlan> relays;  ///< Site by site, and then likewise the entry relays.
-  std::size_t threads_per_relay = 1;
+  std::size_t threads_per_relay = 1;  ///< No relay that holds seats has more.
   std::size_t seats = 3;
   Link backbone;
   Bottleneck line{0, 50ms};  ///< Each relay's own, each way.

@@ -130,7 +130,7 @@ class ScenarioReader {
 
   void read_mesh(const TomlTable& mesh) {
     mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line",
-                     "seats", "entry_relays_per_site", "extra_entry_relays", "threads_per_entry_relay"});
+                     "threads", "seats", "entry_relays_per_site", "extra_entry_relays", "threads_per_entry_relay"});
     for (const std::string& name : mesh.texts("sites")) {
       const City place = city(mesh, "sites", name);
       if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");
@@ -142,6 +142,7 @@ class ScenarioReader {
     const auto threads = static_cast<std::int64_t>(scenario_.threads_per_relay);
     add_relays(mesh.integer("relays_per_site", 1, kRelaysMax, 1), mesh.table("extra_relays"),
                {.threads = static_cast<std::uint8_t>(threads)});
+    read_threads(mesh.table("threads"));
     add_relays(mesh.integer("entry_relays_per_site", 0, kRelaysMax, 0), mesh.table("extra_entry_relays"),
                {.entry = true,
                 .threads = static_cast<std::uint8_t>(
@@ -154,9 +155,21 @@ class ScenarioReader {
     scenario_.backbone = read_link(mesh.table("backbone"));
     if (mesh.has("line")) {
       const TomlTable line = mesh.table("line");
-      line.allow_only({"mbit_s", "buffer_ms"});
-      scenario_.line.bit_s = 1e6 * read_mbit_s(line);
+      line.allow_only({"mbit_s", "datagrams_s", "buffer_ms"});
+      if (line.has("datagrams_s")) scenario_.line.datagrams_s = line.number("datagrams_s", 1, 1e8);
+      if (line.has("mbit_s")) scenario_.line.bit_s = 1e6 * read_mbit_s(line);
       if (line.has("buffer_ms")) scenario_.line.buffer = milliseconds(line, "buffer_ms");
+    }
+  }
+
+  void read_threads(const TomlTable& by_site) {
+    for (const std::string& name : by_site.keys()) {
+      const SiteNumber at = site(by_site, name, name);
+      const auto threads = static_cast<std::uint8_t>(by_site.integer(name, 1, kRelayThreadsMax));
+      for (RelayPlan& relay : scenario_.relays) {
+        if (relay.site == at) relay.threads = threads;
+      }
+      scenario_.threads_per_relay = std::max<std::size_t>(scenario_.threads_per_relay, threads);
     }
   }
 

@@ -39,7 +39,7 @@ bool Strike::isolates(RelayNumber relay) const {
 Bottleneck Strike::narrow(RelayNumber relay, Bottleneck line) const {
   if (fault->kind != Kind::kThrottle || !aims_at(relay)) return line;
   const double bit_s = 1e6 * fault->mbit_s;
-  return {line.limits() ? std::min(line.bit_s, bit_s) : bit_s, line.buffer};
+  return {line.limits() ? std::min(line.bit_s, bit_s) : bit_s, line.buffer, line.datagrams_s};
 }
 
 bool Strike::blocks_trunk(RelayNumber sender, RelayNumber receiver) const {

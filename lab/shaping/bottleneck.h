@@ -14,6 +14,7 @@ namespace tw::lab {
 struct Bottleneck {
   double bit_s = 0;   ///< 0 for no limit.
   Duration buffer{};  ///< How long a full queue takes to drain.
+  double datagrams_s = 0;  ///< Only for a relay's line: both ways together. 0 for no limit.
 
   [[nodiscard]] bool limits() const { return bit_s > 0; }
 
@@ -26,6 +27,19 @@ struct Bottleneck {
         std::max(empty_at, now) + time_for(static_cast<double>(payload_bytes + kPacketHeaderBytes));
     if (empty_at > now && left - now > buffer) return std::nullopt;
     return left;
+  }
+
+  /// Likewise for the allowance of datagrams, which has been spent up to `spent_until`. As on clouds, what has
+  /// not been used lately may be used at once, so without a buffer it drops and never delays.
+  [[nodiscard]] std::optional<Instant> allow(Instant& spent_until, Instant now) const {
+    constexpr Duration kSaved = 10ms;
+    constexpr int kSavedDatagramsMin = 64;
+    if (datagrams_s == 0) return now;
+    const Duration each{std::llrint(1e9 / datagrams_s)};
+    const Instant turn = std::max(spent_until, now - std::max(kSaved, kSavedDatagramsMin * each)) + each;
+    if (turn - now > buffer) return std::nullopt;
+    spent_until = turn;
+    return std::max(turn, now);
   }
 };
 

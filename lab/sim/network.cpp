@@ -58,11 +58,15 @@ void Network::deliver(Instant when, Datagram datagram) {
   });
 }
 
-std::optional<Instant> Network::Line::pass(Instant& empty_at, Instant now, std::size_t bytes) const {
+std::optional<Instant> Network::Line::pass(Instant& empty_at, Instant now, std::size_t bytes) {
   const lab::Bottleneck& bottleneck = throttles > 0 ? narrowed : usual;
-  if (!bottleneck.limits()) return now;
-  const std::optional<Instant> through = bottleneck.pass(empty_at, now, bytes);
-  empty_at = through.value_or(empty_at);
+  std::optional<Instant> through = bottleneck.allow(allowance_spent_until, now);
+  if (through && bottleneck.limits()) {
+    through = bottleneck.pass(empty_at, *through, bytes);
+    empty_at = through.value_or(empty_at);
+  }
+  ++datagrams.offered;
+  datagrams.dropped += through ? 0 : 1;
   return through;
 }
 

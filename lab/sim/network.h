@@ -66,6 +66,13 @@ class Network {
   /// Bytes that a node has offered to its line, with IP and UDP headers.
   [[nodiscard]] std::uint64_t bytes_sent(Node node) const { return lines_[node].bytes_sent; }
 
+  struct Datagrams {
+    std::uint64_t offered = 0;
+    std::uint64_t dropped = 0;
+  };
+  /// At a node's line, both ways together.
+  [[nodiscard]] Datagrams datagrams(Node node) const { return lines_[node].datagrams; }
+
   /// No fault affects either direction, but for reordering, through which play must go on.
   [[nodiscard]] bool is_clear(Node a, Node b) const;
   [[nodiscard]] std::size_t node_count() const { return hosts_.size(); }
@@ -93,11 +100,13 @@ class Network {
     int throttles = 0;
     Instant outward_empty_at = kLongAgo;
     Instant inward_empty_at = kLongAgo;
+    Instant allowance_spent_until = kLongAgo;
     bool is_free_inward = false;
     std::uint64_t bytes_sent = 0;
+    Datagrams datagrams;
 
     /// When the datagram is through, unless it is dropped.
-    std::optional<Instant> pass(Instant& empty_at, Instant now, std::size_t bytes) const;
+    std::optional<Instant> pass(Instant& empty_at, Instant now, std::size_t bytes);
   };
 
   Path& path(Node from, Node to) { return paths_.at({from, to}); }

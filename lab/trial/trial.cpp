@@ -80,6 +80,7 @@ class Trial {
     api::Json report = make_report(around_, archive_.figures(), totals_, findings);
     if (!scenario_.spectators.empty()) report["spectators"] = usher_.report();
     const double match_seconds = to_seconds(archive_.figures().match_time);
+    report["cost"]["peers_per_thread_max"] = trunks.peers.most();
     report["cost"]["trunk_datagrams_per_match_s"] =
         match_seconds > 0 ? static_cast<double>(trunks.datagrams) / match_seconds : 0;
     report["lab"] = lab_json(bots, trunks);

@@ -93,6 +93,35 @@ TEST(RelayLine, DropsWhatItsBufferCannotHoldAndSaysWhen) {
   EXPECT_FALSE(any_contains(line.full_times(), kNow + 200ms));
 }
 
+TEST(RelayLine, AllowsSoManyDatagramsBothWaysTogetherAndQueuesOrDropsTheRest) {
+  for (const Duration buffer : {0ms, 50ms}) {
+    std::array<RelayLine, 2> ways;
+    ways[1].share_allowance(ways[0]);
+    for (RelayLine& way : ways) way.set({.buffer = buffer, .datagrams_s = 10'000}, true);
+    int passed = 0;
+    Duration longest{};
+    for (std::size_t packet = 0; packet < 20'000; ++packet) {
+      const Instant now{10s + static_cast<int>(packet) * 50us};
+      const std::optional<Instant> left = ways[packet % 3 % 2].pass(now, 1 + packet % 1200);
+      passed += left ? 1 : 0;
+      longest = std::max(longest, left.value_or(now) - now);
+    }
+    EXPECT_NEAR(passed, 10'100 + 10'000 * to_seconds(buffer), 2);
+    EXPECT_EQ(longest, buffer);
+  }
+}
+
+TEST(PeerCount, IsTheMostOfOneThreadInOneSecondOverAllWhoCount) {
+  PeerCount count;
+  PeerCount other;
+  for (const std::uint32_t to : {2, 3, 2, 3}) count.note(1, to, Instant{5100ms});
+  for (const std::uint32_t to : {4, 5}) count.note(1, to, Instant{6100ms});
+  count.note(2, 1, Instant{6100ms});
+  EXPECT_EQ(count.most(), 2U);
+  other.note(1, 9, Instant{6900ms});
+  EXPECT_EQ((count += other).most(), 3U);
+}
+
 /// Plain sockets stand in for the relays.
 class ProxyTest : public testing::Test {
  protected:

@@ -74,6 +74,25 @@ link = { loss_pct = 12.5 })");
   EXPECT_EQ(scenario.faults[1].length, std::nullopt);
 }
 
+TEST(Scenario, SitesMayDifferInThreadsAndLinesMayLimitOnlyDatagrams) {
+  const auto with = [](const std::string& keys) {
+    return parse_scenario(keys + "\n" + std::string(kLeast), "s.toml", Geography::modelled());
+  };
+  const Scenario scenario = with(R"(mesh.threads_per_relay = 2
+mesh.extra_relays = { paris = 1 }
+mesh.entry_relays_per_site = 1
+mesh.threads = { paris = 3 }
+mesh.line = { datagrams_s = 20000, buffer_ms = 0 })");
+  std::vector<int> threads;
+  std::ranges::transform(scenario.relays, std::back_inserter(threads), &RelayPlan::threads);
+  EXPECT_THAT(threads, testing::ElementsAre(2, 3, 3, 2, 2));
+  EXPECT_EQ(scenario.line.datagrams_s, 20'000);
+  EXPECT_EQ(scenario.line.buffer, 0ms);
+  EXPECT_FALSE(scenario.line.limits());
+  EXPECT_THAT([&] { with("mesh.threads = { milan = 2 }"); }, ThrowsMessage<ConfigError>(HasSubstr("milan")));
+  EXPECT_THAT([&] { with("mesh.line.datagrams_s = 0"); }, ThrowsMessage<ConfigError>(HasSubstr("datagrams_s")));
+}
+
 TEST(Scenario, AMistakeIsNamed) {
   const std::string fault = "[[faults]]\nat_s = 1\n";
   const std::vector<std::pair<std::string, std::string>> cases{

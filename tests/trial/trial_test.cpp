@@ -139,6 +139,7 @@ faults = [
 ])");
   EXPECT_GT(report["relays"]["london-1"]["line"]["out"]["dropped"], 0);
   EXPECT_GT(report["relays"]["london-1"]["line"]["in"]["dropped"], 0);
+  EXPECT_EQ(report["cost"]["peers_per_thread_max"], 3);
   EXPECT_GE(report["failover"]["takeovers"], 1);
 }
 
