@@ -1,6 +1,5 @@
 // What a relay remembers of a game that it no longer leads, or that has become cheaper.
 #include "games/skyline_brawl/brawl.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -79,7 +78,7 @@ TEST(StaleCosts, AMeshOfHalfEmptyMatchesOpensSoonAfterItWasStarved) {
 
 TEST(StaleCosts, AMeshOfHalfEmptyMatchesOpensSoonAfterItRanSlowly) {
   const Reply reply = ask_after_starvation(0.5, false);
-  KNOWN_BUG("K16") EXPECT_FALSE(is<reply::Full>(reply));
+  EXPECT_FALSE(is<reply::Full>(reply));
 }
 
 /// How many of too many matches a mesh takes whose threads get that share of their cores all along.

@@ -11,6 +11,10 @@ constexpr double kSmoothing = 0.1;
 /// cost falls by half the way in 20 s, unless it was so far above the present one that it was a stall.
 constexpr double kPeakFading = 0.0035;
 constexpr double kPeakMax = 1.2;
+/// An average is never further than that above every report of the last one or two runs of so many rounds. Or a
+/// machine that has run slowly would seem to for as long again. Reports of less weight prove nothing cheap.
+constexpr double kRoundsPerRun = 7;
+constexpr double kTellingWeight = 0.2;
 
 /// Leading a game that nobody has measured. A thread tries four at first.
 constexpr double kUnknownGame = 0.1;
@@ -64,9 +68,16 @@ SeatCosts Cost::published() const {
   return {microcores(leading), microcores(standing_by)};
 }
 
-void Costs::Ratio::note(double more_time, double more_seats, double smoothing) {
-  time = std::lerp(time, more_time, smoothing);
-  seats = std::lerp(seats, more_seats, smoothing);
+void Costs::Ratio::note(double more_time, double more_seats, double threads, double weight) {
+  time = std::lerp(time, more_time, weight * kSmoothing / threads);
+  seats = std::lerp(seats, more_seats, weight * kSmoothing / threads);
+  if (weight < kTellingWeight) return;
+  if ((run += 1 / threads) >= kRoundsPerRun) {
+    run = 0;
+    dearest = {0, dearest[0]};
+  }
+  dearest[0] = std::max(dearest[0], more_time / more_seats);
+  time = std::min(time, kPeakMax * std::max(dearest[0], dearest[1]) * seats);
 }
 
 double Costs::essential_busy(const report::Load& load) {
@@ -87,16 +98,15 @@ void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led, do
   }
   const double weight = weight_of(led.joined, led.timed);
   costs.played = costs.played || weight > kPlayedWeight;
-  const double smoothing = kSmoothing / threads_ * (costs.played ? weight : 1);
-  if (smoothing == 0) return;
-  costs.leading.note(running * led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
+  if (costs.played && weight == 0) return;
+  costs.leading.note(running * led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), threads_,
+                     costs.played ? weight : 1);
   // One period makes up for what note() takes off.
   const double trust_s = is_dear(costs) ? costs.trust_s + 2 * to_seconds(report::kLoadPeriod) / threads_ : 0;
   costs.trust_s = std::clamp(trust_s, kTrustMinSeconds, kTrustMaxSeconds);
 }
 
 void Costs::note(const report::Load& load) {
-  const double smoothing = kSmoothing / threads_;
   const double running = running_share(load);
   running_ = std::lerp(running_, running, kRunningSmoothing / threads_);
   double untimed = running * load.busy - kIdleBusy;
@@ -113,16 +123,16 @@ void Costs::note(const report::Load& load) {
     GameCosts& costs = games_[game.game];
     if (led.timed > 0) note_leading(costs, led, running);
     if (followed.timed == 0) continue;
-    costs.standing_by.note(running * followed.time, followed.timed, smoothing);
-    costs.replay.note(running * game.replaying, followed.timed, smoothing);
+    costs.standing_by.note(running * followed.time, followed.timed, threads_);
+    costs.replay.note(running * game.replaying, followed.timed, threads_);
     if (costs.replay.seats > kSeatsWellMeasured)
       costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
   if (seats > 0) {
     packets_.note(untimed * seats / (seats + kEmptyPackets * empty), seats,
-                  smoothing * weight_of(seats, seats_if_full));
+                  threads_, weight_of(seats, seats_if_full));
   }
-  mean_busy_ = std::lerp(mean_busy_, load.busy, smoothing);
+  mean_busy_ = std::lerp(mean_busy_, load.busy, kSmoothing / threads_);
 
   for (auto& [version, costs] : games_) {
     if (!costs.leading.known()) continue;

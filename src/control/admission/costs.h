@@ -1,6 +1,7 @@
 // What each game's matches cost this relay in each role, from what its threads and its peers have measured.
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -52,8 +53,12 @@ class Costs {
   struct Ratio {
     double time = 0;
     double seats = 0;
+    /// The most that one report has shown, in this run of reports and the one before.
+    std::array<double, 2> dearest{};
+    double run = 0;
 
-    void note(double more_time, double more_seats, double smoothing);
+    /// From one of so many threads. The report counts by its `weight`.
+    void note(double more_time, double more_seats, double threads, double weight = 1);
     [[nodiscard]] bool known() const { return seats > 0; }
     [[nodiscard]] double value() const { return time / seats; }
   };
