@@ -12,8 +12,8 @@ namespace tw::lab {
 /// A rate, behind a queue that drops at its tail. The queue's whole state is the time at which it will be
 /// empty, which the caller keeps.
 struct Bottleneck {
-  double bit_s = 0;   ///< 0 for no limit.
-  Duration buffer{};  ///< How long a full queue takes to drain.
+  double bit_s = 0;        ///< 0 for no limit.
+  Duration buffer{};       ///< How long a full queue takes to drain.
   double datagrams_s = 0;  ///< Only for a relay's line: both ways together. 0 for no limit.
 
   [[nodiscard]] bool limits() const { return bit_s > 0; }
@@ -29,8 +29,8 @@ struct Bottleneck {
     return left;
   }
 
-  /// Likewise for the allowance of datagrams, which has been spent up to `spent_until`. As on clouds, what has
-  /// not been used lately may be used at once, so without a buffer it drops and never delays.
+  /// Likewise for the allowance of datagrams, which has been spent up to `spent_until`. As on clouds, what
+  /// has not been used lately may be used at once, so without a buffer it drops and never delays.
   [[nodiscard]] std::optional<Instant> allow(Instant& spent_until, Instant now) const {
     constexpr Duration kSaved = 10ms;
     constexpr int kSavedDatagramsMin = 64;

@@ -75,8 +75,7 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("link_use_ratio", "Its use of that limit. Above 1 it thins frames.", link.share);
   out.gauge("link_queueing_seconds", "The delay that all its paths have in common.",
             to_seconds(link.queueing));
-  out.gauge("memory_booked_bytes", "The most that its seats may come to hold.",
-            memory_booked(status));
+  out.gauge("memory_booked_bytes", "The most that its seats may come to hold.", memory_booked(status));
   out.gauge("memory_limit_bytes", "What its seats may book.", status.seat_memory_bytes);
   out.gauge("spectators", "Spectators who watch through it.", total(status, &spectate::Figures::spectators));
   out.gauge("spectator_showings", "Matches that it replays for spectators, once for each delay.",

@@ -106,9 +106,9 @@ struct Obey {
 
 }  // namespace order
 
-using Order =
-    std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved, order::SeatCopy,
-                 order::Sighting, order::Drain, order::Describe, order::Obey, order::ProbeLink, order::LimitMemory>;
+using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
+                           order::SeatCopy, order::Sighting, order::Drain, order::Describe, order::Obey,
+                           order::ProbeLink, order::LimitMemory>;
 
 /// Totals since the shard started.
 struct ShardCounters {
@@ -246,7 +246,7 @@ struct GameLoad {
     double joined = 0;  ///< Of those, the ones whose players have come. One that half have joined is a half.
     double time = 0;    ///< What the turns of the timed ones took.
     double datagrams = 0;  ///< What all their players would exchange with an authority. See datagrams_of().
-    double memory = 0;  ///< What is booked for them.
+    double memory = 0;     ///< What is booked for them.
   };
 
   GameVersion game{};

@@ -11,7 +11,8 @@ std::vector<std::filesystem::path> control_groups(const std::filesystem::path& r
   std::filesystem::path group;
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
-    if (const std::size_t at = line.find(mark); at != std::string::npos) group = line.substr(at + mark.size());
+    if (const std::size_t at = line.find(mark); at != std::string::npos)
+      group = line.substr(at + mark.size());
   }
   std::vector<std::filesystem::path> folders;
   for (;; group = group.parent_path()) {

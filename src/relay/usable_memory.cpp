@@ -25,7 +25,10 @@ struct Names {
 constexpr std::array kLimits{
     Names{"", "memory.max", "memory.current", {"active_file", "inactive_file"}},
     Names{"", "memory.high", "memory.current", {"active_file", "inactive_file"}},
-    Names{"memory", "memory.limit_in_bytes", "memory.usage_in_bytes", {"total_active_file", "total_inactive_file"}},
+    Names{"memory",
+          "memory.limit_in_bytes",
+          "memory.usage_in_bytes",
+          {"total_active_file", "total_inactive_file"}},
 };
 
 /// The number that follows `key` at the start of a line, or that starts the file.

@@ -8,8 +8,8 @@
 
 namespace tw {
 
-/// By the machine, or by the tightest of its control groups. What other processes hold is not its own to have,
-/// but cached files are. Nothing if neither can be read. `root` is where /proc and /sys are found.
+/// By the machine, or by the tightest of its control groups. What other processes hold is not its own to
+/// have, but cached files are. Nothing if neither can be read. `root` is where /proc and /sys are found.
 std::optional<Memory> usable_memory(const std::filesystem::path& root = "/");
 
 }  // namespace tw

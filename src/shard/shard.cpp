@@ -346,7 +346,8 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   const bool may_sit = (!context_.draining || context_.relieves) && !me.entry &&
                        context_.mesh().sites[me.site].name == invite.site &&
                        context_.egress.is_self(me.id, invite.match);
-  LocalMatch* const local = game && may_sit ? matches_.find_or_add_for_seat(invite.match, *game, context_.mesh()) : nullptr;
+  LocalMatch* const local =
+      game && may_sit ? matches_.find_or_add_for_seat(invite.match, *game, context_.mesh()) : nullptr;
   if (local != nullptr) {
     if (local->seat) local->seat->wanted_again(moment_.now);
     if (!local->seat) matches_.add_seat(*local, context_, std::move(game), random_, moment_.now);

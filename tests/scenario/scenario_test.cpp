@@ -90,7 +90,8 @@ mesh.line = { datagrams_s = 20000, buffer_ms = 0 })");
   EXPECT_EQ(scenario.line.buffer, 0ms);
   EXPECT_FALSE(scenario.line.limits());
   EXPECT_THAT([&] { with("mesh.threads = { milan = 2 }"); }, ThrowsMessage<ConfigError>(HasSubstr("milan")));
-  EXPECT_THAT([&] { with("mesh.line.datagrams_s = 0"); }, ThrowsMessage<ConfigError>(HasSubstr("datagrams_s")));
+  EXPECT_THAT([&] { with("mesh.line.datagrams_s = 0"); },
+              ThrowsMessage<ConfigError>(HasSubstr("datagrams_s")));
 }
 
 TEST(Scenario, AMistakeIsNamed) {

@@ -28,7 +28,8 @@ class SmallMachines : public Stage {
       ++open;
       machines.back()->ask(lobby_at(asked), [&](const Reply& reply) {
         --open;
-        if (const auto* const made = std::get_if<reply::Created>(&reply)) return created.push_back(made->match);
+        if (const auto* const made = std::get_if<reply::Created>(&reply))
+          return created.push_back(made->match);
         EXPECT_TRUE(std::holds_alternative<reply::Full>(reply));
       });
       if (asked % at_once != 0 && asked != count) continue;

@@ -207,7 +207,8 @@ double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
   const MeshView& view = *cover_.view();
   double here = 0;
   for (const Lane& lane : lanes_) here += std::max(0.0, std::floor(lane.spare().memory / bytes));
-  const std::size_t standbys = (spec != nullptr ? group_size(*view.mesh, *spec) : view.mesh->group_size()) - 1;
+  const std::size_t standbys =
+      (spec != nullptr ? group_size(*view.mesh, *spec) : view.mesh->group_size()) - 1;
   std::multiset<double> roomiest;
   for (std::size_t site = 0; site < view.site_relays.size() && standbys > 0; ++site) {
     if (site == view.me().site || (spec != nullptr && !spec->allows(view.mesh->sites[site].name))) continue;
@@ -215,7 +216,8 @@ double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
     for (const Relay* const relay : view.site_relays[site]) {
       const RelayCondition& condition = view.of(*relay);
       if (spec != nullptr ? condition.can_host(spec->game) : condition.well())
-        there = there.value_or(0) + relay->threads * std::floor(1024.0 * condition.load.seat_room_kib / bytes);
+        there =
+            there.value_or(0) + relay->threads * std::floor(1024.0 * condition.load.seat_room_kib / bytes);
     }
     if (there) roomiest.insert(*there);
     if (roomiest.size() > standbys) roomiest.erase(roomiest.begin());

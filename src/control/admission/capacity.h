@@ -82,7 +82,8 @@ class Capacity {
   /// The cores' worth that could still be given to new matches after one at this price. Negative if it does
   /// not fit.
   [[nodiscard]] double slack(const Price& price, const MatchSpec* spec, bool whole_cover) const;
-  /// For how many more seats of that size there is memory here, and at each of enough other sites for a group.
+  /// For how many more seats of that size there is memory here, and at each of enough other sites for a
+  /// group.
   [[nodiscard]] double seats_left(double bytes, const MatchSpec* spec) const;
   [[nodiscard]] double seat_room() const;
   /// The cost of the matches that were founded too lately to show in all measurements and reports.

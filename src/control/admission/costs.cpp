@@ -11,8 +11,8 @@ constexpr double kSmoothing = 0.1;
 /// cost falls by half the way in 20 s, unless it was so far above the present one that it was a stall.
 constexpr double kPeakFading = 0.0035;
 constexpr double kPeakMax = 1.2;
-/// An average is never further than that above every report of the last one or two runs of so many rounds. Or a
-/// machine that has run slowly would seem to for as long again. Reports of less weight prove nothing cheap.
+/// An average is never further than that above every report of the last one or two runs of so many rounds. Or
+/// a machine that has run slowly would seem to for as long again. Reports of less weight prove nothing cheap.
 constexpr double kRoundsPerRun = 7;
 constexpr double kTellingWeight = 0.2;
 
@@ -129,8 +129,8 @@ void Costs::note(const report::Load& load) {
       costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
   if (seats > 0) {
-    packets_.note(untimed * seats / (seats + kEmptyPackets * empty), seats,
-                  threads_, weight_of(seats, seats_if_full));
+    packets_.note(untimed * seats / (seats + kEmptyPackets * empty), seats, threads_,
+                  weight_of(seats, seats_if_full));
   }
   mean_busy_ = std::lerp(mean_busy_, load.busy, kSmoothing / threads_);
 

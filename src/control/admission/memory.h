@@ -22,7 +22,8 @@ struct Memory {
     constexpr double kIdleThread = 12 << 20;
 
     const auto all = static_cast<double>(limit);
-    const double by_books = kBookedMax * (all - static_cast<double>(set_aside)) - kIdleProcess - kIdleThread * static_cast<double>(threads);
+    const double by_books = kBookedMax * (all - static_cast<double>(set_aside)) - kIdleProcess -
+                            kIdleThread * static_cast<double>(threads);
     const double by_use = static_cast<double>(booked) + kUsedMax * all - static_cast<double>(used);
     return static_cast<std::uint64_t>(std::max(0.0, std::min(by_books, by_use)));
   }
