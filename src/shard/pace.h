@@ -31,7 +31,12 @@ class Pace {
     replayed_ticks_ += (static_cast<double>(replayed) - replayed_ticks_) / 16;
   }
 
-  void sent(std::size_t bytes) { frame_bytes_ += (static_cast<double>(bytes) - frame_bytes_) / 8; }
+  /// An average that is far too high ages by ticks and not by frames. Or the large frames that follow an
+  /// outage would keep a thinned match thinned for a second after they were over.
+  void sent(std::size_t bytes) {
+    const double change = static_cast<double>(bytes) - frame_bytes_;
+    frame_bytes_ += change * (change < -frame_bytes_ / 3 ? stride : 1) / 8;
+  }
 
   /// What its last turn took.
   void charge(Duration cost) {
