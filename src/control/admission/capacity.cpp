@@ -99,6 +99,11 @@ double Capacity::Lane::open(const Resources& price) const {
   return std::max({0.0, std::min(spare().worth(price), everyday), if_quiet.worth(price)});
 }
 
+void Capacity::set_cores(double cores) {
+  cores_ = cores;
+  for (Lane& lane : lanes_) assess(lane);
+}
+
 void Capacity::set_memory(const Memory& memory) {
   std::uint64_t booked = 0;
   for (const Lane& lane : lanes_) booked += lane.last.memory_booked;

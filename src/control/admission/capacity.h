@@ -27,7 +27,7 @@ class Capacity {
   void on(RelayId from, const Beacon& beacon) { costs_.hear(from, beacon.games, beacon.costs); }
   void mesh_changed() { costs_.keep_only(*context_.mesh, context_.games); }
   /// How many cores the process may use.
-  void set_cores(double cores) { cores_ = cores; }
+  void set_cores(double cores);
   void set_memory(const Memory& memory);
   /// What the seats of all threads together may book. Nothing until it has been told its memory.
   [[nodiscard]] std::optional<std::uint64_t> seat_memory() const { return seat_memory_; }
