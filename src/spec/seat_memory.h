@@ -35,7 +35,8 @@ inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
   // Three to step in, three checkpoints, and for each standby a base and what is on its way there.
   const std::uint64_t copies = 6 + 2 * (group_size - 1);
   const std::uint64_t audiences = table.view_scope == TW_SCOPE_EVERYONE ? 1 : table.players_max;
-  return kBesideStates + game.process_bytes() + history + copies * state + kViewsKept * audiences * table.view_bytes;
+  return kBesideStates + game.process_bytes() + history + copies * state +
+         kViewsKept * audiences * table.view_bytes;
 }
 
 }  // namespace tw
