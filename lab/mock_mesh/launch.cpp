@@ -34,8 +34,10 @@ class Rehearsal {
   LaunchFigures run() {
     start_up();
     fill();
+    const Bystanders bystanders(world_, hot_);
     lose_the_hot_site();
     bring_it_back();
+    figures_.moved_elsewhere = bystanders.moved();
     return figures_;
   }
 
@@ -138,6 +140,7 @@ void Rehearsal::fill() {
   wait_for([&] { return answered == launch_.matches; });
   figures_.loaded_cpu_share = costs_over(report::kRefreshPeriod).cpu_share;
   figures_.demand_before = greatest_demand();
+  figures_.bounds_before.measure(world_);
 
   std::map<RelayId, int> led;
   for (const auto& [id, match] : world_.shards().matches()) {
@@ -167,6 +170,7 @@ void Rehearsal::lose_the_hot_site() {
           figures_.peak_story = fmt::format("{} {}; after {:.1f} s it {}", world_.mesh().find(id)->name,
                                             held_before.at(id), to_seconds(elapsed), holdings().at(id));
         }
+        if (elapsed % 500ms == 0ms) figures_.bounds_after.measure(world_);
         if (greatest_demand() > 1) figures_.overloaded_for += 100ms;
         if (!std::ranges::all_of(others_, noticed)) figures_.noticed_by_all = elapsed;
         for (const auto& [id, match] : matches) {
@@ -190,6 +194,7 @@ void Rehearsal::bring_it_back() {
         return false;
       },
       10s);
+  figures_.bounds_after.measure(world_);
   double back = 0;
   for (const auto& [id, handoffs] : hot_handoffs_) {
     const auto found = world_.shards().matches().find(id);
@@ -213,7 +218,8 @@ std::vector<MockMesh::SitePlan> plan_for(const Launch& launch) {
     const bool hot = site == launch.hot_site;
     const std::size_t extra = left > 0 ? 1 : 0;
     left -= extra;
-    plan.push_back({std::string(site), launch.relays / shares * (hot ? launch.hot_site_size : 1) + extra});
+    plan.push_back({std::string(site), launch.relays / shares * (hot ? launch.hot_site_size : 1) + extra,
+                    static_cast<std::uint8_t>(launch.threads)});
   }
   return plan;
 }

@@ -1,7 +1,7 @@
 // A launch on a mock mesh: 48 sites, one of them with five times the mean load, which then fails and returns.
 #pragma once
 
-#include "lab/mock_mesh/mock_mesh.h"
+#include "lab/mock_mesh/cell_bounds.h"
 
 namespace tw::lab {
 
@@ -11,7 +11,8 @@ struct Launch {
   std::string hot_site = "frankfurt";
   /// The hot site has this many times the relays of another.
   std::size_t hot_site_size = 4;
-  /// What one thread could lead, with no standbys. Each relay has one thread.
+  unsigned threads = 1;  ///< Of each relay.
+  /// What one thread could lead, with no standbys.
   double matches_per_thread = 600;
   std::uint64_t seed = 1;
 };
@@ -43,6 +44,11 @@ struct LaunchFigures {
   double share_back = 0;
   double handoffs_each = 0;
   double demand_peak_on_return = 0;
+
+  CellBounds bounds_before;
+  CellBounds bounds_after;  ///< The worst, through the failure and the return.
+  std::size_t moved_elsewhere =
+      0;  ///< Matches that changed hands meanwhile, in cells that it did not strike.
 };
 
 std::vector<MockMesh::SitePlan> plan_for(const Launch& launch);

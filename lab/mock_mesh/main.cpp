@@ -26,6 +26,14 @@ void print(const LaunchFigures& got) {
   fmt::print("busiest  {}\n", got.peak_story);
   fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
              100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
+  for (const auto& [when, bounds] : {std::pair("before", got.bounds_before), {"after", got.bounds_after}}) {
+    fmt::print(
+        "{:8} at most {} peers a thread ({}), and {:.2f} times the best spread of standbys ({}); standbys "
+        "{:.1f} and {:.1f} ms away\n",
+        when, bounds.peers, bounds.most_peers_at, bounds.standbys_ratio, bounds.most_standbys_at,
+        bounds.nearest_standby_ms, bounds.farthest_standby_ms);
+  }
+  fmt::print("moved    {} matches outside the cells that were struck\n", got.moved_elsewhere);
 }
 
 void print(const RepairFigures& got) {
@@ -73,6 +81,7 @@ int run(int argc, char** argv) {
   rehearsal.add_option("--hot-site-size", launch.hot_site_size, "Its relays, over another site's")
       ->check(CLI::Range(1, 10));
   rehearsal.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
+  rehearsal.add_option("--threads", launch.threads, "Of each relay")->check(CLI::Range(1, 64));
   rehearsal.add_option("--seed", launch.seed);
   rehearsal.callback([&] { print(rehearse(launch, geography())); });
 

@@ -125,7 +125,7 @@ void MockShards::lead(Match& match, RelayId successor) {
 void MockShards::place(Match& match) {
   std::vector<RelayId>& seats = match.whereabouts.seats;
   const RelayId leader = match.authority();
-  const Host& host = relays_.at(leader);
+  Host& host = relays_.at(leader);
   const std::size_t wanted = host.view->mesh->group_size() - 1;
   const auto willing = [&](RelayId id) {
     return id != kNoRelay && world_.in_touch(leader, id) && !relays_.at(id).draining;
@@ -140,7 +140,10 @@ void MockShards::place(Match& match) {
   const std::size_t seated = seats.size();
   const auto placing = [&] {
     const bool lost_a_seat = !std::all_of(seats.begin() + 1, seats.end(), willing);
-    return Placing{*host.view, match.whereabouts.match, match.spec, standbys, {}, world_.now(), lost_a_seat};
+    return Placing{*host.view,  match.whereabouts.match,
+                   match.spec,  standbys,
+                   {},          world_.now(),
+                   lost_a_seat, &host.recruits[host.view->me().port_for(match.whereabouts.match)]};
   };
   const auto seat = [&](std::optional<RelayId> id) {
     if (!id || !willing(*id)) return false;

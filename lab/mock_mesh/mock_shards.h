@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "exchange/exchange.h"
+#include "mesh/recruits.h"
 
 namespace tw::lab {
 
@@ -60,6 +61,7 @@ class MockShards {
     bool draining = false;
     double demand = 0;
     report::Load load;
+    std::map<PortIndex, Recruits> recruits;
   };
 
   void found(RelayId relay, PortIndex port, const order::Found& order);

@@ -48,7 +48,8 @@ struct MatchId {
 
   auto operator<=>(const MatchId&) const = default;
 
-  /// Every relay serves the match on the thread numbered `lane() % threads`.
+  /// That of the cell in which it was born. Every relay serves the match on the thread numbered `lane() %
+  /// threads`.
   [[nodiscard]] std::uint8_t lane() const { return bytes.back(); }
 
   void fields(auto& io) { io(bytes); }

@@ -12,6 +12,7 @@
 #include "control/results/disks.h"
 #include "control/results/store.h"
 #include "exchange/exchange.h"
+#include "mesh/cell_map.h"
 #include "recording/messages.h"
 
 namespace tw::control {
@@ -61,11 +62,12 @@ struct Beacon {
   Calendar::Reading calendar;
   Disks::State disk = Disks::State::kWell;
   Custody::Standing standing;
-  std::string own_site{};  ///< See RelayCondition.
+  std::string own_site{};                        ///< See RelayCondition.
+  std::vector<std::uint32_t> thread_standbys{};  ///< Empty if it has one thread.
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,
-       calendar, disk, standing, own_site);
+       calendar, disk, standing, own_site, thread_standbys);
     io.require(threads > 0);
   }
 };
@@ -81,8 +83,9 @@ struct Distance {
 struct Probe {
   Beacon beacon;
   bool wants_distances = false;
+  std::optional<std::uint64_t> cell_map{};  ///< The sender's version, if it wants any newer one.
 
-  void fields(auto& io) { io(beacon, wants_distances); }
+  void fields(auto& io) { io(beacon, wants_distances, cell_map); }
 };
 
 struct Echo {
@@ -420,7 +423,7 @@ struct Detour {
 using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
                              Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
                              Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
-                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Take, Taken>;
+                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Take, Taken, CellMap>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

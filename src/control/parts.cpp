@@ -26,7 +26,7 @@ Instant Parts::run() {
 }
 
 void Parts::beat() {
-  watch.set_own(capacity_.load(), capacity_.costs());
+  watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys());
   watch.beat();
   if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
   const bool relays_changed = watch.view_is_outdated();

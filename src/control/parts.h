@@ -25,7 +25,7 @@ class Parts {
   Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
         ControlHost& host, Instant now)
       : context(settings, std::move(mesh), std::move(games), host, now), started_at_(now), beat_at_(now) {
-    watch.set_own(capacity_.load(), capacity_.costs());
+    watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys());
   }
 
   void deliver(RelayId from, Message& message, Instant arrival);

@@ -11,6 +11,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Echo& echo) {
                    if (watch.on(from, echo, arrival)) hear_beacon(from, echo.beacon, arrival);
                  },
+                 [&](CellMap& map) { watch.on(std::move(map)); },
                  [&](Found& found) { births_.on(from, std::move(found), arrival); },
                  [&](Founding& founding) { creations_.on(from, founding); },
                  [&](Announce& announce) { home_.on(from, announce); },

@@ -1,5 +1,9 @@
 #include "mesh/cover.h"
 
+#include <map>
+
+#include "mesh/cell_layout.h"
+
 namespace tw {
 namespace {
 
@@ -15,49 +19,75 @@ Cover::Cover(std::shared_ptr<const MeshView> view, double limit)
       sites_(view_->site_relays.size()),
       limit_(limit),
       group_size_(view_->mesh->group_size()) {
-  std::vector<double> seat_cores(sites_.size());
-  for (const Relay& relay : view_->mesh->relays) {
-    const RelayCondition& condition = view_->of(relay);
-    if (relay.entry || !condition.well()) continue;
-    const RelayLoad& load = condition.load;
-    sites_[relay.site].threads += relay.threads;
-    seat_cores[relay.site] += 1e-6 * load.costs.standing_by * (load.leading + load.standing_by);
-  }
-  sites_up_ = std::ranges::count_if(sites_, [](const SiteState& site) { return site.threads > 0; });
+  find_shares();
+  sites_up_ = std::ranges::count(sites_, true, &SiteState::up);
   // Otherwise no new seat would come here.
-  if (sites_up_ <= group_size_ || view_->me().entry) return;
+  if (std::cmp_less_equal(std::ranges::count(sites_, true, &SiteState::in_cells), group_size_)) return;
 
-  const SiteIndex here = view_->me().site;
   for (std::size_t index = 0; index < sites_.size(); ++index) {
-    const auto lost = static_cast<SiteIndex>(index);
-    if (seat_cores[lost] == 0 || !may_stand_by(here, lost, nullptr)) continue;
-    const int reach = reach_ms(lost, nullptr);
-    if (view_->rtt_ms(lost, here) > reach) continue;
+    SiteState& lost = sites_[index];
+    if (!lost.in_cells) continue;
+    const std::vector<SiteIndex> cover = covering(static_cast<SiteIndex>(index), nullptr);
+    if (std::ranges::count(cover, view_->me().site) == 0) continue;
     double threads = 0;
-    for (std::size_t site = 0; site < sites_.size(); ++site) {
-      if (site != lost && view_->rtt_ms(lost, static_cast<SiteIndex>(site)) <= reach)
-        threads += sites_[site].threads;
+    for (const SiteIndex site : cover) threads += sites_[site].threads;
+    for (const auto& [relay, part] : lost.shares) {
+      const RelayLoad& load = view_->of(*relay).load;
+      lost.new_seats_here +=
+          1e-6 * load.costs.standing_by * (load.leading + load.standing_by) * part / threads;
     }
-    sites_[lost].new_seats_here = seat_cores[lost] / threads;
   }
 }
 
-bool Cover::may_stand_by(SiteIndex site, SiteIndex lost, const MatchSpec* spec) const {
-  return site != lost && is_up(site) && (spec == nullptr || spec->allows(view_->mesh->sites[site].name));
+void Cover::find_shares() {
+  const Relay& me = view_->me();
+  std::map<const Relay*, std::bitset<256>> ports;
+  for (unsigned port = 1; port <= me.threads; ++port) {
+    for (const Cell* const cell : view_->cells->of({me.id, static_cast<PortIndex>(port)})) {
+      for (const Relay* const relay : cell->relays) ports[relay].set(cell->thread_at(*relay).port);
+    }
+  }
+  double own_threads = 0;
+  for (const auto& [relay, its] : ports) {
+    const auto threads = static_cast<double>(its.count());
+    if (relay->site == me.site) own_threads += threads;
+    if (view_->of(*relay).well()) sites_[relay->site].shares.push_back({relay, threads / relay->threads});
+  }
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    SiteState& site = sites_[index];
+    site.in_cells = !site.shares.empty();
+    if (const std::vector<const Relay*>& relays = view_->site_relays[index];
+        !site.in_cells && !relays.empty()) {
+      const double part = std::min(1.0, own_threads / static_cast<double>(threads_of(relays)));
+      for (const Relay* const relay : relays) {
+        if (view_->of(*relay).well()) site.shares.push_back({relay, part});
+      }
+    }
+    site.up = !site.shares.empty();
+    for (const auto& [relay, part] : site.shares) site.threads += part * relay->threads;
+  }
 }
 
-int Cover::reach_ms(SiteIndex lost, const MatchSpec* spec) const {
-  std::vector<int> trips;
-  trips.reserve(sites_.size());
+std::vector<SiteIndex> Cover::covering(SiteIndex lost, const MatchSpec* spec) const {
+  std::vector<SiteIndex> sites;
   for (std::size_t index = 0; index < sites_.size(); ++index) {
     const auto site = static_cast<SiteIndex>(index);
-    if (may_stand_by(site, lost, spec)) trips.push_back(view_->rtt_ms(lost, site));
+    if (site != lost && is_up(site) && (spec == nullptr || spec->allows(view_->mesh->sites[site].name)))
+      sites.push_back(site);
   }
-  const std::size_t standbys = std::min(trips.size(), group_size_ - 1);
-  if (standbys == 0) return 0;
-  const auto farthest = trips.begin() + static_cast<std::ptrdiff_t>(standbys) - 1;
-  std::ranges::nth_element(trips, farthest);
-  return *farthest + kFurtherMs;
+  const std::size_t standbys = std::min(sites.size(), group_size_ - 1);
+  const auto needed_end = sites.begin() + static_cast<std::ptrdiff_t>(standbys);
+  std::ranges::partial_sort(sites, needed_end, {}, [&](SiteIndex site) {
+    return std::tuple(!sites_[site].in_cells, view_->rtt_ms(lost, site), site);
+  });
+  int reach_ms = -1;
+  for (const SiteIndex site : std::span(sites).first(standbys))
+    reach_ms = std::max(reach_ms, view_->rtt_ms(lost, site) + kFurtherMs);
+  const auto is_out = [&](SiteIndex site) {
+    return !sites_[site].in_cells || view_->rtt_ms(lost, site) > reach_ms;
+  };
+  sites.erase(std::remove_if(needed_end, sites.end(), is_out), sites.end());
+  return sites;
 }
 
 Cover::Room Cover::room_after(SiteIndex lost, const MatchSpec* spec) const {
@@ -69,15 +99,12 @@ Cover::Room Cover::room_after(SiteIndex lost, const MatchSpec* spec) const {
 
 Cover::Room Cover::add_up_room(SiteIndex lost, const MatchSpec* spec) const {
   Room room;
-  const int reach = reach_ms(lost, spec);
-  for (std::size_t index = 0; index < sites_.size(); ++index) {
-    const auto site = static_cast<SiteIndex>(index);
-    if (!may_stand_by(site, lost, spec) || view_->rtt_ms(lost, site) > reach) continue;
-    for (const Relay* const relay : view_->site_relays[site]) {
+  for (const SiteIndex site : covering(lost, spec)) {
+    for (const auto& [relay, part] : sites_[site].shares) {
       const RelayCondition& condition = view_->of(*relay);
-      if (!(spec != nullptr ? condition.can_host(spec->game) : condition.well())) continue;
-      room.cores += condition.load.left_after(view_->first_at(lost)) / 1000;
-      room.threads += relay->threads;
+      if (spec != nullptr && !condition.can_host(spec->game)) continue;
+      room.cores += part * condition.load.left_after(view_->first_at(lost)) / 1000;
+      room.threads += part * relay->threads;
     }
   }
   if (view_->site_relays[lost].size() > 1) {

@@ -17,7 +17,8 @@ inline constexpr double kBusyLimitInRealTime = 0.74;
 /// instead.
 inline constexpr double kBusyOpen = 0.5;
 
-/// A site's *cover* is the relays of the sites near enough to hold its standbys.
+/// A site's *cover* is the threads near enough to hold its standbys. All of this is within the viewer's
+/// cells.
 class Cover {
  public:
   /// The others are taken to keep to the viewer's own `limit`.
@@ -25,7 +26,7 @@ class Cover {
 
   /// With under three sites up, no group keeps a majority through the loss of one, and nobody inherits.
   [[nodiscard]] bool is_possible() const { return sites_up_ >= 3; }
-  [[nodiscard]] bool is_up(SiteIndex site) const { return sites_[site].threads > 0; }
+  [[nodiscard]] bool is_up(SiteIndex site) const { return sites_[site].up; }
 
   struct Room {
     double cores = 0;    ///< What would be left of them all together. Negative if they would be short.
@@ -46,15 +47,22 @@ class Cover {
   [[nodiscard]] const std::shared_ptr<const MeshView>& view() const { return view_; }
 
  private:
+  struct Share {
+    const Relay* relay = nullptr;
+    double part = 0;  ///< Of its threads.
+  };
   struct SiteState {
-    double threads = 0;  ///< Of its relays that are well.
+    bool up = false;
+    bool in_cells = false;  ///< Otherwise it is only a spare, and counts as large as our own site is in them.
+    std::vector<Share> shares;  ///< Of relays that are well.
+    double threads = 0;
     double new_seats_here = 0;
     mutable std::optional<Room> room_for_any;  ///< Asked on every beat, and costs a pass over the cover.
   };
 
+  void find_shares();
   [[nodiscard]] Room add_up_room(SiteIndex lost, const MatchSpec* spec) const;
-  [[nodiscard]] bool may_stand_by(SiteIndex site, SiteIndex lost, const MatchSpec* spec) const;
-  [[nodiscard]] int reach_ms(SiteIndex lost, const MatchSpec* spec) const;
+  [[nodiscard]] std::vector<SiteIndex> covering(SiteIndex lost, const MatchSpec* spec) const;
 
   std::shared_ptr<const MeshView> view_;
   std::vector<SiteState> sites_;

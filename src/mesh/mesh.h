@@ -45,8 +45,9 @@ struct Relay {
   bool by_name = false;      ///< `address` is a DNS name's, so the relay can move with no edit of the file.
 
   /// The port of the shard that serves a match.
-  [[nodiscard]] PortIndex port_for(const MatchId& match) const {
-    return static_cast<PortIndex>(1 + match.lane() % threads);
+  [[nodiscard]] PortIndex port_for(const MatchId& match) const { return port_for_lane(match.lane()); }
+  [[nodiscard]] PortIndex port_for_lane(std::size_t lane) const {
+    return static_cast<PortIndex>(1 + lane % threads);
   }
 };
 
@@ -111,6 +112,7 @@ struct RelayCondition {
   Life life{};                                            ///< Zero if it has not said.
   /// Its site by its own mesh file, if it is found by name: it may have moved before we have reloaded.
   std::string own_site{};
+  std::shared_ptr<const std::vector<std::uint32_t>> thread_standbys{};  ///< Null if it has not said.
 
   [[nodiscard]] bool well() const { return up && !draining; }
   [[nodiscard]] bool offers(const GameVersion& game) const {
@@ -126,25 +128,24 @@ struct Shedding {
   bool stalling = false;           ///< Its machine keeps stopping it.
 };
 
+class Cells;
+
 /// Immutable once shared. The control plane hands its shards a new one several times a second.
 struct MeshView {
   /// For a round trip that nobody has measured.
   static constexpr std::uint16_t kGuessedRttMs = 150;
 
-  /// Takes every relay to be well, until the fields below say otherwise.
-  MeshView(std::shared_ptr<const Mesh> described, RelayId viewer);
+  /// Takes every relay to be well, until the fields below say otherwise. `planned` are the cells of this
+  /// very mesh. Without them, it plans some for sites that have not been measured.
+  MeshView(std::shared_ptr<const Mesh> described, RelayId viewer, std::shared_ptr<const Cells> planned = {});
 
   std::shared_ptr<const Mesh> mesh;
+  std::shared_ptr<const Cells> cells;
   RelayId self{};
   std::vector<RelayCondition> relays;                  ///< In the order of Mesh::relays.
   std::vector<std::vector<const Relay*>> site_relays;  ///< In the order of Mesh::sites. No entry relays.
   std::vector<std::uint16_t> site_rtt_ms;              ///< A row for each site.
-  /// By site: what each of its relays would take on, if every seat just lost near it were replaced there.
-  std::vector<double> influx_millicores;
   Shedding shedding;
-
-  /// Works out `influx_millicores` from the other fields.
-  void foresee_influx(Instant now);
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }

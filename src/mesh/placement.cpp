@@ -12,6 +12,11 @@ std::optional<RelayId> id_of(const Relay* relay) {
   return relay != nullptr ? std::optional(relay->id) : std::nullopt;
 }
 
+std::optional<RelayId> recruit(const Relay* relay, const Placing& placing) {
+  if (relay != nullptr && placing.recruits != nullptr) placing.recruits->note(relay->id, placing.now);
+  return id_of(relay);
+}
+
 }  // namespace
 
 std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
@@ -26,7 +31,7 @@ std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
 }
 
 std::optional<RelayId> choose_standby(const Placing& placing) {
-  return id_of(Placer(placing).new_standby());
+  return recruit(Placer(placing).new_standby(), placing);
 }
 
 std::optional<RelayId> choose_site_mate(const Placing& placing) {
@@ -46,7 +51,7 @@ std::optional<RelayId> better_authority(const Placing& placing) {
 }
 
 std::optional<RelayId> better_standby(const Placing& placing) {
-  return id_of(Placer(placing).better_standby());
+  return recruit(Placer(placing).better_standby(), placing);
 }
 
 Duration round_trip_to(const MeshView& view, RelayId relay) {

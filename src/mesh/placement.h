@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "mesh/mesh.h"
+#include "mesh/recruits.h"
 #include "spec/match_spec.h"
 
 namespace tw {
@@ -18,8 +19,9 @@ struct Placing {
   std::span<const RelayId> standbys;  ///< Those that are well, and that mean to stay.
   std::span<const RelayId> avoid;     ///< Relays that lately refused or failed this match.
   Instant now;
-  bool lost_a_seat = false;     ///< So have many others, most likely, and they all choose at once.
-  RelayId relieves = kNoRelay;  ///< A draining relay. Those that leave after it may be chosen too.
+  bool lost_a_seat = false;      ///< So have many others, most likely, and they all choose at once.
+  Recruits* recruits = nullptr;  ///< Its thread's. Each standby that is chosen is added.
+  RelayId relieves = kNoRelay;   ///< A draining relay. Those that leave after it may be chosen too.
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.

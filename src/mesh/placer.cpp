@@ -5,8 +5,6 @@ namespace {
 
 /// A site serves players clearly better if their worst round trip is this much shorter.
 constexpr int kClearlyBetterMs = 5;
-/// Loads are at most about this stale, so moves are rationed by it.
-constexpr Duration kRationPeriod = 500ms;
 
 }  // namespace
 
@@ -43,13 +41,16 @@ bool Placer::clearly_better(SiteIndex site) const {
   return mesh_.sites[site].name == pin || lag_ms(site) + kClearlyBetterMs <= lag_ms(me_.site);
 }
 
-bool Placer::usable(const Relay& relay) const {
+bool Placer::able(const Relay& relay) const {
   const RelayCondition& condition = view_.of(relay);
   const bool stays =
       !condition.draining || view_.drain_order(placing_.relieves) < view_.drain_order(relay.id);
   return condition.up && stays && condition.offers(placing_.spec.game) &&
-         std::ranges::count(placing_.avoid, relay.id) == 0 &&
          is_within(placing_.spec.allowed_sites, view_, relay);
+}
+
+bool Placer::usable(const Relay& relay) const {
+  return able(relay) && std::ranges::count(placing_.avoid, relay.id) == 0;
 }
 
 bool Placer::steady(const Relay& relay) const {
@@ -58,7 +59,7 @@ bool Placer::steady(const Relay& relay) const {
 
 /// True for about this share of matches, and for others in the next period.
 bool Placer::our_turn(double share) const {
-  const auto period = static_cast<std::uint64_t>(placing_.now.time_since_epoch() / kRationPeriod);
+  const auto period = static_cast<std::uint64_t>(placing_.now.time_since_epoch() / kLoadAgeMax);
   return fraction_of(scatter(period, hash_)) < std::min(share, kMovedShareMax);
 }
 

@@ -3,6 +3,7 @@
 
 #include <limits>
 
+#include "mesh/cells.h"
 #include "mesh/placement.h"
 #include "mesh/scatter.h"
 
@@ -45,7 +46,8 @@ class Placer {
         mesh_(*view_.mesh),
         me_(view_.me()),
         hash_(std::hash<MatchId>{}(placing.match)),
-        group_size_(group_size(mesh_, placing.spec)) {}
+        group_size_(group_size(mesh_, placing.spec)),
+        cell_(find_cell()) {}
 
   [[nodiscard]] const Relay* new_standby() const { return standby_beside(kNoRelay, Need::kSeat); }
   [[nodiscard]] const Relay* site_mate() const;
@@ -56,23 +58,34 @@ class Placer {
 
  private:
   /// Why a group looks for a standby.
-  enum class Need : std::uint8_t { kSeat, kHeir, kBetterSeat };
+  enum class Need : std::uint8_t { kSeat, kHeir, kBetterSeat, kCell };
 
   /// To join the standbys but for `leaving`.
   [[nodiscard]] const Relay* standby_beside(RelayId leaving, Need need) const;
   [[nodiscard]] double spread(const SiteSet& standbys) const;
-  [[nodiscard]] double crowding(const Relay& relay) const;
-  /// How many seats a thread of a candidate would hold, if they were shared evenly.
-  [[nodiscard]] double fair_seats(const SiteSet& others) const;
-  [[nodiscard]] double herding(const Relay& relay, double fair) const;
+  /// What speaks against a relay as a standby, the worst first.
+  struct Drawbacks {
+    bool leaves_no_heir = false;
+    bool full = false;
+    bool over_quota = false;
+    bool uses_reserve = false;
 
-  struct Candidate {
-    const Relay* relay = nullptr;
-    double cost = kUnfit;
+    auto operator<=>(const Drawbacks&) const = default;
+    [[nodiscard]] bool is_crowded() const { return full || over_quota || uses_reserve; }
   };
-  /// A place among the site's relays.
-  [[nodiscard]] std::size_t partner_at(SiteIndex site) const;
-  [[nodiscard]] Candidate candidate_at(SiteIndex site, const auto& penalty_of) const;
+  [[nodiscard]] double standbys_coming(const Relay& relay) const;
+  [[nodiscard]] double standbys_on(const Relay& relay) const;
+  /// The most standbys that a thread should hold.
+  [[nodiscard]] double quota_among(std::span<const Relay* const> candidates, bool commits_wait) const;
+  [[nodiscard]] Drawbacks drawbacks(const Relay& relay, double quota) const;
+
+  [[nodiscard]] const Cell& find_cell() const;
+  [[nodiscard]] bool has_able_member(SiteIndex site) const;
+  [[nodiscard]] const Relay* spare_at(SiteIndex site) const;
+  /// At a site that neither we nor `others` use: any, or only those whose members are all out.
+  [[nodiscard]] const Relay* nearest_spare(const SiteSet& others, bool for_a_member) const;
+  /// Who may be asked to join standbys at these sites.
+  [[nodiscard]] std::vector<const Relay*> candidates_beside(const SiteSet& others) const;
 
   /// In millicores: what a relay would have left after the loss of our site, and what a match of ours takes.
   [[nodiscard]] double heir_room(const Relay& relay) const;
@@ -86,6 +99,10 @@ class Placer {
   [[nodiscard]] bool our_turn_to_relieve(const Relay& heir, const Relay& other) const;
   [[nodiscard]] const Relay* standby_to_inherit(RelayId leaving) const;
   [[nodiscard]] double heir_time(RelayId id) const;
+  /// It has no reserve left, or far more standbys than the other members.
+  [[nodiscard]] bool is_overburdened(const Relay& standby) const;
+  /// It is outside the cell, and would not be asked now.
+  [[nodiscard]] bool is_misplaced(const Relay& standby) const;
   [[nodiscard]] RelayId least_useful_standby() const;
 
   enum class Move : std::uint8_t { kPinned, kBetterSite, kRelief, kLinkRelief };
@@ -93,11 +110,14 @@ class Placer {
     return move >= Move::kRelief || view_.of(me_).load.pressed;
   }
   [[nodiscard]] bool welcomes(const Relay& relay, Move move) const;
+  [[nodiscard]] std::vector<const Relay*> leaders_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* leader_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* relief() const;
 
   [[nodiscard]] int lag_ms(SiteIndex site) const;
   [[nodiscard]] bool clearly_better(SiteIndex site) const;
+  /// It could hold a seat of this match. It is usable unless it has also just failed to.
+  [[nodiscard]] bool able(const Relay& relay) const;
   [[nodiscard]] bool usable(const Relay& relay) const;
   [[nodiscard]] bool steady(const Relay& relay) const;
   [[nodiscard]] double share_for(const Relay& target, Move move) const;
@@ -112,6 +132,7 @@ class Placer {
   const Relay& me_;
   std::uint64_t hash_;
   std::size_t group_size_;
+  const Cell& cell_;
 };
 
 }  // namespace tw::placer

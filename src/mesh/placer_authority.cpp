@@ -30,23 +30,29 @@ bool Placer::welcomes(const Relay& relay, Move move) const {
   return placing_.now >= condition.pressed_at + kRespite && (uses_reserve(move) || condition.load.room > 0);
 }
 
-/// A group has one seat on a site, so if it has one there already, it is that relay or none. Otherwise our
-/// partner goes first, since the other seats are likely to be on its partners too.
+/// A group has one seat on a site, so if it has one there already, it is that relay or none. Only a pin takes
+/// a match out of its cell.
+std::vector<const Relay*> Placer::leaders_at(SiteIndex site, Move move) const {
+  std::vector<const Relay*> leaders;
+  for (const RelayId id : placing_.standbys) {
+    if (const Relay* const relay = mesh_.find(id); relay != nullptr && relay->site == site)
+      leaders.push_back(relay);
+  }
+  if (!leaders.empty()) return leaders;
+  if (move == Move::kPinned && !has_able_member(site)) {
+    const Relay* const spare = spare_at(site);
+    return spare != nullptr ? std::vector{spare} : view_.site_relays[site];
+  }
+  std::ranges::copy_if(cell_.relays, std::back_inserter(leaders),
+                       [&](const Relay* relay) { return relay->site == site; });
+  return leaders;
+}
+
 const Relay* Placer::leader_at(SiteIndex site, Move move) const {
-  const bool seated = sites_of(mesh_, placing_.standbys).contains(site);
-  if (!seated && !view_.site_relays[site].empty()) {
-    const Relay* const partner = view_.site_relays[site][partner_at(site)];
-    if (welcomes(*partner, move)) return partner;
-  }
-  const Relay* winner = nullptr;
-  double best_time = kUnfit;
-  for (const Relay* relay : view_.site_relays[site]) {
-    if (seated && std::ranges::count(placing_.standbys, relay->id) == 0) continue;
-    if (!welcomes(*relay, move)) continue;
-    const double time = race(*relay, relay->threads);
-    if (time < best_time) std::tie(winner, best_time) = std::pair(relay, time);
-  }
-  return winner;
+  std::vector<const Relay*> leaders = leaders_at(site, move);
+  std::erase_if(leaders, [&](const Relay* relay) { return !welcomes(*relay, move); });
+  if (leaders.empty()) return nullptr;
+  return std::ranges::min(leaders, {}, [&](const Relay* relay) { return race(*relay, 1); });
 }
 
 /// The best other site for the players, or the match would soon move again.
@@ -83,10 +89,11 @@ const Relay* Placer::better_authority() const {
     const std::optional<SiteIndex> site = mesh_.find_site(name);
     if (!site || !clearly_better(*site)) continue;
 
-    if (const Relay* const leader = leader_at(*site, pinned ? Move::kPinned : Move::kBetterSite)) {
+    const Move move = pinned ? Move::kPinned : Move::kBetterSite;
+    if (const Relay* const leader = leader_at(*site, move)) {
       return our_turn(pinned ? 1 : share_for(*leader, Move::kBetterSite)) ? leader : nullptr;
     }
-    const bool expected = std::ranges::any_of(view_.site_relays[*site], [&](const Relay* relay) {
+    const bool expected = std::ranges::any_of(leaders_at(*site, move), [&](const Relay* relay) {
       const RelayCondition& condition = view_.of(*relay);
       if (condition.well() && std::ranges::count(placing_.avoid, relay->id) != 0) return true;
       return placing_.now < (condition.well() ? condition.steady_at : condition.since + kPatience);

@@ -16,43 +16,16 @@ constexpr double kSpreadTolerance = 1.1;
 constexpr double kSpreadToleranceMaxMs = 8;
 /// Replacing a standby must gain more than that tolerance, or a fair choice would be undone.
 constexpr double kSpreadWorthAMove = 0.8;
-/// What we give, in spread, to keep a standby off a site that could not take the match over.
-constexpr double kCrowdedPenalty = 40;
-/// A relay begins to count as crowded when it can spare less than this of each thread.
-constexpr double kAmpleMillicores = 150;
-/// What we give to have one standby that could: more than admission counts on, whatever else is crowded.
-constexpr double kNoHeirPenalty = 100;
-/// A relay keeps to this many partners on a site, since each further peer costs a thread up to 500 datagrams
-/// a second.
-constexpr std::size_t kPartnersMax = 2;
-/// What we give to keep to the first. A relay whose spare merely wavers stays our partner.
-constexpr double kFurtherPartnerPenalty = 45;
-/// A standby takes little of a core but much of a link, whose limit shows only once it is met. So we give up
-/// to this to keep off a relay with more seats than its neighbours: less than to keep off one with no time at
-/// all.
-constexpr double kHerdPenalty = 50;
-/// That penalty rises between these multiples of the neighbours' seats.
-constexpr double kHerdFrom = 1.1;
-constexpr double kHerdAt = 1.4;
-/// So few seats on a thread are no herd, whatever the neighbours have.
-constexpr double kSeatsFew = 20;
-constexpr int kRegionMs = 60;
-
-/// Of the relays that are well.
-struct SeatCount {
-  double seats = 0;
-  double threads = 0;
-
-  void add(const MeshView& view, SiteIndex site) {
-    for (const Relay* relay : view.site_relays[site]) {
-      const RelayCondition& condition = view.of(*relay);
-      if (!condition.well()) continue;
-      seats += condition.load.leading + condition.load.standing_by;
-      threads += relay->threads;
-    }
-  }
-  [[nodiscard]] double each_thread() const { return threads > 0 ? seats / threads : 0; }
-};
+/// The most spread that a group takes on for the sake of load: more than admission counts on.
+constexpr double kReach = 100;
+/// A thread's quota of standbys is a little over the candidates' mean. Each match draws one from a range, so
+/// that they do not all turn away at once. Seats that no commit waits for turn away first.
+constexpr double kQuotaRange = 0.1;
+/// So few standbys on a thread are not worth a longer takeover, or a longer commit, whatever the others have.
+constexpr double kStandbysFew = 20;
+constexpr double kStandbysWorthACommit = 60;
+/// Standbys leave a thread that has this many times the mean, as after a site's return.
+constexpr double kQuotaPassed = 1.3;
 
 double tolerated(double spread) {
   return std::min(spread * kSpreadTolerance, spread + kSpreadToleranceMaxMs);
@@ -77,131 +50,108 @@ double Placer::spread(const SiteSet& standbys) const {
          std::max<double>(kCloseEnoughMs, diameter_ms(view_, standbys.with(me_.site)));
 }
 
-/// After a failure every group chooses at once, before any load is reported again. So each match reckons
-/// as if a random part of that crowd had got there first, and a relay gets about as many as it can take.
-double Placer::crowding(const Relay& relay) const {
+/// Of the thread that this match would use.
+double Placer::standbys_on(const Relay& relay) const {
+  const RelayCondition& condition = view_.of(relay);
+  if (condition.thread_standbys && condition.thread_standbys->size() == relay.threads)
+    return (*condition.thread_standbys)[relay.port_for(placing_.match) - 1];
+  return static_cast<double>(condition.load.standing_by) / relay.threads;
+}
+
+/// Other threads are taken to have asked it for as many as we have: those of our site, or after a loss the
+/// whole cell's.
+double Placer::standbys_coming(const Relay& relay) const {
+  if (placing_.recruits == nullptr) return 0;
+  const auto asking = std::ranges::count_if(cell_.relays, [&](const Relay* member) {
+    return (placing_.lost_a_seat ? member->site != relay.site : member->site == me_.site) &&
+           view_.of(*member).up;
+  });
+  return placing_.recruits->at(relay.id, placing_.now) * static_cast<double>(asking);
+}
+
+double Placer::quota_among(std::span<const Relay* const> candidates, bool commits_wait) const {
+  double standbys = 0;
+  for (const Relay* const relay : candidates) standbys += standbys_on(*relay) + standbys_coming(*relay);
+  const double multiple = 1 + kQuotaRange * (fraction_of(scatter(hash_)) + (commits_wait ? 1 : 0));
+  return std::max(commits_wait ? kStandbysWorthACommit : kStandbysFew,
+                  multiple * standbys / static_cast<double>(candidates.size()));
+}
+
+Placer::Drawbacks Placer::drawbacks(const Relay& relay, double quota) const {
   const RelayLoad& load = view_.of(relay).load;
-  const double ahead = fraction_of(scatter(hash_)) * view_.influx_millicores[relay.site];
-  const double shortfall =
-      1 - std::max(0.0, load.spare_millicores() - ahead) / (kAmpleMillicores * relay.threads);
-  const double excess = (1 - (load.free_millicores - ahead) / (kAmpleMillicores * relay.threads)) / 2;
-  return kCrowdedPenalty * (std::max(0.0, shortfall) + std::clamp(excess, 0.0, 2.0));
+  const double coming = standbys_coming(relay);
+  const double coming_millicores = coming * relay.threads * view_.of(me_).load.costs.standing_by / 1000;
+  return {.full = load.free_millicores <= coming_millicores,
+          .over_quota = standbys_on(relay) + coming > quota,
+          .uses_reserve = load.spare_millicores() <= coming_millicores};
 }
 
-/// A trunk datagram is full only if many matches go the same way, so a relay keeps to one or two partners on
-/// each site. Every site's relays are laid along a line of the same length, each as long as it has threads.
-/// The match takes a point on our stretch, and its partner is the relay at that point.
-std::size_t Placer::partner_at(SiteIndex site) const {
-  const auto threads_of = [&](SiteIndex of, const Relay* before) {
-    double threads = 0;
-    for (const Relay* relay : view_.site_relays[of]) {
-      if (relay == before) break;
-      threads += relay->threads;
-    }
-    return threads;
-  };
-  const double ours = threads_of(me_.site, &me_) + fraction_of(scatter(hash_ + 1)) * me_.threads;
-  double left = ours / threads_of(me_.site, nullptr) * threads_of(site, nullptr);
-  const std::vector<const Relay*>& relays = view_.site_relays[site];
-  std::size_t place = 0;
-  while (place + 1 < relays.size() && (left -= relays[place]->threads) >= 0) ++place;
-  return place;
-}
-
-/// Further partners follow in an order that is the same for all our matches, so that those which the first
-/// cannot take add one peer and not a whole site. Two sites count in opposite directions, which makes further
-/// partners mutual. Each pair of sites starts that count elsewhere, so a lost relay's share falls on many.
-Placer::Candidate Placer::candidate_at(SiteIndex site, const auto& penalty_of) const {
-  const std::vector<const Relay*>& relays = view_.site_relays[site];
-  const std::size_t count = relays.size();
-  if (count == 0) return {};
-  const std::size_t partner = partner_at(site);
-  Candidate best;
-  std::size_t passed = 0;
-  for (std::size_t turn = 0; turn < count && passed < kPartnersMax; ++turn) {
-    const double further = passed > 0 ? kFurtherPartnerPenalty : 0;
-    if (further >= best.cost) break;
-    const std::size_t away = turn == 0 ? 0 : 1 + (turn + site + me_.site) % (count - 1);
-    const Relay* const relay = relays[(site > me_.site ? partner + away : partner + count - away) % count];
-    if (const double cost = further + penalty_of(*relay); cost < best.cost) best = {relay, cost};
-    if (usable(*relay)) ++passed;
-  }
-  return best;
-}
-
-/// The mean for a thread, over the sites that we would choose for their distance alone, or over our whole
-/// region if that is more. So a site is never held to the share of those that are too far to be of use.
-double Placer::fair_seats(const SiteSet& others) const {
-  const auto is_open = [&](SiteIndex site) {
-    return site != me_.site && !others.contains(site) &&
-           std::ranges::any_of(view_.site_relays[site], [&](const Relay* relay) { return usable(*relay); });
-  };
-  double least = kUnfit;
-  for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
-    const auto site = static_cast<SiteIndex>(index);
-    if (is_open(site)) least = std::min(least, spread(others.with(site)));
-  }
-  SeatCount nearest;
-  SeatCount region;
-  for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
-    const auto site = static_cast<SiteIndex>(index);
-    if (is_open(site) && spread(others.with(site)) <= tolerated(least)) nearest.add(view_, site);
-    if (view_.rtt_ms(me_.site, site) <= kRegionMs) region.add(view_, site);
-  }
-  return std::max({nearest.each_thread(), region.each_thread(), kSeatsFew});
-}
-
-double Placer::herding(const Relay& relay, double fair) const {
-  const RelayLoad& load = view_.of(relay).load;
-  const double share = (load.leading + load.standing_by) / (fair * relay.threads);
-  return kHerdPenalty * std::clamp((share - kHerdFrom) / (kHerdAt - kHerdFrom), 0.0, 1.0);
-}
-
-/// Sites share the matches by what our partners there can spare, times their size, so a stale load sends no
-/// herd to the one that was idlest. Only a group in need takes a relay that is crowded, or one that is newly
-/// back.
+/// The nearest of those with the fewest drawbacks share the matches by what they can spare, so a stale load
+/// sends no herd to the one that was idlest. Only a group in need takes a relay that is crowded, or one that
+/// is newly back.
 const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   const SiteSet others = sites_of(mesh_, placing_.standbys, leaving);
   const bool must_inherit = others.all().size() + 2 >= group_size_ && !has_heir(leaving);
-  const double fair = fair_seats(others);
-  const auto heir_penalty = [&](const Relay& relay) {
-    return must_inherit && !could_inherit(relay) ? kNoHeirPenalty : 0;
+  const auto spread_with = [&](const Relay* relay) { return spread(others.with(relay->site)); };
+  const auto least_spread = [&](std::span<const Relay* const> relays) {
+    return spread_with(std::ranges::min(relays, {}, spread_with));
   };
-  // In a crowd that only decides between sites. A site's other relay would get every seat for having room to
-  // inherit one.
-  const bool in_crowd = placing_.lost_a_seat;
-  const auto penalty_of = [&](const Relay& relay) {
-    const double burden = crowding(relay) + herding(relay, fair);
-    const bool fit = need == Need::kSeat
-                         ? usable(relay)
-                         : steady(relay) && (need == Need::kHeir ? could_inherit(relay) : burden == 0);
-    return fit ? burden + (in_crowd ? 0 : heir_penalty(relay)) : kUnfit;
+  std::vector<const Relay*> open = candidates_beside(others);
+  if (open.empty()) return nullptr;
+  const double nearest = least_spread(open);
+  const auto is_near = [&](const Relay* relay) { return spread_with(relay) <= nearest + kReach; };
+  const double quota = quota_among({open.begin(), std::ranges::partition(open, is_near).begin()},
+                                   others.all().size() < group_size_ / 2);
+  const auto drawbacks_of = [&](const Relay* relay) {
+    Drawbacks all = drawbacks(*relay, quota);
+    all.leaves_no_heir = must_inherit && !could_inherit(*relay);
+    return all;
   };
-  const auto for_each_candidate = [&](const double& limit, const auto& visit) {
-    for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
-      const auto site = static_cast<SiteIndex>(index);
-      if (site == me_.site || others.contains(site)) continue;
-      const double cost = spread(others.with(site));
-      if (cost > limit) continue;
-      const auto [relay, penalty] = candidate_at(site, penalty_of);
-      if (relay == nullptr) continue;
-      const double total = cost + penalty + (in_crowd ? heir_penalty(*relay) : 0);
-      if (total <= limit) visit(*relay, total);
-    }
-  };
-
-  double least = kUnfit;
-  for_each_candidate(least, [&](const Relay&, double cost) { least = cost; });
-  const Relay* winner = nullptr;
-  double best_time = kUnfit;
-  for_each_candidate(tolerated(least), [&](const Relay& relay, double /*cost*/) {
-    SeatCount site;
-    site.add(view_, relay.site);
-    const double mates = std::max(site.threads / relay.threads, 1.0);
-    const double time = race(relay, mates * (view_.of(relay).load.spare_millicores() + 1.0));
-    if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
+  std::erase_if(open, [&](const Relay* relay) {
+    if (need == Need::kSeat) return !usable(*relay);
+    if (need == Need::kHeir) return !steady(*relay) || !could_inherit(*relay);
+    return !steady(*relay) ||
+           (need == Need::kBetterSeat ? drawbacks_of(relay).is_crowded() : drawbacks_of(relay).full);
   });
-  return winner;
+  if (open.empty()) return nullptr;
+
+  const auto rank = [&](const Relay* relay) {
+    return is_near(relay) ? std::pair(false, drawbacks_of(relay)) : std::pair(true, Drawbacks{});
+  };
+  const auto best = rank(std::ranges::min(open, {}, rank));
+  std::erase_if(open, [&](const Relay* relay) { return rank(relay) != best; });
+  const double limit = best.second.is_crowded() ? kUnfit : tolerated(least_spread(open));
+  return std::ranges::min(open, {}, [&](const Relay* relay) {
+    const double spare = (view_.of(*relay).load.spare_millicores() + 1.0) / relay->threads;
+    return spread_with(relay) <= limit ? race(*relay, spare) : kUnfit;
+  });
+}
+
+bool Placer::is_overburdened(const Relay& standby) const {
+  if (view_.of(standby).load.spare_millicores() == 0) return true;
+  if (standbys_on(standby) <= kStandbysWorthACommit) return false;
+  double standbys = 0;
+  double threads = 0;
+  const double reach = spread(SiteSet{}.with(standby.site)) + kReach;
+  for (const Relay* const member : cell_.relays) {
+    if (member->site == me_.site || !able(*member) || spread(SiteSet{}.with(member->site)) > reach) continue;
+    standbys += standbys_on(*member);
+    ++threads;
+  }
+  return threads * standbys_on(standby) > kQuotaPassed * standbys;
+}
+
+/// As if the group were seated again, the nearest first.
+bool Placer::is_misplaced(const Relay& standby) const {
+  if (cell_.has(standby.id)) return false;
+  SiteSet seated;
+  while (seated.all().size() + 1 < group_size_) {
+    const std::vector<const Relay*> open = candidates_beside(seated);
+    if (open.empty() || std::ranges::count(open, &standby) != 0) return false;
+    const auto spread_with = [&](const Relay* relay) { return spread(seated.with(relay->site)); };
+    seated = seated.with(std::ranges::min(open, {}, spread_with)->site);
+  }
+  return true;
 }
 
 /// The one that the group would miss least. The only one that could inherit comes next to last, and one that
@@ -212,11 +162,14 @@ RelayId Placer::least_useful_standby() const {
     if (relay == nullptr || !view_.of(*relay).well()) return std::tuple(0, 0.0, 0);
     const SiteSet rest = sites_of(mesh_, placing_.standbys, id);
     const bool doubled = relay->site == me_.site || rest.contains(relay->site);
-    const int rank = doubled                                  ? 1
-                     : clearly_better(relay->site)            ? 4
-                     : could_inherit(*relay) && !has_heir(id) ? 3
-                                                              : 2;
-    return std::tuple(rank, rank == 4 ? -lag_ms(relay->site) : spread(rest) - crowding(*relay),
+    const int misplaced = is_misplaced(*relay) ? 1 : 0;
+    const int rank = doubled                                  ? 2 - misplaced
+                     : clearly_better(relay->site)            ? 6
+                     : misplaced != 0                         ? 3
+                     : could_inherit(*relay) && !has_heir(id) ? 5
+                                                              : 4;
+    const double relief = is_overburdened(*relay) ? kReach : 0;
+    return std::tuple(rank, rank == 6 ? -lag_ms(relay->site) : spread(rest) - relief,
                       -view_.rtt_ms(me_.site, relay->site));
   });
 }
@@ -228,7 +181,7 @@ const Relay* Placer::standby_to_inherit(RelayId leaving) const {
   if (joining == nullptr || !our_turn_to_relieve(*heir, *joining)) return nullptr;
   const double present = spread(sites_of(mesh_, placing_.standbys));
   const SiteSet then = sites_of(mesh_, placing_.standbys, leaving).with(joining->site);
-  return spread(then) <= present + kNoHeirPenalty ? joining : nullptr;
+  return spread(then) <= present + kReach ? joining : nullptr;
 }
 
 /// Also how a relay gets its reserve back when the loads around it have grown.
@@ -236,15 +189,18 @@ const Relay* Placer::better_standby() const {
   if (placing_.standbys.empty() || !our_turn(kMovedShareMax / 2)) return nullptr;
   const Relay* const leaving = mesh_.find(least_useful_standby());
   if (leaving == nullptr || clearly_better(leaving->site)) return nullptr;
+  if (is_misplaced(*leaving)) return standby_beside(leaving->id, Need::kCell);
   if (!has_heir(kNoRelay)) return standby_to_inherit(leaving->id);
   const double present = spread(sites_of(mesh_, placing_.standbys));
-  const bool evicted = view_.of(*leaving).load.spare_millicores() == 0 && our_turn(kShedShare);
-  const double worth_it = kSpreadWorthAMove * (present + (evicted ? crowding(*leaving) : 0));
+  const bool evicted = our_turn(kShedShare) && is_overburdened(*leaving);
+  const double worth_it = kSpreadWorthAMove * (present + (evicted ? kReach : 0));
   if (worth_it < spread({})) return nullptr;
 
   const SiteSet staying = sites_of(mesh_, placing_.standbys, leaving->id);
   const Relay* const joining = standby_beside(leaving->id, Need::kBetterSeat);
-  if (joining == nullptr || spread(staying.with(joining->site)) > worth_it) return nullptr;
+  if (joining == nullptr || joining == leaving || spread(staying.with(joining->site)) > worth_it)
+    return nullptr;
+  if (is_overburdened(*joining)) return nullptr;
   return our_turn(share_for(*joining, Move::kBetterSite)) ? joining : nullptr;
 }
 

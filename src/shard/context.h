@@ -49,6 +49,7 @@ struct ShardContext {
   std::vector<Departure> departures{};
 
   ReplayBudget replay_budget{};
+  Recruits recruits{};
   Exodus exodus{};
   Packer packer{};
   BeatLoads beat_loads{};

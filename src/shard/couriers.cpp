@@ -1,6 +1,8 @@
 #include "shard/couriers.h"
 
 #include "group/timing.h"
+#include "mesh/cells.h"
+#include "mesh/scatter.h"
 
 namespace tw {
 namespace {
@@ -14,27 +16,42 @@ constexpr int kSearchPerKnock = 16;
 constexpr Duration kKnockPeriodMax = 250ms;
 constexpr Duration kCourierSilenceMax = 200ms;
 
-/// One relay of each site in turn, the shortest way round first. The two ends' own sites come last, since
-/// they most likely share the fault.
-std::optional<Peer> candidate(const MeshView& view, Peer to, std::size_t attempt) {
+/// The other threads of the cell in turn, the shortest way round first. Those at the two ends' own sites come
+/// last, since they most likely share the fault. If it has none up at a third site, one spare is tried too.
+std::optional<Peer> candidate(const MeshView& view, Peer self, Peer to, std::size_t attempt) {
   const Relay* const target = view.mesh->find(to.relay);
-  if (target == nullptr) return std::nullopt;
-  std::map<SiteIndex, std::vector<const Relay*>> by_site;
-  for (const Relay& relay : view.mesh->relays) {
-    if (relay.id != view.self && &relay != target && view.of(relay).up) by_site[relay.site].push_back(&relay);
-  }
-  if (by_site.empty()) return std::nullopt;
+  const std::span<const Cell* const> cells = view.cells->of(self);
+  if (target == nullptr || cells.empty()) return std::nullopt;
+  const auto shared = std::ranges::find_if(cells, [&](const Cell* cell) { return cell->has(to.relay); });
+  const Cell& cell = shared != cells.end() ? **shared : *cells.front();
+
   const SiteIndex here = view.me().site;
-  std::vector<std::tuple<bool, int, SiteIndex>> ways;
-  ways.reserve(by_site.size());
-  for (const auto& [site, relays] : by_site) {
-    ways.emplace_back(site == here || site == target->site,
-                      view.rtt_ms(here, site) + view.rtt_ms(site, target->site), site);
+  const auto will_do = [&](const Relay* relay) {
+    return relay->id != view.self && relay != target && view.of(*relay).up;
+  };
+  const auto is_at_an_end = [&](const Relay* relay) {
+    return relay->site == here || relay->site == target->site;
+  };
+  const auto drawbacks = [&](const Relay* relay) {
+    const SiteDistances& distances = view.cells->distances();
+    return std::tuple(is_at_an_end(relay), relay != cell.spare,
+                      distances.between(here, relay->site) + distances.between(relay->site, target->site),
+                      scatter(cell.number, static_cast<std::uint64_t>(relay->id)));
+  };
+  std::vector<const Relay*> relays;
+  std::ranges::copy_if(cell.relays, std::back_inserter(relays), will_do);
+  if (std::ranges::all_of(relays, is_at_an_end)) {
+    const Relay* spare = nullptr;
+    for (const Relay& relay : view.mesh->relays) {
+      if (will_do(&relay) && !cell.has(relay.id) &&
+          (spare == nullptr || drawbacks(&relay) < drawbacks(spare)))
+        spare = &relay;
+    }
+    if (spare != nullptr) relays.push_back(spare);
   }
-  std::ranges::sort(ways);
-  const std::vector<const Relay*>& relays = by_site[std::get<SiteIndex>(ways[attempt % ways.size()])];
-  const Relay& relay = *relays[(attempt / ways.size() + static_cast<std::size_t>(view.self)) % relays.size()];
-  return Peer{relay.id, static_cast<PortIndex>(1 + to.port % relay.threads)};
+  if (relays.empty()) return std::nullopt;
+  std::ranges::sort(relays, {}, drawbacks);
+  return cell.thread_at(*relays[attempt % relays.size()]);
 }
 
 }  // namespace
@@ -62,7 +79,7 @@ void Couriers::review(const PeerHealth& peer, const MeshView& view, Instant now,
   if (search.courier) send(*search.courier, knock);
   if (search.unanswered < kKnocksToLeave) return void(++search.unanswered);
   if (search.courier) return;
-  if (const std::optional<Peer> hop = candidate(view, peer.peer(), search.tried++)) send(*hop, knock);
+  if (const std::optional<Peer> hop = candidate(view, self_, peer.peer(), search.tried++)) send(*hop, knock);
 }
 
 void Couriers::hear_answer(Peer from, Peer hop, between::Knock answer, Instant arrival) {

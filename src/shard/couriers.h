@@ -12,6 +12,8 @@ namespace tw {
 /// peer that is dead, paused or merely slow gets no courier. Nothing rests on the way that a message took.
 class Couriers {
  public:
+  explicit Couriers(Peer self) : self_(self) {}
+
   /// The shard to which a message for `to` is handed: its courier's, or else its own.
   [[nodiscard]] Peer next_hop(Peer to) const;
   [[nodiscard]] bool carries(Peer to) const { return next_hop(to) != to; }
@@ -38,6 +40,7 @@ class Couriers {
     Instant courier_heard_at = kLongAgo;
   };
 
+  Peer self_;
   std::map<Peer, Search> searches_;
 };
 

@@ -22,6 +22,7 @@ bool is_same_way(const Path& a, const Path& b) {
 Egress::Egress(const MeshView& view, PortIndex port, const Secret& seed, ShardHost& host)
     : links(derive(seed, "links"), host),
       trunks(view.mesh, {view.self, port}, derive(seed, "trunks"), host, view.of(view.me()).life),
+      couriers({view.self, port}),
       self_{view.self, port},
       host_(host) {
   use(view);

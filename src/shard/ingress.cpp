@@ -476,7 +476,7 @@ void Ingress::tell(Link& link, const down::Route& route) {
   // take ways in for seats, if they came with an authority.
   if (link.proven && (context_.draining || moment_.now >= link.offered_at + kRenewalPeriod)) {
     link.offered_at = moment_.now;
-    send({.authority = kNoRelay, .seats = ways_in_.to_offer(link.hello.match)});
+    send({.authority = kNoRelay, .seats = ways_in_.to_offer(link.hello.match, route.authority)});
   }
   const down::Route shown = with_stand_ins(link.hello.match, route);
   down::Route& first = link.local->told;

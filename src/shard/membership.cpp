@@ -97,7 +97,8 @@ Placing Membership::placing(Instant now, Grade worst) {
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
   if (now >= troubled_.until) troubled_ = {};
   if (troubled_.relay != kNoRelay) avoiding_.push_back(troubled_.relay);
-  return {*context_.view, charter_.id, charter_.spec, staying_, avoiding_, now, !lost_.empty()};
+  return {*context_.view, charter_.id, charter_.spec,  staying_,
+          avoiding_,      now,         !lost_.empty(), &context_.recruits};
 }
 
 void Membership::review(const Moment& moment) {
@@ -131,10 +132,13 @@ void Membership::review(const Moment& moment) {
   busy_ = !settled || !std::ranges::all_of(standbys, &Standby::is_member);
 }
 
+/// While our own link is congested a slow member is waited for: another would be no quicker, and its snapshot
+/// would add to the queue.
 void Membership::seek_sites(Instant now) {
+  const Grade kept = context_.egress.congested ? Grade::kCongested : Grade::kWell;
   const std::size_t invited = invitations_.size();
-  while (count_other_sites(placing(now).standbys) + 1 < full_size()) {
-    if (!invite_one(choose_standby, placing(now))) break;
+  while (count_other_sites(placing(now, kept).standbys) + 1 < full_size()) {
+    if (!invite_one(choose_standby, placing(now, kept))) break;
   }
   // A fourth seat is not asked for until a fifth can be.
   const std::size_t sites = count_other_sites(staying_) + 1;

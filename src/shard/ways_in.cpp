@@ -1,6 +1,6 @@
 #include "shard/ways_in.h"
 
-#include "mesh/scatter.h"
+#include "mesh/cells.h"
 
 namespace tw {
 namespace {
@@ -21,28 +21,25 @@ void WaysIn::report(const Link& link) {
       between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle, context_.draining});
 }
 
-std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match) const {
+std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match, RelayId authority) const {
   const MeshView& view = *context_.view;
   const Relay& me = view.me();
-  const auto address_of = [&](const Relay& relay) {
-    return down::SeatAddress{relay.id, relay.address.plus_ports(relay.port_for(match))};
-  };
+  std::vector<Cells::WayIn> all = view.cells->entries(match, authority);
+  std::ranges::stable_sort(all, {}, [&](const Cells::WayIn& way) {
+    return std::tuple{way.relay != &me, way.relay->site != me.site, view.rtt_ms(me.site, way.relay->site)};
+  });
   std::vector<down::SeatAddress> ways;
-  if (!context_.draining) ways.push_back(address_of(me));
+  if (!context_.draining) ways.push_back({me.id, me.address.plus_ports(context_.egress.self().port)});
 
-  const auto distance = [&](const Relay& relay) {
-    return std::tuple{relay.site != me.site, view.rtt_ms(me.site, relay.site),
-                      scatter(match.lane(), static_cast<std::uint64_t>(relay.id))};
-  };
-  const auto offer_nearest = [&](const Relay* not_beside) {
-    const Relay* best = nullptr;
-    for (const Relay& relay : view.mesh->relays) {
-      if (relay.entry && relay.id != me.id && (not_beside == nullptr || relay.site != not_beside->site) &&
-          view.of(relay).well() && (best == nullptr || distance(relay) < distance(*best)))
-        best = &relay;
+  const auto offer_nearest = [&](const Relay* not_beside) -> const Relay* {
+    for (const auto& [relay, address] : all) {
+      if (relay == &me || (not_beside != nullptr && relay->site == not_beside->site) ||
+          !view.of(*relay).well())
+        continue;
+      ways.push_back({relay->id, address});
+      return relay;
     }
-    if (best != nullptr) ways.push_back(address_of(*best));
-    return best;
+    return nullptr;
   };
   // Two, on two sites, since the client may have one of them already.
   offer_nearest(offer_nearest(nullptr));

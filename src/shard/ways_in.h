@@ -20,7 +20,7 @@ class WaysIn {
   void report(const Link& link);
   /// The ways in that an entry relay tells its clients of: its own present address unless it drains, and
   /// those of relays that could take its place or another's.
-  [[nodiscard]] std::vector<down::SeatAddress> to_offer(const MatchId& match) const;
+  [[nodiscard]] std::vector<down::SeatAddress> to_offer(const MatchId& match, RelayId authority) const;
   /// Each turn of a drain. Sets ShardContext::last_ways_in.
   void review_drain(const Moment& moment);
   void hear(const between::Spared& spared, Instant arrival);

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "mesh/cells.h"
 #include "mesh/scatter.h"
 
 namespace tw {
@@ -49,11 +50,13 @@ class Placement : public testing::Test {
   std::map<RelayId, int> poll(const std::function<std::optional<RelayId>(const Placing&)>& question,
                               const std::vector<RelayId>& standbys, const std::vector<RelayId>& avoid = {}) {
     std::map<RelayId, int> answers;
+    Recruits recruits;
     for (std::uint64_t number = 0; number < kMatches; ++number) {
       MatchId match;
       const std::uint64_t word = scatter(number);
       std::memcpy(match.bytes.data(), &word, sizeof word);
-      if (const std::optional<RelayId> answer = question({view, match, spec, standbys, avoid, now}))
+      if (const std::optional<RelayId> answer = question(
+              {view, match, spec, standbys, avoid, now, regrouping, regrouping ? &recruits : nullptr}))
         ++answers[*answer];
     }
     return answers;
@@ -66,6 +69,7 @@ class Placement : public testing::Test {
   MeshView view{make_mesh(), kUs};
   MatchSpec spec{.sites = {{"us", {10}}, {"east", {17}}, {"west", {17}}, {"middling", {28}}}};
   Instant now{1h};
+  bool regrouping = false;  ///< All the matches have lost a seat, and ask at once.
 };
 
 TEST_F(Placement, ARelayThatSaysItHasLeftTheAllowedSitesGetsNoSeat) {
@@ -93,24 +97,47 @@ TEST_F(Placement, ASeatAcrossAnOceanGoesToTheNearestShore) {
               ElementsAre(Pair(kWest, about(500)), Pair(kMiddling, about(500))));
 }
 
-TEST_F(Placement, ARelayKeepsToItsPartnersWhileTheyCanTakeIt) {
-  // We are the second of two relays, and the other site has four.
-  auto mesh = std::make_shared<Mesh>(Mesh{.sites = {{"us"}, {"east"}}});
-  for (int id = 1; id <= 6; ++id)
-    mesh->relays.push_back({static_cast<RelayId>(id), "", static_cast<SiteIndex>(id > 2 ? 1 : 0)});
-  view = MeshView(mesh, RelayId{2});
-  EXPECT_THAT(poll(choose_standby, {}),
-              ElementsAre(Pair(RelayId{5}, about(500)), Pair(RelayId{6}, about(500))));
+/// Three near sites of two relays each. Ours is in a cell with the first of each.
+class TwoCells : public Placement {
+ protected:
+  static constexpr RelayId kOtherEast{5};
+  static constexpr RelayId kOtherWest{6};
 
-  condition(RelayId{5}).load.free_millicores = 300;
-  EXPECT_THAT(poll(choose_standby, {}).at(RelayId{5}), about(500));
-  // What each cannot take goes to one other relay, and not to all.
-  condition(RelayId{5}).load.free_millicores = 0;
-  EXPECT_THAT(poll(choose_standby, {}),
-              ElementsAre(Pair(RelayId{4}, about(500)), Pair(RelayId{6}, about(500))));
-  condition(RelayId{6}).up = false;
-  EXPECT_THAT(poll(choose_standby, {}),
-              ElementsAre(Pair(RelayId{3}, about(500)), Pair(RelayId{4}, about(500))));
+  TwoCells() {
+    auto mesh = std::make_shared<Mesh>(Mesh{.sites = {{"us"}, {"east"}, {"west"}}});
+    for (int id = 1; id <= 6; ++id)
+      mesh->relays.push_back({static_cast<RelayId>(id), "", static_cast<SiteIndex>((id - 1) % 3)});
+    CellMap map = *CellMap{}.revised(*mesh, [](SiteIndex /*a*/, SiteIndex /*b*/) { return 10; });
+    for (const Relay& relay : mesh->relays) map.runs.push_back({relay.id, relay.id <= kWest ? 0U : 1U});
+    view = MeshView(mesh, kUs, std::make_shared<Cells>(mesh, map));
+    std::ranges::fill(view.site_rtt_ms, 10);
+  }
+};
+
+TEST_F(TwoCells, NoLoadOrFailedInvitationTakesASeatOutOfTheCell) {
+  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Pair(kWest, kMatches)));
+  condition(kWest).load = {.standing_by = 1000, .pressed = true};
+  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Pair(kWest, kMatches)));
+  EXPECT_THAT(poll(better_standby, {kEast, kWest}), ElementsAre());
+  EXPECT_THAT(poll(choose_standby, {kEast}, {kWest}), ElementsAre());
+}
+
+TEST_F(TwoCells, ASpareStandsInOnlyWhileTheMemberIsDown) {
+  condition(kWest).up = false;
+  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Pair(kOtherWest, kMatches)));
+  EXPECT_THAT(poll(better_standby, {kEast, kOtherWest}), ElementsAre());
+  condition(kWest).up = true;
+  EXPECT_THAT(poll(better_standby, {kEast, kOtherWest}), ElementsAre(Key(kWest)));
+  EXPECT_THAT(poll(let_go, {kEast, kOtherWest, kWest}), ElementsAre(Key(kOtherWest)));
+}
+
+TEST_F(TwoCells, OnlyAPinHandsAMatchOutOfItsCell) {
+  condition(kWest).up = false;
+  spec.sites = {{"west", {3}}, {"us", {30}}};
+  view.shedding.overloaded.set(1);
+  EXPECT_THAT(poll(better_authority, {kEast}), ElementsAre());
+  spec.pinned_site = "west";
+  EXPECT_THAT(poll(better_authority, {kEast}), ElementsAre(Key(kOtherWest)));
 }
 
 TEST_F(Placement, ARelayWithFarMoreSeatsThanItsNeighboursIsPassedOverUnlessTheyHaveNoTime) {
@@ -139,30 +166,29 @@ TEST_F(Placement, ACrowdedRelayIsPassedOverButNotForAnOcean) {
 }
 
 TEST_F(Placement, SeatsLostAtOnceDoNotAllFallOnTheNearestRelay) {
-  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = kMatches, .costs = {5000, 1500}}};
+  condition(kEast).up = false;
+  condition(kUs).load.costs = {5000, 555};  // West can spare 800 millicores, and three threads ask it alike.
   condition(kMiddling).load.free_millicores = 100'000;
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kWest)));
-  view.foresee_influx(now);
-  // It can spare 800 of the 1,500 millicores that they cost.
+  regrouping = true;
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kWest, about(480)), Key(kMiddling)));
 }
 
 TEST_F(Placement, AfterAFailureNoHerdGoesToASitesIdlestRelay) {
-  constexpr SiteIndex kLarge = 2;
-  constexpr RelayId kIdlest{3};
+  constexpr SiteIndex kLarge = 3;
+  constexpr RelayId kIdlest{4};
   auto mesh = std::make_shared<Mesh>();
-  mesh->sites = {{"us"}, {"east"}, {"west"}};
-  mesh->relays = {{kUs, "us", 0}, {kEast, "east", 1}};
-  for (unsigned id = 3; id < 13; ++id) mesh->relays.push_back({static_cast<RelayId>(id), "west", kLarge});
+  mesh->sites = {{"us"}, {"east"}, {"west"}, {"large"}};
+  mesh->relays = {{kUs, "us", 0}, {kEast, "east", 1}, {kWest, "west", 2}};
+  for (unsigned id = 4; id < 9; ++id) mesh->relays.push_back({static_cast<RelayId>(id), "large", kLarge});
   view = {mesh, kUs};
   std::ranges::fill(view.site_rtt_ms, 10);
-  for (RelayCondition& relay : view.relays) relay.load.free_millicores = 680;
+  for (RelayCondition& relay : view.relays) relay.load = {.free_millicores = 680, .costs = {5000, 1500}};
   condition(kIdlest).load.free_millicores = 740;
-  // Its seats come to 750 millicores for each of the ten.
-  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = 5000, .costs = {5000, 1500}}};
-  view.foresee_influx(now);
-  EXPECT_THAT(poll(choose_standby, {}),
-              testing::AllOf(testing::SizeIs(10), testing::Each(Pair(testing::_, about(100)))));
+  condition(kEast).up = false;
+  regrouping = true;
+  EXPECT_THAT(poll(choose_standby, {kWest}),
+              testing::AllOf(testing::SizeIs(5), testing::Each(Pair(testing::_, about(200)))));
 }
 
 TEST_F(Placement, HeirsAreSpreadAndFavourThePlayers) {

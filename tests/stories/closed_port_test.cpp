@@ -9,7 +9,7 @@ TEST(AClosedPort, FailsNoCreation) {
   Layout layout = prop_region({}, 3);
   layout.sites[0].threads = 2;
   Stage stage(layout);
-  stage.machines[0]->closed_port = 2;
+  stage.machines[0]->closed_port = 1;  // That of the other relays' own cell.
   stage.run_for(5s);
   bool created = true;
   for (int count = 0; count < 24 && created; ++count)

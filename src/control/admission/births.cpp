@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "mesh/cells.h"
 #include "mesh/placement.h"
 
 namespace tw::control {
@@ -107,12 +108,8 @@ std::optional<MatchId> Births::draw_id() {
   return std::nullopt;
 }
 
-/// Random among the lanes that are this port's, so that relays with other numbers of threads spread them too.
 MatchId Births::for_port(MatchId match, PortIndex port) {
-  const unsigned threads = context_.me().threads;
-  const unsigned first = port - 1U;
-  match.bytes.back() =
-      static_cast<std::uint8_t>(first + threads * (context_.random() % ((255 - first) / threads + 1)));
+  match.bytes.back() = watch_.view()->cells->of({context_.self, port}).front()->draw_lane(context_.random());
   return match;
 }
 

@@ -411,6 +411,13 @@ bool Capacity::is_empty(Instant since) const {
   });
 }
 
+std::vector<std::uint32_t> Capacity::standbys() const {
+  std::vector<std::uint32_t> counts;
+  counts.reserve(lanes_.size());
+  for (const Lane& lane : lanes_) counts.push_back(lane.last.standing_by);
+  return counts;
+}
+
 std::vector<report::Load> Capacity::reports() const {
   std::vector<report::Load> loads;
   loads.reserve(lanes_.size());

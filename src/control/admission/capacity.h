@@ -41,6 +41,8 @@ class Capacity {
   /// Every thread has reported, well after `since`, that it holds no seat.
   [[nodiscard]] bool is_empty(Instant since) const;
   [[nodiscard]] std::vector<report::Load> reports() const;
+  /// By thread.
+  [[nodiscard]] std::vector<std::uint32_t> standbys() const;
 
  private:
   /// Loads are shares of one thread's time.

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "control/admission/lobby.h"
-#include "mesh/scatter.h"
 
 namespace tw::control {
 namespace {
@@ -11,6 +10,14 @@ namespace {
 const Relay* public_relay(const Mesh& mesh, std::string_view name) {
   const auto named = std::ranges::find(mesh.relays, name, &Relay::name);
   return named != mesh.relays.end() && !named->is_private ? &*named : nullptr;
+}
+
+void list_way_in(Ticket& ticket, const Relay* relay, RelayId seat, const MeshView& view) {
+  const std::size_t listed = ticket.relays.size();
+  list_in(ticket, relay, *view.mesh);
+  if (ticket.relays.size() == listed || !relay->entry) return;
+  const std::vector<Cells::WayIn> ways = view.cells->entries(relay->site, ticket.match, seat);
+  ticket.relays.back().address = std::ranges::find(ways, relay, &Cells::WayIn::relay)->address;
 }
 
 }  // namespace
@@ -30,25 +37,22 @@ bool is_way_in(const Mesh& mesh, std::string_view name) {
          });
 }
 
-const Relay* entry_at(const MeshView& view, std::string_view site, const MatchId& match) {
+Cells::WayIn entry_at(const MeshView& view, std::string_view site, const MatchId& match, RelayId seat) {
   const std::optional<SiteIndex> index = view.mesh->find_site(site);
-  const auto draw = [&](const Relay& relay) {
-    return std::pair{!view.of(relay).well(), scatter(digest_of(match), static_cast<std::uint64_t>(relay.id))};
-  };
-  const Relay* winner = nullptr;
-  for (const Relay& relay : view.mesh->relays) {
-    if (relay.entry && relay.site == index && (winner == nullptr || draw(relay) < draw(*winner)))
-      winner = &relay;
-  }
-  return winner;
+  if (!index) return {};
+  const std::vector<Cells::WayIn> ways = view.cells->entries(*index, match, seat);
+  const auto is_well = [&](const Cells::WayIn& way) { return view.of(*way.relay).well(); };
+  return ways.empty() ? Cells::WayIn{} : std::ranges::max(ways, {}, is_well);
 }
 
 void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView& view) {
   const Mesh& mesh = *view.mesh;
   const std::vector<TicketRelay> before = std::exchange(ticket.relays, {});
+  const RelayId seat = before.empty() ? kNoRelay : before.front().relay;
+  const auto list = [&](const Relay* relay) { list_way_in(ticket, relay, seat, view); };
   for (const std::string& name : wish.named) {
     const Relay* const named = public_relay(mesh, name);
-    list_in(ticket, named != nullptr ? named : entry_at(view, name, ticket.match), mesh);
+    list(named != nullptr ? named : entry_at(view, name, ticket.match, seat).relay);
   }
 
   const auto is_entry = [&](const TicketRelay& relay) { return mesh.find(relay.relay)->entry; };
@@ -64,17 +68,17 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
     }
     const auto consider = [&](const std::string& site) {
       if (sites.size() >= 2 || sites.contains(site)) return;
-      const Relay* const entry = entry_at(view, site, ticket.match);
+      const Relay* const entry = entry_at(view, site, ticket.match, seat).relay;
       if (entry == nullptr || !will_do(*entry)) return;
       sites.insert(site);
-      list_in(ticket, entry, mesh);
+      list(entry);
     };
     for (const std::string& site : wish.near) consider(site);
     for (const TicketRelay& relay : before) consider(relay.site);
     for (const Site& site : mesh.sites) consider(site.name);
     // Where only one site has any, a second relay there is the next best.
     for (const Relay& relay : mesh.relays) {
-      if (will_do(relay) && std::ranges::count_if(ticket.relays, counts) < 2) list_in(ticket, &relay, mesh);
+      if (will_do(relay) && std::ranges::count_if(ticket.relays, counts) < 2) list(&relay);
     }
   }
   for (TicketRelay& relay : ticket.relays) {

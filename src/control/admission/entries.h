@@ -1,7 +1,7 @@
 // Tickets that lead through entry relays, and name no other relay unless the backend did.
 #pragma once
 
-#include "mesh/mesh.h"
+#include "mesh/cells.h"
 #include "protocol/ticket.h"
 
 namespace tw::control {
@@ -23,9 +23,10 @@ struct EntryWish {
 /// Whether it names a relay that is not private, or a site with an entry relay.
 [[nodiscard]] bool is_way_in(const Mesh& mesh, std::string_view name);
 
-/// An entry relay at that site, one that is well if any is, or null. All the players of a match get the same,
+/// An entry relay at that site, one that is well if any is, or none. All the players of a match get the same,
 /// so that a frame crosses the trunk once.
-[[nodiscard]] const Relay* entry_at(const MeshView& view, std::string_view site, const MatchId& match);
+[[nodiscard]] Cells::WayIn entry_at(const MeshView& view, std::string_view site, const MatchId& match,
+                                    RelayId seat);
 
 /// Replaces the ticket's relays with those that were named. Then it adds entry relays until two sites have
 /// one that is well, so that a player outlasts the loss of one: at the `near` sites, or else at those that

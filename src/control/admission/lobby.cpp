@@ -97,10 +97,8 @@ TicketRelay entry_for(const Relay& relay, const MatchId& match, const Mesh& mesh
 }
 
 /// The same relay for all of a match's players, so that a frame crosses the trunk once.
-const Relay* way_in(const MeshView& view, SiteIndex site, const MatchId& match) {
-  const std::vector<const Relay*>& relays = view.site_relays[site];
-  for (std::size_t step = 0; step < relays.size(); ++step) {
-    const Relay* const relay = relays[(digest_of(match) % relays.size() + step) % relays.size()];
+const Relay* way_in(const MeshView& view, SiteIndex site, const MatchId& match, RelayId seat) {
+  for (const Relay* const relay : view.cells->detours(site, match, seat)) {
     if (view.of(*relay).well()) return relay;
   }
   return nullptr;
@@ -108,13 +106,13 @@ const Relay* way_in(const MeshView& view, SiteIndex site, const MatchId& match) 
 
 /// Relays through which a player would reach the authority sooner than directly, the best first.
 std::vector<const Relay*> detours_for(std::size_t player, const Lobby& lobby, const SiteLag& direct,
-                                      const MatchId& match, const MeshView& view) {
+                                      const Whereabouts& born, const MeshView& view) {
   const SiteIndex authority = *view.mesh->find_site(direct.site);
   std::vector<std::pair<int, const Relay*>> ways;
   for (const SiteLag& lag : lobby.sites) {
     if (lag.rtt_ms[player] + kDetourGainMs > direct.rtt_ms[player]) continue;
     const std::optional<SiteIndex> site = view.mesh->find_site(lag.site);
-    const Relay* const relay = site ? way_in(view, *site, match) : nullptr;
+    const Relay* const relay = site ? way_in(view, *site, born.match, born.seats.front()) : nullptr;
     if (relay == nullptr) continue;
     const int rtt_ms = lag.rtt_ms[player] + view.rtt_ms(*site, authority);
     if (rtt_ms + kDetourGainMs <= direct.rtt_ms[player]) ways.emplace_back(rtt_ms, relay);
@@ -193,7 +191,7 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
     for (const RelayId seat : born.seats) list(mesh.find(seat));
     ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
     if (direct != lobby.sites.end()) {
-      for (const Relay* detour : detours_for(index, lobby, *direct, born.match, view)) list(detour);
+      for (const Relay* detour : detours_for(index, lobby, *direct, born, view)) list(detour);
     }
     ticket.detour_count = static_cast<std::uint8_t>(ticket.relays.size() - ticket.seat_count);
     list_fallbacks(ticket, context);
@@ -207,12 +205,15 @@ Ticket issue_ping_ticket(const MeshView& view, Random& random) {
   random.fill(ticket.match.bytes);
   ticket.key = player_key(view.mesh->secret, ticket.match, kPingPlayer);
   for (std::size_t site = 0; site < view.site_relays.size(); ++site) {
-    const Relay* relay = way_in(view, static_cast<SiteIndex>(site), ticket.match);
+    const Relay* relay = way_in(view, static_cast<SiteIndex>(site), ticket.match, kNoRelay);
     // The ticket may outlast the site's trouble.
     if (relay == nullptr && !view.site_relays[site].empty()) relay = view.site_relays[site].front();
-    if (const Relay* const entry = entry_at(view, view.mesh->sites[site].name, ticket.match)) relay = entry;
-    if (relay != nullptr && !relay->is_private)
+    const std::string& name = view.mesh->sites[site].name;
+    if (const auto [entry, address] = entry_at(view, name, ticket.match, kNoRelay); entry != nullptr) {
+      ticket.relays.push_back({entry->id, name, address});
+    } else if (relay != nullptr && !relay->is_private) {
       ticket.relays.push_back(entry_for(*relay, ticket.match, *view.mesh));
+    }
   }
   return ticket;
 }

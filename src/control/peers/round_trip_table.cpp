@@ -32,6 +32,11 @@ void RoundTripTable::learn(SiteIndex from, const std::vector<Distance>& row, Ins
   stale_at_[from] = now + (row.size() + 1 >= stale_at_.size() ? kWholeRowLife : kPartialRowLife);
 }
 
+std::optional<int> RoundTripTable::measured_ms(SiteIndex a, SiteIndex b) const {
+  const int rtt_ms = std::min(rtt_ms_[cell(a, b)], rtt_ms_[cell(b, a)]);
+  return rtt_ms != kUnknown ? std::optional(rtt_ms) : std::nullopt;
+}
+
 void RoundTripTable::fill(MeshView& view, SiteIndex here) const {
   const auto measured = [&](std::size_t a, std::size_t b) -> int {
     if (a == b) return 0;

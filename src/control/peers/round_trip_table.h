@@ -18,6 +18,8 @@ class RoundTripTable {
   void learn(SiteIndex from, const std::vector<Distance>& row, Instant now);
   [[nodiscard]] bool is_stale(SiteIndex site, Instant now) const { return now >= stale_at_[site]; }
 
+  /// The lesser of what the two ends found.
+  [[nodiscard]] std::optional<int> measured_ms(SiteIndex a, SiteIndex b) const;
   /// Where nobody has measured, it assumes the way through `here`, which is seldom too short.
   void fill(MeshView& view, SiteIndex here) const;
 

@@ -1,5 +1,9 @@
 #include "control/peers/surroundings.h"
 
+#include <set>
+
+#include "mesh/cells.h"
+
 namespace tw::control {
 namespace {
 
@@ -14,7 +18,14 @@ std::vector<RelayId> choose_neighbours(const MeshView& view) {
   const auto position =
       static_cast<std::size_t>(std::ranges::find(mates, view.self, &Relay::id) - mates.begin());
   std::vector<RelayId> neighbours;
-  for (std::size_t step = 1; step < mates.size() && step <= kSiteMatesMax; ++step) {
+  std::set<const Relay*> partners;
+  for (unsigned port = 1; port <= view.me().threads && partners.size() < kNeighboursMax; ++port) {
+    for (const Peer partner : view.cells->partners({view.self, static_cast<PortIndex>(port)}))
+      partners.insert(view.mesh->find(partner.relay));
+  }
+  const auto has_room = [&] { return neighbours.size() + partners.size() < kNeighboursMax; };
+  for (std::size_t step = 1; step < mates.size() && step <= kSiteMatesMax && (step == 1 || has_room());
+       ++step) {
     neighbours.push_back(mates[(position + step) % mates.size()]->id);
   }
 
@@ -26,24 +37,26 @@ std::vector<RelayId> choose_neighbours(const MeshView& view) {
   for (std::size_t round = 0; round < kNeighboursMax; ++round) {
     for (const SiteIndex site : sites) {
       const std::vector<const Relay*>& relays = view.site_relays[site];
-      if (neighbours.size() == kNeighboursMax) return neighbours;
-      if (round < relays.size()) neighbours.push_back(relays[(position + round) % relays.size()]->id);
+      if (round >= relays.size()) continue;
+      const Relay* const relay = relays[(position + round) % relays.size()];
+      if (partners.erase(relay) != 0 || has_room()) neighbours.push_back(relay->id);
     }
   }
+  for (const Relay* const partner : partners) neighbours.push_back(partner->id);
   return neighbours;
 }
 
 std::vector<Distance> distances_from_here(const MeshView& view) {
-  std::vector<Distance> row;
-  for (const std::vector<const Relay*>& site : view.site_relays) {
-    std::optional<Duration> least;
-    for (const Relay* relay : site) {
-      const RelayCondition& condition = view.of(*relay);
-      if (condition.rtt && relay->site != view.me().site)
-        least = std::min(least.value_or(*condition.rtt), *condition.rtt);
-    }
-    if (least) row.push_back({site.front()->id, static_cast<std::uint16_t>(to_ms(*least + 500us))});
+  std::vector<Distance> row(view.mesh->sites.size());
+  for (const Relay& relay : view.mesh->relays) {
+    const std::optional<Duration> rtt = view.of(relay).rtt;
+    if (!rtt || relay.site == view.me().site) continue;
+    const auto rtt_ms = static_cast<std::uint16_t>(to_ms(*rtt + 500us));
+    Distance& least = row[relay.site];
+    least = least.relay == kNoRelay ? Distance{relay.id, rtt_ms}
+                                    : Distance{least.relay, std::min(least.rtt_ms, rtt_ms)};
   }
+  std::erase_if(row, [](const Distance& distance) { return distance.relay == kNoRelay; });
   return row;
 }
 

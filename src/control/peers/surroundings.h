@@ -5,8 +5,9 @@
 
 namespace tw::control {
 
-/// The next few relays of our own site, then one from each of the nearest sites, and round again if there
-/// are few. Each relay of a site starts from its own position, so that every relay is somebody's neighbour.
+/// The relays of our cells and the next few of our own site. Then one from each of the nearest sites, and
+/// round again if there are few. Each relay of a site starts from its own position, so that every relay is
+/// somebody's neighbour.
 std::vector<RelayId> choose_neighbours(const MeshView& view);
 
 /// The least round trip to each other site that has been measured.

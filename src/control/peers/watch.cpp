@@ -64,6 +64,7 @@ Watch::Watch(Context& context)
     : strangers(context),
       context_(context),
       round_trips_(context.mesh),
+      agreement_(context),
       turn_(context.self),
       checked_(context.self),
       beat_at_(context.now) {
@@ -83,6 +84,7 @@ void Watch::mesh_changed() {
   }
   undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
   round_trips_.set_mesh(context_.mesh);
+  agreement_.mesh_changed();
   site_answered_at_.assign(mesh.sites.size(), kLongAgo);
 
   std::vector<GameVersion> games;
@@ -139,6 +141,7 @@ Beacon Watch::beacon() {
                 .calendar = context_.calendar.own(context_.now),
                 .disk = context_.disks.of(context_.self),
                 .standing = context_.custody.standing()};
+  if (own_standbys_.size() > 1) beacon.thread_standbys = own_standbys_;
   if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
@@ -155,10 +158,11 @@ Beacon Watch::beacon() {
   return beacon;
 }
 
-void Watch::probe(RelayId id, Record& record) {
+void Watch::probe(RelayId id, Record& record, bool routine) {
   record.probed_at = context_.now;
   const SiteIndex site = context_.mesh->find(id)->site;
-  context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now)});
+  context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now),
+                          routine ? std::optional(agreement_.map().version) : std::nullopt});
   // One that is down gets this probe alone.
   if (!is_lost(id)) unanswered_.try_emplace(id, context_.now);
 }
@@ -176,6 +180,7 @@ bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
       static_cast<std::uint32_t>(to_us(std::clamp<Duration>(context_.now - arrival, 0s, 1h)));
   context_.send(from, Echo{beacon(), static_cast<std::uint16_t>(probe.beacon.run), probe.beacon.clock_us,
                            held_us, probe.wants_distances ? distances_ : std::vector<Distance>{}});
+  if (probe.cell_map && *probe.cell_map < agreement_.map().version) context_.send(from, agreement_.map());
   // That we hear it does not show that it hears us.
   if (!record->second.condition.up) check(from);
   return known && probe.beacon.clock_us == record->second.clock_us;
@@ -253,6 +258,9 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
   if (!condition.games || *condition.games != beacon.games) {
     condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
   }
+  if (condition.thread_standbys ? *condition.thread_standbys != beacon.thread_standbys
+                                : !beacon.thread_standbys.empty())
+    condition.thread_standbys = std::make_shared<const std::vector<std::uint32_t>>(beacon.thread_standbys);
   heed(beacon.news);
   for (const Hearsay& hearsay : beacon.mates) {
     const auto mate = records_.find(hearsay.relay);
@@ -374,7 +382,7 @@ void Watch::beat() {
       now < hurry_until_ ? kNeighbourPeriod : std::max(kNeighbourPeriod, kBeat * std::ssize(neighbours_));
   if (now >= neighbours_probed_at_ + period - kBeat / 2) {
     neighbours_probed_at_ = now;
-    for (const RelayId id : neighbours_) probe(id, records_.at(id));
+    for (const RelayId id : neighbours_) probe(id, records_.at(id), true);
   }
   probe_in_turn();
 }
@@ -406,11 +414,18 @@ void Watch::probe_in_turn() {
   turned_at_ = context_.now;
   auto& [id, record] = records_.after(turn_);
   turn_ = id;
-  if (context_.now >= record.probed_at + kTurnPeriodMin) probe(id, record);
+  if (context_.now >= record.probed_at + kTurnPeriodMin) probe(id, record, true);
+}
+
+bool Watch::is_first_that_is_up() {
+  for (const auto& [id, record] : records_) {
+    if (record.condition.up) return has_tried_everyone() && context_.self < id;
+  }
+  return false;
 }
 
 void Watch::publish(const Shedding& shedding) {
-  auto view = std::make_shared<MeshView>(context_.mesh, context_.self);
+  auto view = std::make_shared<MeshView>(context_.mesh, context_.self, agreement_.cells());
   own_.draining = context_.draining;
   layouts_differ_ = false;
   auto record = records_.begin();  // Both are in rising order of id.
@@ -428,7 +443,8 @@ void Watch::publish(const Shedding& shedding) {
   distances_ = distances_from_here(*view);
   round_trips_.learn(context_.me().site, distances_, context_.now);
   round_trips_.fill(*view, context_.me().site);
-  view->foresee_influx(context_.now);
+  if (is_first_that_is_up()) agreement_.revise(round_trips_);
+  view->cells = agreement_.cells();
   outdated_ = false;
 }
 

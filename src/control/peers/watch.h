@@ -1,9 +1,9 @@
 // Probes the other relays, at a cost that does not grow with the mesh.
 //
-// Eight neighbours are probed five times a second, and the rest in turn. A relay that sees one come or
-// go says so in its beacons; whoever thought otherwise probes that relay at once. So news spreads as an
-// epidemic, but nobody is declared down on hearsay. Loads do travel that way, a few of the sender's site in
-// each beacon, or those of a large site next door would be many seconds old.
+// Eight neighbours, those of our cells first, are probed five times a second, and the rest in turn. A relay
+// that sees one come or go says so in its beacons; whoever thought otherwise probes that relay at once. So
+// news spreads as an epidemic, but nobody is declared down on hearsay. Loads do travel that way, a few of the
+// sender's site in each beacon, or those of a large site next door would be many seconds old.
 #pragma once
 
 #include <deque>
@@ -12,6 +12,7 @@
 
 #include "base/recent_peak.h"
 #include "control/context.h"
+#include "control/peers/cell_agreement.h"
 #include "control/peers/relay_table.h"
 #include "control/peers/round_trip_table.h"
 #include "control/peers/strangers.h"
@@ -29,9 +30,11 @@ class Watch {
   /// Some relay has told of other threads than the context's mesh gives it.
   [[nodiscard]] bool mesh_is_outdated() const { return mesh_outdated_; }
   /// What our beacons say from now on.
-  void set_own(const RelayLoad& load, std::vector<SeatCosts> costs) {
+  void set_own(const RelayLoad& load, std::vector<SeatCosts> costs,
+               std::vector<std::uint32_t> thread_standbys) {
     own_.load = load;
     own_costs_ = std::move(costs);
+    own_standbys_ = std::move(thread_standbys);
   }
   /// Probes everybody soon, so that all hear of a change in us.
   void tell_all();
@@ -43,6 +46,7 @@ class Watch {
   /// Each says whether the beacon is that of the process which answers at the relay's address.
   bool on(RelayId from, const Probe& probe, Instant arrival);
   bool on(RelayId from, const Echo& echo, Instant arrival);
+  void on(CellMap map) { outdated_ |= agreement_.on(std::move(map)); }
   void beat();
 
   /// The same object until the next call of publish().
@@ -99,7 +103,8 @@ class Watch {
   };
 
   [[nodiscard]] Beacon beacon();
-  void probe(RelayId id, Record& record);
+  /// Only routine ones ask for the cell map, or a relay that starts would get hundreds.
+  void probe(RelayId id, Record& record, bool routine = false);
   void note_other_run(RelayId from, Record& record, std::uint64_t run);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
   void heed(const std::vector<News>& news);
@@ -109,6 +114,7 @@ class Watch {
   void spread_news_of(RelayId id);
   void chase_unanswered();
   void probe_in_turn();
+  [[nodiscard]] bool is_first_that_is_up();
   void check_site_of(RelayId id);
   void check_a_mate_of(RelayId id);
   /// Whether nobody at its site has answered since then.
@@ -117,9 +123,11 @@ class Watch {
   Context& context_;
   RelayCondition own_;
   std::vector<SeatCosts> own_costs_;
+  std::vector<std::uint32_t> own_standbys_;
   RelayTable<Record> records_;  ///< Everybody but us.
   std::size_t undecided_ = 0;
   RoundTripTable round_trips_;
+  CellAgreement agreement_;
   std::vector<Distance> distances_;  ///< From here, as of the last view.
 
   std::vector<RelayId> neighbours_;

@@ -1,0 +1,261 @@
+#include "mesh/cell_plan.h"
+
+#include <map>
+#include <numeric>
+
+#include "mesh/cell_layout.h"
+#include "mesh/regions.h"
+#include "mesh/scatter.h"
+
+namespace tw {
+namespace {
+
+/// A cell borrows from this much further than it must, to keep every thread to kPartnersMax.
+constexpr int kLendersReachMs = 30;
+
+Region sites_in(const Cell& cell) {
+  Region sites;
+  for (const Relay* const relay : cell.relays) {
+    if (std::ranges::count(sites, relay->site) == 0) sites.push_back(relay->site);
+  }
+  return sites;
+}
+
+/// Further lanes spread its matches over relays with more threads than its own have, such as spectators use.
+std::size_t lane_step_of(const Cell& cell, std::size_t cells) {
+  if (cell.number >= cells) return kLanes;
+  std::size_t step = std::lcm(cells, cell.spare != nullptr ? cell.spare->threads : 1);
+  for (const Relay* const relay : cell.relays) step = std::min(std::lcm(step, relay->threads), kLanes);
+  return step;
+}
+
+struct Thread {
+  struct Partner {
+    const Thread* thread = nullptr;
+    SiteIndex site = 0;
+  };
+
+  std::size_t cells = 0;  ///< That it is in, or is the spare of.
+  std::vector<Partner> partners;
+  /// What the loss of a site would add to their number, through spares.
+  std::map<SiteIndex, std::ptrdiff_t> gains;
+
+  [[nodiscard]] bool knows(const Thread& other) const {
+    return std::ranges::count(partners, &other, &Partner::thread) != 0;
+  }
+  [[nodiscard]] std::ptrdiff_t partners_after(SiteIndex lost) const {
+    const auto gain = gains.find(lost);
+    return std::ssize(partners) - std::ranges::count(partners, lost, &Partner::site) +
+           (gain != gains.end() ? gain->second : 0);
+  }
+};
+
+class Planner {
+ public:
+  Planner(const Mesh& mesh, const SiteDistances& distances);
+
+  CellPlan plan(std::span<const CellRun> previous);
+
+ private:
+  /// What a cell wants another site for.
+  enum class Need : std::uint8_t {
+    kGroup,   ///< To seat a whole group.
+    kSpare,   ///< To do so after the loss of a site.
+    kChoice,  ///< To have every site of its region.
+  };
+  /// Of taking a thread in.
+  struct Effect {
+    std::size_t most_partners = 0;  ///< That any thread which gained one would have.
+    std::size_t new_pairs = 0;
+  };
+
+  [[nodiscard]] CellShape shape_for(std::size_t region) const;
+  /// The other sites with seats whose distance from these is known, the nearest on average first.
+  [[nodiscard]] std::vector<std::pair<int, SiteIndex>> sites_near(const Region& sites) const;
+  [[nodiscard]] const Relay* find_lender(const Cell& cell, Need need) const;
+  [[nodiscard]] Effect as_member(const Cell& cell, const Relay& lender) const;
+  [[nodiscard]] Effect as_spare(const Cell& cell, const Relay& lender) const;
+  void borrow(std::span<Cell> cells, std::size_t sites, Need need);
+  void add_member(Cell& cell, const Relay& relay);
+  void name_spare(Cell& cell);
+
+  const Mesh& mesh_;
+  const SiteDistances& distances_;
+  std::size_t group_size_;
+  std::vector<Region> regions_;
+  std::vector<CellShape> shapes_;
+  std::vector<std::size_t> region_of_;  ///< By site, like the next.
+  std::vector<std::vector<const Relay*>> site_relays_;
+  ThreadTable<Thread> threads_;
+};
+
+Planner::Planner(const Mesh& mesh, const SiteDistances& distances)
+    : mesh_(mesh),
+      distances_(distances),
+      group_size_(mesh.group_size()),
+      regions_(divide_into_regions(mesh, distances)),
+      region_of_(mesh.sites.size()),
+      site_relays_(mesh.sites.size()),
+      threads_(mesh) {
+  for (std::size_t region = 0; region < regions_.size(); ++region) {
+    for (const SiteIndex site : regions_[region]) region_of_[site] = region;
+  }
+  for (const Relay& relay : mesh.relays) {
+    if (!relay.entry) site_relays_[relay.site].push_back(&relay);
+  }
+}
+
+CellPlan Planner::plan(std::span<const CellRun> previous) {
+  CellPlan plan;
+  plan.cells_near.assign(mesh_.sites.size(), 1);
+  for (std::size_t region = 0; region < regions_.size(); ++region) {
+    std::vector<const Relay*> relays;
+    for (const Relay& relay : mesh_.relays) {
+      if (!relay.entry && region_of_[relay.site] == region) relays.push_back(&relay);
+    }
+    const CellLayout layout = lay_out_cells(relays, shapes_.emplace_back(shape_for(region)), previous);
+    plan.runs.insert(plan.runs.end(), layout.runs.begin(), layout.runs.end());
+    for (const Cell& laid : layout.cells) {
+      Cell& cell = plan.cells.emplace_back(Cell{laid.number, laid.lane});
+      for (const Relay* const relay : laid.relays) add_member(cell, *relay);
+    }
+    for (const SiteIndex site : regions_[region]) plan.cells_near[site] = layout.cells.size();
+  }
+  std::ranges::sort(plan.runs, {}, &CellRun::relay);
+  for (std::size_t site = 0; site < plan.cells_near.size(); ++site) {
+    if (!site_relays_[site].empty()) continue;
+    const auto near = sites_near({static_cast<SiteIndex>(site)});
+    if (!near.empty()) plan.cells_near[site] = plan.cells_near[near.front().second];
+  }
+
+  borrow(plan.cells, group_size_, Need::kGroup);
+  borrow(plan.cells, kRegionSitesMax, Need::kChoice);
+  for (Cell& cell : plan.cells) {
+    if (sites_in(cell).size() == group_size_) name_spare(cell);
+    cell.lane_step = lane_step_of(cell, plan.cells_near[cell.relays.front()->site]);
+  }
+  return plan;
+}
+
+/// A spare gains most of a cell as partners. So a region with no site to spare has small cells, and its
+/// nearest neighbour leaves room in its own.
+CellShape Planner::shape_for(std::size_t region) const {
+  if (regions_[region].size() <= group_size_) return {group_size_, regions_[region].size() + 1};
+  const bool lends = std::ranges::any_of(regions_, [&](const Region& other) {
+    if (other.size() > group_size_) return false;
+    const auto near = sites_near(other);
+    return !near.empty() && region_of_[near.front().second] == region;
+  });
+  return {group_size_ + 1, kPartnersMax - (lends ? 1 : 0)};
+}
+
+std::vector<std::pair<int, SiteIndex>> Planner::sites_near(const Region& sites) const {
+  std::vector<std::pair<int, SiteIndex>> near;
+  for (const Region& region : regions_) {
+    for (const SiteIndex other : region) {
+      if (std::ranges::count(sites, other) != 0) continue;
+      int sum_ms = 0;
+      for (const SiteIndex site : sites) sum_ms += distances_.between(site, other);
+      const int mean_ms = sum_ms / static_cast<int>(sites.size());
+      if (mean_ms < SiteDistances::kUnknown) near.emplace_back(mean_ms, other);
+    }
+  }
+  std::ranges::stable_sort(near, {}, &std::pair<int, SiteIndex>::first);
+  return near;
+}
+
+/// In rounds, so that no cell takes for its fifth site what another needs for its fourth.
+void Planner::borrow(std::span<Cell> cells, std::size_t sites, Need need) {
+  for (std::size_t has = 1; has < sites; ++has) {
+    for (Cell& cell : cells) {
+      const Relay* const lender = sites_in(cell).size() == has ? find_lender(cell, need) : nullptr;
+      if (lender == nullptr) continue;
+      add_member(cell, *lender);
+      ++cell.borrowed;
+    }
+  }
+}
+
+const Relay* Planner::find_lender(const Cell& cell, Need need) const {
+  const auto near = sites_near(sites_in(cell));
+  const Relay* best = nullptr;
+  std::tuple<std::size_t, bool, std::size_t, int, std::size_t, std::size_t, std::uint64_t> least;
+  for (const auto& [rtt_ms, site] : near) {
+    if (need == Need::kChoice && region_of_[site] != region_of_[cell.relays.front()->site]) continue;
+    const bool far = rtt_ms > near.front().first + kLendersReachMs;
+    if (far && best != nullptr && std::get<0>(least) == kPartnersBesideLargeSiteMax) break;
+    for (const Relay* const relay : site_relays_[site]) {
+      const auto [most, new_pairs] = need == Need::kSpare ? as_spare(cell, *relay) : as_member(cell, *relay);
+      if (need == Need::kChoice && most >= shapes_[region_of_[site]].threads_max) continue;
+      const std::tuple drawbacks(
+          std::max(most, kPartnersBesideLargeSiteMax), far, std::max(most, kPartnersMax), rtt_ms,
+          threads_.in_lane(*relay, cell.lane).cells, new_pairs,
+          scatter(static_cast<std::uint64_t>(relay->id), cell.number / relay->threads));
+      if (best == nullptr || drawbacks < least) std::tie(best, least) = std::pair(relay, drawbacks);
+    }
+  }
+  return best;
+}
+
+Planner::Effect Planner::as_member(const Cell& cell, const Relay& lender) const {
+  const Thread& joining = threads_.in_lane(lender, cell.lane);
+  Effect effect;
+  for (const Relay* const relay : cell.relays) {
+    const Thread& member = threads_.in_lane(*relay, cell.lane);
+    if (joining.knows(member)) continue;
+    ++effect.new_pairs;
+    effect.most_partners = std::max(
+        {effect.most_partners, member.partners.size() + 1, joining.partners.size() + effect.new_pairs});
+  }
+  return effect;
+}
+
+/// The members only exchange one partner for another.
+Planner::Effect Planner::as_spare(const Cell& cell, const Relay& lender) const {
+  const Thread& spare = threads_.in_lane(lender, cell.lane);
+  Effect effect;
+  for (const Relay* const lost : cell.relays) {
+    const auto gained = std::ranges::count_if(cell.relays, [&](const Relay* relay) {
+      return relay->site != lost->site && !spare.knows(threads_.in_lane(*relay, cell.lane));
+    });
+    effect.new_pairs = std::max<std::size_t>(effect.new_pairs, gained);
+    effect.most_partners =
+        std::max<std::size_t>(effect.most_partners, spare.partners_after(lost->site) + gained);
+  }
+  return effect;
+}
+
+void Planner::add_member(Cell& cell, const Relay& relay) {
+  Thread& joining = threads_.in_lane(relay, cell.lane);
+  for (const Relay* const other : cell.relays) {
+    Thread& member = threads_.in_lane(*other, cell.lane);
+    if (other->site == relay.site || joining.knows(member)) continue;
+    joining.partners.push_back({&member, other->site});
+    member.partners.push_back({&joining, relay.site});
+  }
+  cell.relays.push_back(&relay);
+  ++joining.cells;
+}
+
+void Planner::name_spare(Cell& cell) {
+  cell.spare = find_lender(cell, Need::kSpare);
+  if (cell.spare == nullptr) return;
+  Thread& spare = threads_.in_lane(*cell.spare, cell.lane);
+  ++spare.cells;
+  for (const SiteIndex lost : sites_in(cell)) {
+    for (const Relay* const relay : cell.relays) {
+      Thread& member = threads_.in_lane(*relay, cell.lane);
+      if (relay->site == lost || spare.knows(member)) continue;
+      ++spare.gains[lost];
+      ++member.gains[lost];
+    }
+  }
+}
+
+}  // namespace
+
+CellPlan plan_cells(const Mesh& mesh, const SiteDistances& distances, std::span<const CellRun> previous) {
+  return Planner(mesh, distances).plan(previous);
+}
+
+}  // namespace tw

@@ -1,0 +1,108 @@
+// Real control planes agree on their cells, and keep matches inside them.
+#include "mesh/cells.h"
+
+#include "lab/mock_mesh/cell_bounds.h"
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+/// Two regions of unequal sites and relays.
+Plan unequal_regions() {
+  return {{"frankfurt", 5, 4}, {"london", 2, 3},     {"amsterdam", 1, 8}, {"paris", 3, 2},  {"milan", 1, 5},
+          {"new-york", 2, 2},  {"washington", 1, 3}, {"toronto", 2, 2},   {"chicago", 1, 4}};
+}
+
+bool all_agree_on_cells(World& world) {
+  const auto first = world.machine(world.any()).plane->view();
+  return std::ranges::all_of(world.mesh().relays, [&](const Relay& viewer) {
+    const auto& plane = world.machine(viewer.id).plane;
+    return !plane || std::ranges::all_of(world.mesh().relays, [&](const Relay& relay) {
+      const std::vector<Peer> partners = plane->view()->cells->partners({relay.id, 1});
+      return !partners.empty() && partners == first->cells->partners({relay.id, 1});
+    });
+  });
+}
+
+void create_everywhere(World& world, std::size_t each_thread) {
+  for (std::size_t round = 0; round < each_thread; ++round) {
+    for (const Relay& relay : world.mesh().relays) {
+      for (unsigned count = 0; count < relay.threads; ++count)
+        world.ask(world.any(), world.lobby_in(world.site_of(relay.id)), [](const Reply&) {});
+    }
+    world.run_for(100ms);
+  }
+  world.run_for(1s);
+}
+
+TEST(CellAgreement, OutlastsTheRelayThatRevisesTheMapAndAPartition) {
+  Plan plan = unequal_regions();
+  World world(plan);
+  ASSERT_TRUE(world.run_until([&] { return all_agree_on_cells(world); }, 3s));
+  world.run_for(2s);
+  const auto runs = [&] { return world.machine(world.any()).plane->view()->cells->runs(); };
+  const std::vector<CellRun> before = runs();
+  world.restart(RelayId{1}, {});
+  world.run_for(3s);
+  EXPECT_TRUE(all_agree_on_cells(world));
+  EXPECT_EQ(runs(), before);
+
+  world.machine(RelayId{1}).cut_off = true;
+  plan.push_back({"warsaw", 2, 2});
+  const Mesh old = world.mesh();
+  world.rewrite_mesh(plan);
+  for (const Relay& relay : old.relays) world.reload(relay.id);
+  world.run_for(3s);
+  EXPECT_FALSE(all_agree_on_cells(world));
+  world.machine(RelayId{1}).cut_off = false;
+  world.run_for(3s);
+  EXPECT_TRUE(all_agree_on_cells(world));
+}
+
+TEST(CellBounds, HoldAmongUnequalSitesThroughTheLossOfARelayAndOfTheLargestSite) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(unequal_regions(), seed);
+    create_everywhere(world, 40);
+    const std::size_t matches = world.shards().matches().size();
+    lab::CellBounds bounds;
+    bounds.measure(world);
+    const auto lose = [&](const std::vector<RelayId>& struck) {
+      const lab::Bystanders bystanders(world, struck);
+      for (const RelayId id : struck) world.kill(id);
+      for (int second = 0; second < 4; ++second) {
+        world.run_for(1s);
+        bounds.measure(world);
+      }
+      // They come back empty, and standbys move to them a few at a time.
+      for (const RelayId id : struck) world.start(id);
+      world.run_for(15s);
+      bounds.measure(world);
+      EXPECT_GT(bystanders.size(), matches / 5);
+      EXPECT_EQ(bystanders.moved(), 0);
+    };
+    lose({world.relay_at("london")});
+    lose({RelayId{1}, RelayId{2}, RelayId{3}, RelayId{4}, RelayId{5}});
+    EXPECT_EQ(world.shards().matches().size(), matches);
+    EXPECT_LE(bounds.peers, kPartnersMax) << bounds.most_peers_at;
+    EXPECT_LE(bounds.standbys_ratio, 1.5) << bounds.most_standbys_at;
+  }
+}
+
+TEST(CellBounds, RunningMatchesFollowTheirCellsWhenTheFleetGrows) {
+  Plan plan{{"london", 2, 2}, {"amsterdam", 2, 2}, {"paris", 2, 2}, {"frankfurt", 1, 2}};
+  World world(plan);
+  create_everywhere(world, 30);
+  plan.back().relays = 2;
+  const Mesh old = world.mesh();
+  world.rewrite_mesh(plan);
+  for (const Relay& relay : old.relays) world.reload(relay.id);
+  world.run_for(30s);
+  lab::CellBounds bounds;
+  bounds.measure(world);
+  EXPECT_EQ(bounds.peers, 3);
+  for (const auto& [id, match] : world.shards().matches()) ASSERT_EQ(match.handoffs + match.takeovers, 0);
+}
+
+}  // namespace
+}  // namespace tw::test
