@@ -503,9 +503,12 @@ Instant Machine::crashed_at(Instant started) const {
       ->crashed_at;
 }
 
+std::shared_ptr<const MeshView> Machine::view() const {
+  return process_->control->view();
+}
+
 Life Machine::life() const {
-  const std::shared_ptr<const MeshView> view = process_->control->view();
-  return view->of(view->me()).life;
+  return view()->of(view()->me()).life;
 }
 
 bool Machine::knows(const Mesh& file) const {

@@ -94,7 +94,8 @@ class Machine : public Host {
   /// Whether its own mesh file has that relay.
   [[nodiscard]] bool lists(const Relay& other) const { return file_->find(other.id) != nullptr; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
-  /// Of the process that runs.
+  /// These two are of the process that runs.
+  [[nodiscard]] std::shared_ptr<const MeshView> view() const;
   [[nodiscard]] Life life() const;
   /// Of the process that started then: kNever while it runs, and kLongAgo if it ended by draining.
   [[nodiscard]] Instant crashed_at(Instant started) const;

@@ -36,10 +36,35 @@ Cells::Cells(std::shared_ptr<const Mesh> mesh, const CellMap& map)
   cells_ = std::move(plan.cells);
   runs_ = std::move(plan.runs);
   for (std::size_t site = 0; site < sites_.size(); ++site) sites_[site].cells = plan.cells_near[site];
-  for (const Cell& cell : cells_) {
+  for (Cell& cell : cells_) {
+    name_outsiders(cell);
     for (std::size_t place = 0; place < cell.relays.size(); ++place) {
       std::vector<const Cell*>& its = of_thread_.in_lane(*cell.relays[place], cell.lane);
       its.insert(place + cell.borrowed < cell.relays.size() ? its.begin() : its.end(), &cell);
+    }
+  }
+}
+
+void Cells::name_outsiders(Cell& cell) const {
+  const auto has_room = [&] { return cell.relays.size() + cell.outsiders.size() < kPartnersMax; };
+  const auto add_one_of = [&](const std::vector<const Relay*>& relays) {
+    const auto fresh = std::ranges::find_if(relays, [&](const Relay* relay) {
+      return !cell.has(relay->id) && std::ranges::count(cell.outsiders, relay) == 0;
+    });
+    if (fresh != relays.end()) cell.outsiders.push_back(*fresh);
+  };
+  if (cell.spare != nullptr) add_one_of({cell.spare});
+  if (!has_room()) return;
+  std::vector<std::tuple<bool, int, SiteIndex>> near;
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    const auto site = static_cast<SiteIndex>(index);
+    near.emplace_back(cell.has_site(site), distances_.between(cell.relays.front()->site, site), site);
+  }
+  std::ranges::sort(near);
+  for (const bool entry : {false, true}) {
+    for (std::size_t turn = 0; turn < kPartnersMax * near.size() && has_room(); ++turn) {
+      const auto site = std::get<SiteIndex>(near[turn % near.size()]);
+      add_one_of(entry ? sites_[site].entries : spares(cell, site));
     }
   }
 }

@@ -30,6 +30,9 @@ struct Cell {
   std::size_t borrowed = 0;  ///< How many of the latter.
   /// At another site, if the cell has no site more than a group needs.
   const Relay* spare = nullptr;
+  /// Who else may carry messages or players when its own trunks fail: the nearest sites first, and as many as
+  /// bring it to kPartnersMax threads.
+  std::vector<const Relay*> outsiders{};
 
   [[nodiscard]] bool has(RelayId id) const { return std::ranges::count(relays, id, &Relay::id) != 0; }
   [[nodiscard]] bool has_site(SiteIndex site) const {
@@ -50,6 +53,8 @@ class Cells {
 
   /// The cells that a thread is in, its own first. None for a thread that holds no seats.
   [[nodiscard]] std::span<const Cell* const> of(Peer thread) const;
+  /// Null if the relay holds no seats.
+  [[nodiscard]] const Cell* cell_of(const MatchId& match, RelayId seat) const;
   /// In rising order.
   [[nodiscard]] std::vector<Peer> partners(Peer thread) const;
   /// A site's relays, in the order in which they stand in for a cell's members.
@@ -78,8 +83,7 @@ class Cells {
     std::size_t cells = 1;  ///< Of the nearest region.
   };
 
-  /// Null if the relay holds no seats.
-  [[nodiscard]] const Cell* cell_of(const MatchId& match, RelayId seat) const;
+  void name_outsiders(Cell& cell) const;
 
   std::shared_ptr<const Mesh> mesh_;
   SiteDistances distances_;

@@ -53,7 +53,7 @@ struct Ticket {
   std::uint8_t tick_rate = 0;
   std::uint16_t view_bytes = 0;
   /// The first `seat_count` held the match's seats when it was made, the authority first. Then come
-  /// `detour_count` that may be a better way in for this player, and then homes and others. Any of
+  /// `detour_count` that may be a better way in for this player, and then others nearby. Any of
   /// them can say where the match is now. A ticket that leads through entry relays has only its ways in, in
   /// the places of the seats.
   std::uint8_t seat_count = 0;

@@ -17,7 +17,7 @@ constexpr Duration kKnockPeriodMax = 250ms;
 constexpr Duration kCourierSilenceMax = 200ms;
 
 /// The other threads of the cell in turn, the shortest way round first. Those at the two ends' own sites come
-/// last, since they most likely share the fault. If it has none up at a third site, one spare is tried too.
+/// last, since they most likely share the fault. If it has none up at a third site, an outsider is tried too.
 std::optional<Peer> candidate(const MeshView& view, Peer self, Peer to, std::size_t attempt) {
   const Relay* const target = view.mesh->find(to.relay);
   const std::span<const Cell* const> cells = view.cells->of(self);
@@ -34,21 +34,15 @@ std::optional<Peer> candidate(const MeshView& view, Peer self, Peer to, std::siz
   };
   const auto drawbacks = [&](const Relay* relay) {
     const SiteDistances& distances = view.cells->distances();
-    return std::tuple(is_at_an_end(relay), relay != cell.spare,
+    return std::tuple(is_at_an_end(relay),
                       distances.between(here, relay->site) + distances.between(relay->site, target->site),
                       scatter(cell.number, static_cast<std::uint64_t>(relay->id)));
   };
   std::vector<const Relay*> relays;
   std::ranges::copy_if(cell.relays, std::back_inserter(relays), will_do);
-  if (std::ranges::all_of(relays, is_at_an_end)) {
-    const Relay* spare = nullptr;
-    for (const Relay& relay : view.mesh->relays) {
-      if (will_do(&relay) && !cell.has(relay.id) &&
-          (spare == nullptr || drawbacks(&relay) < drawbacks(spare)))
-        spare = &relay;
-    }
-    if (spare != nullptr) relays.push_back(spare);
-  }
+  if (const auto outsider = std::ranges::find_if(cell.outsiders, will_do);
+      outsider != cell.outsiders.end() && std::ranges::all_of(relays, is_at_an_end))
+    relays.push_back(*outsider);
   if (relays.empty()) return std::nullopt;
   std::ranges::sort(relays, {}, drawbacks);
   return cell.thread_at(*relays[attempt % relays.size()]);

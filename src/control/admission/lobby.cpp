@@ -13,9 +13,6 @@ namespace {
 constexpr std::size_t kDetoursMax = 2;
 /// A detour costs a relay some work, so it must save the player at least this.
 constexpr int kDetourGainMs = 5;
-/// As many as three seats and five homes make in a large mesh. In a small one those are often the same
-/// relays.
-constexpr std::size_t kTicketRelaysMin = 8;
 constexpr int kRttMsMax = 0xffff;
 
 std::shared_ptr<const Game> find_game(const GameList& games, const std::string& name) {
@@ -158,13 +155,14 @@ void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh) {
   ticket.relays.push_back(entry_for(*relay, ticket.match, mesh));
 }
 
-void list_fallbacks(Ticket& ticket, const Context& context) {
-  const Mesh& mesh = *context.mesh;
-  for (const RelayId home : context.homes.of(ticket.match)) list_in(ticket, mesh.find(home), mesh);
-  const std::size_t count = mesh.relays.size();
-  for (std::size_t step = 0; step < count && ticket.relays.size() < kTicketRelaysMin; ++step) {
-    const Relay& relay = mesh.relays[(digest_of(ticket.match) % count + step) % count];
-    if (!relay.entry && !relay.is_private) list_in(ticket, &relay, mesh);
+void list_fallbacks(Ticket& ticket, const MeshView& view) {
+  if (ticket.relays.empty()) return;
+  const Cell* const cell = view.cells->cell_of(ticket.match, ticket.relays.front().relay);
+  if (cell == nullptr) return;
+  for (const auto* const relays : {&cell->relays, &cell->outsiders}) {
+    for (const Relay* const relay : *relays) {
+      if (!relay->entry && !relay->is_private) list_in(ticket, relay, *view.mesh);
+    }
   }
 }
 
@@ -194,7 +192,7 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
       for (const Relay* detour : detours_for(index, lobby, *direct, born, view)) list(detour);
     }
     ticket.detour_count = static_cast<std::uint8_t>(ticket.relays.size() - ticket.seat_count);
-    list_fallbacks(ticket, context);
+    list_fallbacks(ticket, view);
     created.tickets.push_back(std::move(ticket));
   }
   return created;

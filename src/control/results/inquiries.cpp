@@ -155,7 +155,7 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
 void Inquiries::on(const report::Obeyed& obeyed) {
   const auto entry = open_.find(obeyed.question);
   if (entry != open_.end() && entry->second.purpose == Purpose::kOrder)
-    finish(entry, reply_to(entry->second.order, entry->second.match, obeyed, context_));
+    finish(entry, reply_to(entry->second.order, entry->second.match, obeyed, *watch_.view()));
 }
 
 /// If it is ending and no authority answers, it may as well have been saved on disks that are gone.

@@ -5,13 +5,13 @@
 namespace tw::control {
 
 Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Obeyed& obeyed,
-               const Context& context) {
+               const MeshView& view) {
   const auto* const receipt = std::get_if<Receipt>(&obeyed.outcome);
   if (receipt == nullptr) return reply::Refused{std::get<OrderRefusal>(obeyed.outcome)};
   reply::Applied applied{receipt->tick};
   if (!order.issues_ticket()) return applied;
 
-  const Mesh& mesh = *context.mesh;
+  const Mesh& mesh = *view.mesh;
   // A repeat gets the key that the order first had, for as long as that opens anything.
   const bool swapped =
       mesh.other_secret && secret_mark(*mesh.other_secret, match) == obeyed.terms.secret_mark;
@@ -26,7 +26,7 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
                                     .view_bytes = obeyed.terms.view_bytes});
   for (const RelayId seat : obeyed.seats) list_in(ticket, mesh.find(seat), mesh);
   ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
-  list_fallbacks(ticket, context);
+  list_fallbacks(ticket, view);
   return applied;
 }
 

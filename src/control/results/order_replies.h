@@ -6,7 +6,7 @@
 namespace tw::control {
 
 Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Obeyed& obeyed,
-               const Context& context);
+               const MeshView& view);
 
 /// The match is over, and the order may have been applied before that.
 Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved);
