@@ -12,7 +12,8 @@ namespace {
 /// Two regions of four sites, 80 ms apart. A site has two relays of two threads, so a region has four cells.
 Layout two_regions(std::uint8_t entries) {
   Layout layout = prop_region({}, 4);
-  for (Layout::Site& site : layout.sites) site = {site.place, static_cast<std::uint8_t>(2 + entries), 2, entries};
+  for (Layout::Site& site : layout.sites)
+    site = {site.place, static_cast<std::uint8_t>(2 + entries), 2, entries};
   for (const Layout::Site& near : std::vector(layout.sites))
     layout.sites.push_back({{near.place.x + 80, near.place.y}, 2, 2});
   return layout;
@@ -44,7 +45,8 @@ class WatchedTrunks : public Stage {
       if (leading == nullptr) return;
       const Whereabouts& where = leading->whereabouts;
       for (const RelayId id : where.seats)
-        seated_with_[{id, mesh->find(id)->port_for(where.match)}].insert(where.seats.begin(), where.seats.end());
+        seated_with_[{id, mesh->find(id)->port_for(where.match)}].insert(where.seats.begin(),
+                                                                         where.seats.end());
     };
   }
 
@@ -100,18 +102,22 @@ constexpr std::array kCellFaults{
     CellFault{"Pause", [](WatchedTrunks& stage, Node relay) { fault::pause(stage, relay, 2s); }},
     CellFault{"Crash", [](WatchedTrunks& stage, Node relay) { fault::crash(stage, relay, 2s); }},
     CellFault{"Drain", [](WatchedTrunks& stage, Node relay) { fault::drain(stage, relay, 2s); }},
-    CellFault{"CutTrunk",
-              [](WatchedTrunks& stage, Node relay) {
-                fault::cut(stage, relay, stage.seat(stage.matches[0], 1), 2s);
-              }},
+    CellFault{"CutTrunk", [](WatchedTrunks& stage,
+                             Node relay) { fault::cut(stage, relay, stage.seat(stage.matches[0], 1), 2s); }},
     CellFault{"Loss",
               [](WatchedTrunks& stage, Node relay) {
                 fault::degrade(stage, relay, {.jitter = 100ms, .loss_pct = 40}, 2s);
               }},
     CellFault{"FullLink",
-              [](WatchedTrunks& stage, Node relay) { fault::throttle(stage, relay, {200e3, 500ms}, 3s); }, 7},
+              [](WatchedTrunks& stage, Node relay) {
+                fault::throttle(stage, relay, {200e3, 500ms}, 3s);
+              },
+              7},
     CellFault{"Starvation",
-              [](WatchedTrunks& stage, Node relay) { fault::starve(stage, relay, {2ms, 100ms}, 2s); }, 7},
+              [](WatchedTrunks& stage, Node relay) {
+                fault::starve(stage, relay, {2ms, 100ms}, 2s);
+              },
+              7},
     CellFault{"Isolation", [](WatchedTrunks& stage, Node relay) { fault::isolate(stage, relay, 2s); }, 7},
 };
 

@@ -30,8 +30,9 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
 /// Adds a relay to those that the ticket names, unless it is null or there already.
 void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh);
 
-/// Adds the relays that a client asks when no seat answers: those of the first seat's cell, and its outsiders.
-/// Each then writes to the seats, so a stall would bring a thread hundreds of peers if every match had its own.
+/// Adds the relays that a client asks when no seat answers: those of the first seat's cell, and its
+/// outsiders. Each then writes to the seats, so a stall would bring a thread hundreds of peers if every match
+/// had its own.
 void list_fallbacks(Ticket& ticket, const MeshView& view);
 
 /// Names one relay on each site.
