@@ -39,8 +39,8 @@ class Group {
   static constexpr std::size_t kRunBytesMax = 4096;
 
   /// A seat with no state, waiting for a snapshot.
-  Group(SeatId self, const MatchId& match, Transport& transport)
-      : self_(self), transport_(transport), match_(match) {}
+  Group(SeatId self, const MatchId& match, Transport& transport, std::uint32_t ticks_per_s)
+      : tick_rate(ticks_per_s), self_(self), transport_(transport), match_(match) {}
 
   /// Makes it a new group of one, for a Leader.
   void found();
@@ -94,6 +94,7 @@ class Group {
   void wanted_again(Instant now) { wanted_at_ = now; }
   [[nodiscard]] bool is_wanted(Instant now) const;
 
+  const std::uint32_t tick_rate;  ///< The log grows by at least so many records a second.
   /// Kept up to date by the owner, and told to the other seats.
   seat::Condition condition;
   /// The players have lost frames at two relays in turn, and still do, so moving the match will not help. The

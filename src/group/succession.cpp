@@ -193,8 +193,10 @@ void Follower::choose_successor(const Moment& moment) {
     newest = std::max({newest, elector.standing.epoch, elector.standing.release.epoch});
     longest = std::max(longest, elector.standing.end);
   }
+  // A doubt that is half a second old may also date from before its sender knew of its handicap.
+  const auto lag_max = std::min<std::int64_t>(kLaggingRecords, group_.tick_rate / 2);
   const Elector& first = *std::ranges::min_element(present, {}, [&](const Elector& elector) {
-    const bool lags = longest.index - elector.standing.end.index > kLaggingRecords;
+    const bool lags = longest.index - elector.standing.end.index > lag_max;
     // It goes by a seating that our newer log has dropped, and a vote for it would be wasted.
     const bool dropped =
         elector.standing.end < own.standing.end && !group_.log().seating().has(elector.seat.id);

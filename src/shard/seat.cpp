@@ -18,7 +18,7 @@ constexpr Duration kPlayingSilenceMax = 250ms;
 Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links, KeptInputs& kept,
            std::shared_ptr<const Game> game, SeatToken token, Instant now)
     : context_(context),
-      group_({context.view->self, token}, match, context.transport),
+      group_({context.view->self, token}, match, context.transport, game->table().tick_rate),
       mesh_(context.view->mesh),
       now_(now),
       role_(std::in_place_type<Standby>, group_, MatchClock{now, game->table().tick_rate}, Epoch{}, now),

@@ -16,7 +16,7 @@ class Table {
 
  public:
   struct Chair final : Transport {
-    Chair(Table& at, SeatId id) : table(at), group(id, {}, *this), role(Follower(group, at.now)) {
+    Chair(Table& at, SeatId id) : table(at), group(id, {}, *this, 60), role(Follower(group, at.now)) {
       group.condition.fit = true;
     }
 
