@@ -100,7 +100,7 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   if (open.empty()) return nullptr;
   const double nearest = least_spread(open);
   const auto is_near = [&](const Relay* relay) { return spread_with(relay) <= nearest + kReach; };
-  const double quota = quota_among({open.begin(), std::ranges::partition(open, is_near).begin()},
+  const double quota = quota_among({open.begin(), std::partition(open.begin(), open.end(), is_near)},
                                    others.all().size() < group_size_ / 2);
   const auto drawbacks_of = [&](const Relay* relay) {
     Drawbacks all = drawbacks(*relay, quota);

@@ -100,7 +100,6 @@ TEST_F(Placement, ASeatAcrossAnOceanGoesToTheNearestShore) {
 /// Three near sites of two relays each. Ours is in a cell with the first of each.
 class TwoCells : public Placement {
  protected:
-  static constexpr RelayId kOtherEast{5};
   static constexpr RelayId kOtherWest{6};
 
   TwoCells() {
