@@ -38,6 +38,14 @@ class MockMesh::Host : public ControlHost {
     });
   }
 
+  void load(control::FetchedBuild build) override {
+    if (!machine.load) return;
+    world_.visit(*this, world_.now() + machine.disk_delay,
+                 [this, outcome = std::move(build).load_with(machine.load)](ControlPlane& plane) {
+                   plane.loaded(outcome, world_.now());
+                 });
+  }
+
   void remember(Lineage lineage) override { machine.disk.lineage = std::move(lineage); }
 
   /// It holds no recordings, and a drain or a search must be told so.

@@ -38,6 +38,8 @@ class MockMesh {
     std::unique_ptr<ControlPlane> plane;  ///< Null while it is down.
     std::shared_ptr<const Mesh> mesh;
     GameList games;
+    /// For builds that it has fetched. If unset, loading never ends.
+    std::function<LoadedGame(const Bytes& image, const std::string& options)> load;
     MemoryStore disk;
     Duration disk_delay = 2ms;
     Duration calendar_error{};

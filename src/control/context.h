@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "base/token_bucket.h"
 #include "control/control_plane.h"
@@ -47,6 +48,7 @@ class Context {
   ControlHost& host;
   std::shared_ptr<const Mesh> mesh;
   GameList games;
+  std::set<GameVersion> games_in_play;  ///< Those that our shards have seats of.
   Homes homes;
   Custody custody;
   Calendar calendar;

@@ -63,6 +63,12 @@ void ControlPlane::task_done(recording::TaskDone task_done, Instant now) {
   at(now).recorder.keeper.task_done(std::move(task_done));
 }
 
+void ControlPlane::loaded(const LoadedGame& outcome, Instant now) {
+  Parts& parts = at(now);
+  if (std::optional<GameList> games = parts.builds.loaded(outcome))
+    parts.reload(parts.context.mesh, *std::move(games));
+}
+
 void ControlPlane::ask(RequestId id, Request request, Instant now) {
   at(now).ask(id, request);
 }

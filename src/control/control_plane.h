@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "control/admission/memory.h"
+#include "control/builds/messages.h"
 #include "control/custody/lineage.h"
 #include "control/requests.h"
 #include "control/results/store.h"
@@ -34,6 +35,8 @@ class ControlHost : public Outlet {
   virtual void start_task(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
   /// Each beat, for the TaskTime of those tasks.
   virtual void set_calendar_offset(std::optional<std::int64_t> /*offset_us*/) {}
+  /// Load it elsewhere, and pass the outcome to ControlPlane::loaded(). A host that cannot may ignore it.
+  virtual void load(control::FetchedBuild /*build*/) {}  // NOLINT(performance-unnecessary-value-param)
   /// To be kept with the results, in place of the last, for the next run's Settings.
   virtual void remember(Lineage lineage) = 0;
   /// May come before ask() has returned.
@@ -76,6 +79,7 @@ class ControlPlane {
   void hear(PortIndex shard, Report report, Instant now);
   void stored(store::Outcome outcome, Instant now);
   void task_done(recording::TaskDone task_done, Instant now);
+  void loaded(const LoadedGame& outcome, Instant now);
   void ask(RequestId id, Request request, Instant now);
 
   /// Does what is due, flushes, and says when to come back.

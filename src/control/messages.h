@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/builds/messages.h"
 #include "control/custody/custody.h"
 #include "control/peers/inspection.h"
 #include "control/results/calendar.h"
@@ -64,10 +65,11 @@ struct Beacon {
   Custody::Standing standing;
   std::string own_site{};                        ///< See RelayCondition.
   std::vector<std::uint32_t> thread_standbys{};  ///< Empty if it has one thread.
+  std::vector<std::uint32_t> games_in_play{};    ///< The places in `games` of those that it has seats of.
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,
-       calendar, disk, standing, own_site, thread_standbys);
+       calendar, disk, standing, own_site, thread_standbys, games_in_play);
     io.require(threads > 0);
   }
 };
@@ -420,10 +422,11 @@ struct Detour {
   void fields(auto& io) { io(from, to, message); }
 };
 
-using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
-                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
-                             Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
-                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Take, Taken, CellMap>;
+using Message =
+    std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
+                 Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
+                 Vouch, recording::Message, recording::Piece, Deliver, report::Obeyed, ReadLog, LogRead,
+                 Detour, AskDates, Dates, Take, Taken, CellMap, ReadBuild, BuildPart>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

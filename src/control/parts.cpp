@@ -52,6 +52,7 @@ void Parts::beat() {
   silent_matches_.beat();
   endings_feed_.beat();
   feed_readers_.beat();
+  builds.beat();
   recorder.beat();
   if (context.draining) review_drain();
 }
@@ -75,7 +76,7 @@ void Parts::order_all(const Order& order) {
 void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   const std::uint64_t old_layout = context.homes.layout();
   context.mesh = watch.as_run(std::move(mesh));
-  context.games = std::move(games);
+  context.games = builds.with_needed(std::move(games));
   context.homes = Homes(*context.mesh);
   context.custody.take_up(*context.mesh);
   context.trunks.set_mesh(context.mesh);

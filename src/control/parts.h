@@ -3,6 +3,7 @@
 
 #include "control/admission/births.h"
 #include "control/admission/creations.h"
+#include "control/builds/builds.h"
 #include "control/endings/endings_feed.h"
 #include "control/endings/feed_readers.h"
 #include "control/link_prober.h"
@@ -45,6 +46,7 @@ class Parts {
   Watch watch{context};
   ForeignVersions foreign_versions{context, watch};
   Recorder recorder{context, watch};
+  Builds builds{context, watch};
   bool drained = false;
   bool ready = false;
 

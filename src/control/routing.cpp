@@ -56,6 +56,8 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  },
                  [&](recording::Message& inner) { recorder.on(from, std::move(inner)); },
                  [&](Inspected& inspected) { inspections_.on(from, std::move(inspected)); },
+                 [&](ReadBuild& read) { builds.on(from, read); },
+                 [&](BuildPart& part) { builds.on(part); },
                  [&](Detour& detour) {
                    if (auto inner = detours_.on(from, detour, arrival)) deliver(detour.from, *inner, arrival);
                  },
@@ -65,6 +67,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
 }
 
 void Parts::hear_beacon(RelayId from, const Beacon& beacon, Instant arrival) {
+  builds.on(beacon);
   capacity_.on(from, beacon);
   upkeep_.on(from, beacon, arrival);
 }
@@ -101,6 +104,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },
                  [&](report::Load& load) {
+                   builds.on(shard, load);
                    link_prober_.on(shard, load);
                    capacity_.on(shard, std::move(load));
                  },

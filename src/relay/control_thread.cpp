@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "game_host/build.h"
 #include "net/clock.h"
 #include "net/progress.h"
 #include "relay/usable_cores.h"
@@ -134,6 +135,8 @@ void ControlThread::turn() {
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
   if (auto task_done = recording_store_->take_task_done())
     plane_.task_done(std::move(*task_done), net::now());
+  if (loading_.valid() && loading_.wait_for(0s) == std::future_status::ready)
+    plane_.loaded(loading_.get(), net::now());
   run_tasks(true);
 
   const Instant now = net::now();
@@ -228,6 +231,13 @@ void ControlThread::order(PortIndex shard, Order order) {
 
 void ControlThread::store(store::Job job) {
   disk_->submit(std::move(job));
+}
+
+void ControlThread::load(control::FetchedBuild build) {
+  loading_ = std::async(std::launch::async, [fetched = std::move(build)]() mutable {
+    return std::move(fetched).load_with(
+        [](Bytes image, const std::string& options) { return load_build(std::move(image), options); });
+  });
 }
 
 void ControlThread::reply(RequestId id, Reply reply) {

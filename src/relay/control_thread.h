@@ -58,6 +58,7 @@ class ControlThread final : private ControlHost {
   void set_calendar_offset(std::optional<std::int64_t> offset_us) override {
     recording_store_->set_calendar_offset(offset_us);
   }
+  void load(control::FetchedBuild build) override;
   void remember(Lineage lineage) override { layout_->submit(std::move(lineage)); }
   void reply(RequestId id, Reply reply) override;
   void log(Severity severity, std::string_view line) override;
@@ -76,6 +77,7 @@ class ControlThread final : private ControlHost {
   ControlPlane plane_;
   std::unique_ptr<DiskThread> disk_;
   std::unique_ptr<RecordingThread> recording_store_;
+  std::future<LoadedGame> loading_;
   std::unique_ptr<LayoutWriter> layout_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::vector<int> cpus_;

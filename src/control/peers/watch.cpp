@@ -142,6 +142,9 @@ Beacon Watch::beacon() {
                 .disk = context_.disks.of(context_.self),
                 .standing = context_.custody.standing()};
   if (own_standbys_.size() > 1) beacon.thread_standbys = own_standbys_;
+  for (std::uint32_t index = 0; index < beacon.games.size(); ++index) {
+    if (context_.games_in_play.contains(beacon.games[index])) beacon.games_in_play.push_back(index);
+  }
   if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});

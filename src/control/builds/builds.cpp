@@ -1,0 +1,143 @@
+#include "control/builds/builds.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace tw::control {
+namespace {
+
+/// In parts, to all who ask. Those who have fetched a build serve it too.
+constexpr Rate kServeRate{16'000, 1024};
+/// Then the next source is tried.
+constexpr std::size_t kLossesInARowMax = 192;
+/// It doubles with each failure, up to about four minutes.
+constexpr Duration kRetryFirst = 250ms;
+constexpr unsigned kDoublingsMax = 10;
+
+}  // namespace
+
+const Game* Builds::find(const GameVersion& version) const {
+  const auto found = std::ranges::find(context_.games, version, &Game::version);
+  return found != context_.games.end() ? found->get() : nullptr;
+}
+
+void Builds::want(const GameVersion& version) {
+  if (find(version) == nullptr && (wanted_.size() < kWantedMax || wanted_.contains(version)))
+    wanted_[version].renewed = true;
+}
+
+void Builds::on(const Beacon& beacon) {
+  for (const std::uint32_t index : beacon.games_in_play) {
+    if (index < beacon.games.size()) want(beacon.games[index]);
+  }
+}
+
+void Builds::on(PortIndex shard, const report::Load& load) {
+  in_play_.erase(shard);
+  for (const report::GameLoad& game : load.games) in_play_.emplace(shard, game.game);
+  context_.games_in_play.clear();
+  for (const auto& [port, version] : in_play_) context_.games_in_play.insert(version);
+}
+
+void Builds::on(RelayId from, const ReadBuild& read) {
+  const Game* const game = find(read.version);
+  if (game == nullptr || !served_parts_.take(kServeRate, context_.now, 1)) return;
+  const ByteView options = bytes_of(game->options());
+  const ByteView image = game->image();
+  BuildPart part{read.version, read.part, static_cast<std::uint32_t>(options.size()),
+                 static_cast<std::uint32_t>(image.size())};
+  if (part.offset() >= part.total()) return;
+  for (std::size_t at = part.offset(); at < part.offset() + part.size(); ++at)
+    part.bytes.push_back(at < options.size() ? options[at] : image[at - options.size()]);
+  context_.send(from, std::move(part));
+}
+
+void Builds::on(const BuildPart& part) {
+  if (!fetch_) return;
+  fetch_->take(part);
+  read_on();
+}
+
+void Builds::read_on() {
+  if (fetch_->is_whole()) {
+    loading_ = fetch_->version();
+    context_.host.load(std::exchange(fetch_, std::nullopt).value().finish());
+  } else if (fetch_->losses_in_a_row() > kLossesInARowMax || watch_.is_lost(source_)) {
+    fail(std::exchange(fetch_, std::nullopt)->version(), context_.name_of(source_) + " does not send it");
+  } else {
+    while (const auto read = fetch_->next_read(context_.now, watch_.patience_with(source_)))
+      context_.send(source_, *read);
+  }
+}
+
+std::optional<GameList> Builds::loaded(const LoadedGame& outcome) {
+  TW_CHECK(loading_);
+  const GameVersion version = *std::exchange(loading_, std::nullopt);
+  if (!outcome.game) fail(version, outcome.error);
+  if (!outcome.game || find(version) != nullptr) return std::nullopt;
+  context_.host.log(ControlHost::Severity::kInfo,
+                    fmt::format("build_fetched game={} version={} from={}", outcome.game->table().name,
+                                to_hex(version), context_.name_of(source_)));
+  GameList games = context_.games;
+  const auto idle = std::ranges::find_if(
+      fetched_, [&](const auto& each) { return !context_.games_in_play.contains(each); });
+  if (fetched_.size() >= kFetchedMax && idle != fetched_.end()) {
+    std::erase_if(games, [&](const auto& game) { return game->version() == *idle; });
+    fetched_.erase(idle);
+  }
+  fetched_.push_back(version);
+  games.push_back(outcome.game);
+  return games;
+}
+
+void Builds::fail(const GameVersion& version, std::string_view why) {
+  Wish& wish = wanted_[version];
+  wish.try_at = context_.now + kRetryFirst * (1 << std::min(wish.failures++, kDoublingsMax));
+  context_.host.log(ControlHost::Severity::kWarning,
+                    fmt::format("build_not_fetched version={} why={:?}", to_hex(version), why));
+}
+
+GameList Builds::with_needed(GameList games) const {
+  for (const auto& game : context_.games) {
+    const GameVersion& version = game->version();
+    const bool needed =
+        context_.games_in_play.contains(version) || std::ranges::count(fetched_, version) != 0;
+    if (needed && std::ranges::count(games, version, &Game::version) == 0) games.push_back(game);
+  }
+  return games;
+}
+
+std::vector<const Relay*> Builds::sources_of(const GameVersion& version) const {
+  const MeshView& view = *watch_.view();
+  std::vector<const Relay*> sources;
+  for (const Relay& relay : view.mesh->relays) {
+    const RelayCondition& condition = view.of(relay);
+    if (condition.up && condition.games && std::ranges::count(*condition.games, version) != 0)
+      sources.push_back(&relay);
+  }
+  std::ranges::stable_sort(sources, {}, [&](const Relay* relay) { return view.of(*relay).rtt; });
+  return sources;
+}
+
+void Builds::begin_next() {
+  std::erase_if(wanted_, [&](const auto& entry) { return find(entry.first) != nullptr; });
+  for (auto next = wanted_.begin(); next != wanted_.end() && !fetch_;) {
+    auto& [version, wish] = *next++;
+    if (context_.now < wish.try_at) continue;
+    const std::vector<const Relay*> sources = sources_of(version);
+    if (sources.empty()) {
+      wanted_.erase(GameVersion{version});
+    } else if (std::exchange(wish.renewed, false)) {
+      source_ = sources[wish.failures % sources.size()]->id;
+      fetch_.emplace(version);
+    }
+  }
+}
+
+void Builds::beat() {
+  if (!fetch_ && !loading_ && !context_.draining) begin_next();
+  if (fetch_) read_on();
+}
+
+}  // namespace tw::control
