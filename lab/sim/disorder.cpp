@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFirstDate = 1'800'000'000s;
 constexpr Duration kHoldMax = 150ms;
+constexpr Duration kEndingTime = 1500ms;
 /// Far more than all the jumps of a run's monotonic clocks.
 constexpr Duration kStepMin = 2h;
 
@@ -14,7 +15,10 @@ constexpr Duration kStepMin = 2h;
 
 Disorder::Disorder(World& world, std::uint64_t seed)
     : world_(world), dice_(seed), reorders_(dice_.chance(0.25)) {
-  for (const auto& machine : world.machines) machine->calendar_offset = kFirstDate;
+  for (const auto& machine : world.machines) {
+    machine->calendar_offset = kFirstDate;
+    machine->recording_store.extra_latency = 100ms;  // A relay gathers pieces for so long before it commits.
+  }
   if (dice_.chance(0.2)) wrong_site_ = static_cast<SiteIndex>(dice_.below(world.mesh->sites.size()));
 }
 
@@ -40,10 +44,23 @@ void Disorder::strike_within(Duration span) {
 }
 
 void Disorder::strike_at_the_end() {
-  if (!reorders_ && !wrong_site_) return;
-  strike_within(3s);
+  const bool crashes = dice_.chance(0.1);
+  if (!reorders_ && !wrong_site_ && !crashes) return;
+  strike_within(2 * kEndingTime);
   for (const auto& fixture : world_.fixtures) fixture->end();
-  world_.run_for(1500ms);
+  if (crashes) crash_at_the_save();
+  world_.run_for(kEndingTime);
+}
+
+void Disorder::crash_at_the_save() {
+  const Fixture& fixture = *world_.fixtures.front();
+  if (!fixture.is_created()) return;
+  const Instant limit = world_.timeline.now() + kEndingTime;
+  const std::size_t sites = 1 + dice_.below(2);
+  while (world_.sites_that_stored(fixture.id()) < sites && world_.timeline.now() < limit) world_.run_for(1ms);
+  for (const auto& machine : world_.machines) {
+    if (dice_.chance(0.8)) fault::crash(world_, machine->node(), dice_.between(1ms, 1s));
+  }
 }
 
 void Disorder::check_dates() {

@@ -1,5 +1,5 @@
-// Trunks that reorder, and calendars that step. Neither takes anything away, so they come on top of a seed's
-// storm, and above all at births and endings, where the order of messages matters most.
+// Faults that come on top of a seed's storm: trunks that reorder, calendars that step, and crashes at the
+// save. They strike above all at births and endings, where the order of messages and of writes matters most.
 #pragma once
 
 #include "lab/sim/faults.h"
@@ -13,13 +13,14 @@ class Disorder {
 
   /// Perhaps from now, and perhaps from later, until `span` has passed at the latest.
   void strike_within(Duration span);
-  /// Perhaps ends every match while trunks reorder.
+  /// Perhaps ends every match amid such faults.
   void strike_at_the_end();
   /// No step of a calendar may show in a result's date or a recording's age.
   void check_dates();
 
  private:
   void reorder(Duration span);
+  void crash_at_the_save();
 
   World& world_;
   lab::Dice dice_;

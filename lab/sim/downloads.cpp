@@ -11,6 +11,8 @@ namespace {
 using recording::Missing;
 
 constexpr int kDownloadsMax = 10;
+/// Standbys offer theirs late, and must not spoil a recording that was whole.
+constexpr Duration kPiecesPlacedAfter = 3s;
 
 Reply ask(World& world, Node via, Request request) {
   const auto answer = std::make_shared<std::optional<Reply>>();
@@ -22,6 +24,18 @@ Reply ask(World& world, Node via, Request request) {
 
 bool is_final(const Missing& missing) {
   return missing.why == Missing::Why::kIncomplete || missing.why == Missing::Why::kEvicted;
+}
+
+void check_recording(World& world, const Fixture& fixture) {
+  const MatchResult result = fixture.result().value();
+  std::optional<Missing> missing = Missing{};
+  for (int tries = 0; tries < kDownloadsMax && missing && !is_final(*missing); ++tries) {
+    if (tries > 0) world.run_for(1s);
+    const Machine& via = *world.machines[tries % world.machines.size()];
+    if (via.is_running()) missing = verify_recording(world, result, via.node());
+  }
+  if (missing && world.disks_replaced <= (fixture.watchdog().group_survives() ? 1U : 0U))
+    world.failures.add("recording", "{:02x} is saved, but {}", result.match.bytes[0], missing->detail);
 }
 
 }  // namespace
@@ -44,7 +58,10 @@ std::optional<Missing> verify_recording(World& world, const MatchResult& result,
   try {
     std::istringstream in{std::string(text_of(file))};
     recording::FileReader reader(in);
-    recording::replay(reader, *world.game);
+    // A download takes whole pieces, so a length that is too short costs the end only if one begins there.
+    if (recording::replay(reader, *world.game).length > cursor.length)
+      world.failures.add("recording", "that of {:02x} is said to end before its conclusion",
+                         result.match.bytes[0]);
     ++world.tally.recordings;
   } catch (const recording::ReplayError& error) {
     world.failures.add("recording", "that of {:02x} downloads, but {}", result.match.bytes[0], error.what());
@@ -54,16 +71,10 @@ std::optional<Missing> verify_recording(World& world, const MatchResult& result,
 
 void check_recordings(World& world) {
   for (const auto& fixture : world.fixtures) {
-    const std::optional<MatchResult> result = fixture->result();
-    if (!fixture->plan().record || !result) continue;
-    std::optional<Missing> missing = Missing{};
-    for (int tries = 0; tries < kDownloadsMax && missing && !is_final(*missing); ++tries) {
-      if (tries > 0) world.run_for(1s);
-      const Machine& via = *world.machines[tries % world.machines.size()];
-      if (via.is_running()) missing = verify_recording(world, *result, via.node());
-    }
-    if (missing && world.disks_replaced <= (fixture->watchdog().group_survives() ? 1U : 0U))
-      world.failures.add("recording", "{:02x} is saved, but {}", result->match.bytes[0], missing->detail);
+    if (!fixture->plan().record || !fixture->result()) continue;
+    check_recording(world, *fixture);
+    world.run_for(kPiecesPlacedAfter);
+    check_recording(world, *fixture);
   }
 }
 

@@ -74,6 +74,7 @@ Replayed replay(FileReader& file, const Game& game) {
   Tick stepped;
   const std::function<void()> count_step = [&] { ++stepped; };
   while (const std::optional<ByteView> payload = file.next()) {
+    if (!replica.ledger.outcome()) ++replayed.length;
     if (payload->empty()) continue;
     const Tick agreed = replica.ledger.sealed();
     const std::optional<std::int64_t> steps = replica.replay(game, *payload, count_step);

@@ -8,6 +8,7 @@ namespace tw::recording {
 struct Replayed {
   std::uint64_t hashes = 0;  ///< That were compared.
   MatchResult result;
+  Position length = 1;  ///< In items, up to and with the conclusion.
 };
 
 /// Steps the game through the rest of the file. Throws ReplayError unless every state has the hash that the
