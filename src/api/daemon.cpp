@@ -16,6 +16,7 @@
 #include "api/routes.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
+#include "net/interfaces.h"
 #include "net/socket_address.h"
 
 namespace tw::api {
@@ -450,7 +451,8 @@ Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
 }
 
 /// Ours and not the library's, so that a failure has a cause and a restart finds its port free.
-net::Descriptor listen_on(const Address& address) {
+net::Descriptor listen_on(Address address) {
+  address = net::bindable(address);
   const std::string what = "cannot serve the API on " + address.to_string();
   const auto local = net::SocketAddress::of(address);
   net::Descriptor listener(

@@ -144,7 +144,7 @@ class Daemon {
 };
 
 /// Throws std::runtime_error if it cannot listen.
-net::Descriptor listen_on(const Address& address);
+net::Descriptor listen_on(Address address);
 std::uint16_t port_of(const net::Descriptor& socket);
 
 /// For a body past kBodyBytesMax.

@@ -40,4 +40,10 @@ bool are_on_different_interfaces(const Address& first, const Address& second) {
   return !firsts.empty() && !seconds.empty() && std::ranges::find_first_of(firsts, seconds) == firsts.end();
 }
 
+Address bindable(const Address& address) {
+  if (address.is_v4() || !address.is_wildcard()) return address;
+  const Descriptor probe(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return probe.get() < 0 && errno == EAFNOSUPPORT ? Address::from_v4({}, address.port) : address;
+}
+
 }  // namespace tw::net

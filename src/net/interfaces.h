@@ -19,4 +19,7 @@ std::optional<Address> ip_of(const ifaddrs& entry);
 /// has on loopback, as a floating address often is, may be reached by any.
 bool are_on_different_interfaces(const Address& first, const Address& second);
 
+/// On a kernel without IPv6, [::] becomes 0.0.0.0, which is every address there.
+Address bindable(const Address& address);
+
 }  // namespace tw::net

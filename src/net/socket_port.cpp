@@ -5,6 +5,7 @@
 #include <netinet/udp.h>
 
 #include "net/descriptor.h"
+#include "net/interfaces.h"
 #include "net/socket_receiver.h"
 #include "net/socket_sender.h"
 
@@ -45,7 +46,7 @@ Descriptor open_socket(const Address& address, const SocketOptions& options) {
 class SocketPort final : public Port {
  public:
   SocketPort(const Address& bind, const SocketOptions& options)
-      : socket_(open_socket(bind, options)),
+      : socket_(open_socket(bindable(bind), options)),
         receiver_(socket_.get(), options, counters_),
         sender_(socket_.get(), options, counters_) {}
 
