@@ -55,9 +55,17 @@ Answer to_answer(const httplib::Result& result, const std::string& url) {
                          fmt::format("{} answered {}, but not as a relay does", url, answer.status));
 }
 
+struct Url {
+  bool secure = false;
+  std::string host;
+  int port = 0;
+  std::string path;
+};
+
 /// httplib's own reading of a URL takes what it does not know for a host name, IPv6 with a letter included.
-std::unique_ptr<httplib::ClientImpl> client_for(const std::string& url) {
-  static const std::regex kUrl(R"(http(s?)://(?:([A-Za-z0-9._-]+)|\[([0-9A-Fa-f:]+)\])(?::([0-9]{1,5}))?)");
+Url parse_url(const std::string& url) {
+  static const std::regex kUrl(R"(http(s?)://(?:([A-Za-z0-9._-]+)|\[([0-9A-Fa-f:]+)\])(?::([0-9]{1,5}))?)"
+                               R"(((?:/[A-Za-z0-9._~%:+=,-]+)*))");
   const auto invalid = [&] {
     return std::invalid_argument(
         fmt::format("\"{}\" is not a URL such as http://127.0.0.1:7080", without_secrets(url)));
@@ -69,8 +77,8 @@ std::unique_ptr<httplib::ClientImpl> client_for(const std::string& url) {
   const int usual_port = secure ? 443 : 80;
   const int port = parts[4].matched ? std::stoi(parts.str(4)) : usual_port;
   if (port > UINT16_MAX) throw invalid();
-  if (secure) return std::make_unique<TlsClient>(host, port);
-  return std::make_unique<httplib::ClientImpl>(host, port);
+  if (parts.str(5).ends_with("/v1")) throw std::invalid_argument("give the API's URL without /v1");
+  return {secure, host, port, parts.str(5)};
 }
 
 }  // namespace
@@ -88,7 +96,12 @@ std::string Answer::message() const {
 }
 
 Client::Client(const Settings& settings)
-    : url_(settings.url.substr(0, settings.url.find_last_not_of('/') + 1)), http_(client_for(url_)) {
+    : url_(settings.url.substr(0, settings.url.find_last_not_of('/') + 1)) {
+  const Url url = parse_url(url_);
+  prefix_ = url.path;
+  url_.replace(url_.size() - prefix_.size(), prefix_.size(), without_secrets(prefix_));
+  http_ = url.secure ? std::make_unique<TlsClient>(url.host, url.port)
+                     : std::make_unique<httplib::ClientImpl>(url.host, url.port);
   if (!std::ranges::all_of(settings.token, [](char c) { return c > ' ' && c <= '~'; })) {
     throw std::invalid_argument(
         "the token holds a space, a line break or another character that no token has");
@@ -125,7 +138,7 @@ Answer Client::result(const MatchId& match) {
 }
 
 Answer Client::get(const std::string& path) {
-  return to_answer(http_->Get(path), url_);
+  return to_answer(http_->Get(prefix_ + path), url_);
 }
 
 Answer Client::download(const std::string& path, std::ostream& out) {
@@ -133,7 +146,7 @@ Answer Client::download(const std::string& path, std::ostream& out) {
   bool success = false;
   std::string error;
   httplib::Result result = http_->Get(
-      path,
+      prefix_ + path,
       [&](const httplib::Response& head) {
         success = head.status == 200;
         return true;
@@ -149,7 +162,7 @@ Answer Client::download(const std::string& path, std::ostream& out) {
 }
 
 Answer Client::post(const std::string& path, const std::string& body) {
-  return to_answer(http_->Post(path, body, "application/json"), url_);
+  return to_answer(http_->Post(prefix_ + path, body, "application/json"), url_);
 }
 
 }  // namespace tw::api

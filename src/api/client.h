@@ -35,7 +35,7 @@ struct Answer {
 class Client {
  public:
   struct Settings {
-    std::string url;  ///< "http://127.0.0.1:7080"
+    std::string url;  ///< "http://127.0.0.1:7080", or "https://example.net/relays" behind a proxy.
     std::string token;
     Duration timeout = 15s;         ///< For each of connecting, sending and waiting.
     std::filesystem::path ca_file;  ///< Whom to trust for https. The system's list if empty.
@@ -64,7 +64,8 @@ class Client {
   Answer post(const std::string& path, const std::string& body = "");
 
  private:
-  std::string url_;
+  std::string url_;     ///< For messages.
+  std::string prefix_;  ///< Of every path.
   std::unique_ptr<httplib::ClientImpl> http_;
 };
 

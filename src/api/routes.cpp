@@ -220,6 +220,12 @@ constexpr std::array kRoutes{
 /// The console's files are the same in every copy of the program, and hold nothing about a mesh.
 constexpr Route kConsoleRoute{"GET", "the console", std::nullopt, console};
 
+/// HAProxy checks health with OPTIONS, and goes by the status.
+bool takes_method(const Route& route, std::string_view method) {
+  return method == route.method || (method == "HEAD" && route.method == "GET") ||
+         (method == "OPTIONS" && (route.handle == health || route.handle == readiness));
+}
+
 const Route* find_route(const std::string& path) {
   if (find_page(console_files(), path) != nullptr) return &kConsoleRoute;
   std::string pattern = path;
@@ -265,7 +271,7 @@ std::optional<HttpResponse> screen(const HttpRequest& request, const Context& co
                                                     : "the bearer token is not one of the mesh file's";
     return with_header(error_response(kUnauthorized, why), "WWW-Authenticate", "Bearer");
   }
-  if (request.method != route->method && !(request.method == "HEAD" && route->method == "GET")) {
+  if (!takes_method(*route, request.method)) {
     return with_header(
         error_response(kMethodNotAllowed, fmt::format("{} takes {}", route->path, route->method)), "Allow",
         std::string(route->method));

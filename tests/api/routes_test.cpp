@@ -137,6 +137,14 @@ TEST(Routes, GivesEachReplyItsStatus) {
   EXPECT_EQ(gist(respond(result, reply::Unavailable{})), "503 unavailable");
 }
 
+TEST(Routes, AnswersOptionsOnlyAsAHealthCheck) {
+  EXPECT_EQ(respond(call("OPTIONS", "/healthz", "")).status, 200);
+  EXPECT_EQ(respond(call("OPTIONS", "/readyz", ""), reply::Status{.ready = true}).status, 200);
+  EXPECT_EQ(respond(call("OPTIONS", "/readyz", ""), reply::Status{}).status, 503);
+  for (const char* const path : {"/", "/v1/status", "/v1/drain"})
+    EXPECT_EQ(respond(call("OPTIONS", path)).status, 405) << path;
+}
+
 TEST(Routes, IsReadyOnlyBetweenStartingAndDraining) {
   EXPECT_EQ(respond(call("GET", "/readyz"), reply::Status{}).status, 503);
   EXPECT_EQ(respond(call("GET", "/readyz"), reply::Status{.ready = true}).status, 200);

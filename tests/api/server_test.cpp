@@ -263,6 +263,20 @@ TEST(Client, TakesEveryNameThatAMeshFileMayHave) {
   EXPECT_NO_THROW(Client({.url = "http://relay_a-1.mesh.:7080"}));
 }
 
+TEST_F(ServerTest, PassesHaproxysDefaultCheck) {
+  start();
+  EXPECT_THAT(exchange("OPTIONS /readyz HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(ServerTest, IsAskedUnderThePathOfTheClientsUrl) {
+  start();
+  Client proxied({.url = fmt::format("http://127.0.0.1:{}/eu/mesh/", server_->port()), .token = kOperator});
+  std::ostringstream file;
+  EXPECT_THAT(proxied.status().message(), HasSubstr("/eu/mesh/v1/status"));
+  EXPECT_THAT(proxied.drain().message(), HasSubstr("/eu/mesh/v1/drain"));
+  EXPECT_THAT(proxied.download("/metrics", file).message(), HasSubstr("/eu/mesh/metrics"));
+}
+
 TEST(Client, RefusesWhatHttpCannotCarry) {
   EXPECT_THROW(Client({.url = "127.0.0.1:7080"}), std::invalid_argument);
   EXPECT_THROW(Client({.url = "http://127.0.0.1:7080/v1"}), std::invalid_argument);
