@@ -20,7 +20,20 @@ F20 was not caused by seating a second relay, but by then counting relays: nobod
 | Tickets wait for the third seat. | Otherwise every birth would be a pair for a moment. |
 | A match that may have only two sites keeps two seats. | That is its documented size, which admission books. It could have three by the same rule. |
 
-**Cost.** A seat that was only cut off is now dropped for the second relay. If two of those three then go before the cut heals, the match is lost, where it might have stood still until then. That needs a site, or two relays, to go during a partition. An old story did just that, with a drain and a crash. What is gained is the death of any one relay during any outage of a site.
+**Cost.** A seat that was only cut off is now dropped for the second relay. If two of those three then go before the cut heals, the match is lost, where it might have stood still until then. That needs a site, or two relays, to go during a partition. What is gained is the death of any one relay during any outage of a site.
+
+## A drain during a partition
+
+`ANeededSeat.HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted` paid that cost with a single crash. c1 was cut off, and b1 took its seat. b2 drained, and was let go since a1 and b1 were a majority. Then a1 crashed.
+b1 and c1 both lived and held the log, but c1 had no vote. At first I changed the story's timing, which hid the loss.
+
+| Option | |
+|---|---|
+| Give a second relay only the seats of the known dead | A site's outage is silent, so nearly all the gain would go. |
+| Hold the drain until the cut heals | No relay could restart during a site's outage. |
+| **The dropped seat takes the leaver's place** | Built. At worst it is dead, as the leaver would have been. The model's `ANY_CHANGE` already lets a former member return. |
+
+Only the authority that dropped the seat remembers it, so after a takeover or a handoff the leaver goes as before.
 
 ## The pairs' rules
 

@@ -350,6 +350,10 @@ void Leader::recruit(SeatId id, Instant now) {
   standby.peer->want(now);
 }
 
+void Leader::recall(SeatId id, Instant now) {
+  add_standby(id, now).presumed = log_.last();
+}
+
 void Leader::drop_recruit(SeatId id, Instant now) {
   TW_CHECK(!log_.seating().has(id));
   std::erase_if(standbys_, [&](const Standby& standby) { return standby.id == id; });

@@ -92,6 +92,8 @@ class Leader {
   [[nodiscard]] bool is_proven_fit(const Standby& standby) const;
 
   void recruit(SeatId id, Instant now);
+  /// For a former member that may have kept its log, and is about to be seated again.
+  void recall(SeatId id, Instant now);
   void drop_recruit(SeatId id, Instant now);
   [[nodiscard]] bool may_change_seats() const {
     return established() && log_.seating().revision <= log_.committed();

@@ -126,10 +126,12 @@ void Membership::review(const Moment& moment) {
   const auto sound = static_cast<std::size_t>(std::ranges::count_if(standbys, [&](const Standby& standby) {
     return standby.is_member() && standby.answered && is_well(standby);
   }));
-  const bool settled = leader_.may_change_seats() && !seating().is_joint();
-  if (settled && placing(now).standbys.size() == sound) release_leavers(now);
+  const auto is_settled = [&] { return leader_.may_change_seats() && !seating().is_joint(); };
+  if (is_settled() && placing(now).standbys.size() == sound) release_leavers(now);
+  const bool settled = is_settled();
   whole_ = (whole_ || settled) && is_at_full_strength();
-  busy_ = !settled || !std::ranges::all_of(standbys, &Standby::is_member);
+  if (whole_) unheard_ = {};
+  busy_ = !settled || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
 }
 
 /// While our own link is congested a slow member is waited for: another would be no quicker, and its snapshot
@@ -246,9 +248,23 @@ void Membership::release_leavers(Instant now) {
     const auto stays_afar = [&](SeatId seat) { return is_afar(seat) && stays(seat); };
     const bool keeps_two_sites = !is_afar(leaver.id) || std::ranges::any_of(seating().seats, stays_afar);
     if (!seating().is_quorum(stays) || !keeps_two_sites) continue;
+    if (!released && recall_in_place_of(leaver.id, now)) return;
     if (!released) released_.push_back(leaver.id);
     context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
   }
+}
+
+/// A seat that may only be cut off is worth more than one that is sure to go.
+bool Membership::recall_in_place_of(SeatId leaver, Instant now) {
+  const SeatId dropped = std::exchange(unheard_, {});
+  const auto is_on_its_relay = [&](const Standby& standby) { return standby.id.relay == dropped.relay; };
+  if (dropped == SeatId{} || std::ranges::any_of(leader_.standbys(), is_on_its_relay)) return false;
+  std::vector<SeatId> seats = seating().seats;
+  std::erase(seats, leaver);
+  seats.push_back(dropped);
+  leader_.recall(dropped, now);
+  leader_.change_seats(seats, now);
+  return true;
 }
 
 /// The other seat of a pair may be dead. A third makes a quorum without it.
@@ -380,8 +396,14 @@ void Membership::begin_change(Instant now) {
 }
 
 void Membership::finish_change(Instant now) {
-  if (Seating::is_in(seating().seats, group_.self()))
+  if (Seating::is_in(seating().seats, group_.self())) {
+    for (const Standby& standby : leader_.standbys()) {
+      const bool goes = standby.is_member() && !Seating::is_in(seating().seats, standby.id);
+      if (goes && !is_heard(standby) && !Seating::is_in(released_, standby.id) && !group_.is_dead(standby.id))
+        unheard_ = standby.id;
+    }
     return leader_.change_seats(std::vector(seating().seats), now, benched_);
+  }
   // Our own seat is the one to go, which only the heir can see to. If the handoff does not come, we stay.
   if (destination_.relay != kNoRelay && lost_.empty()) return;
   destination_ = {};

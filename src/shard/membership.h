@@ -105,6 +105,7 @@ class Membership {
   void seek_relief(Instant now);
   void notice_losses(Instant now);
   void release_leavers(Instant now);
+  [[nodiscard]] bool recall_in_place_of(SeatId leaver, Instant now);
   void seek_a_third(Instant now);
   void reinforce(Instant now);
   void bench(SeatId silent, Instant now);
@@ -134,6 +135,7 @@ class Membership {
   Instant recruited_;
   Instant awaiting_until_ = kLongAgo;
   SeatId benched_;  ///< It was replaced while it was awaited, and may come back.
+  SeatId unheard_;  ///< It was dropped while silent, and the group has not been whole since.
   std::vector<RelayId> staying_;
   std::vector<RelayId> avoiding_;
 };

@@ -4,7 +4,8 @@
 namespace tw::sim {
 namespace {
 
-TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
+/// A standby drains `drain_after` the other has been cut off.
+void expect_a_sleeper_to_hold_up_its_drain(Duration drain_after, Duration restart_after) {
   Layout layout = prop_region({.tick_rate = 20}, 3);
   layout.sites[1].relays = 2;
   Stage stage(layout);
@@ -16,7 +17,8 @@ TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
   const Node newcomer = replaced == 1 ? 2 : 1;
 
   fault::isolate(stage, kSleeper, 8s);
-  fault::drain(stage, replaced, 6s);  // Any sooner, and it would come back to take the sleeper's seat.
+  stage.run_for(drain_after);
+  fault::drain(stage, replaced, restart_after);
   stage.run_for(6s);
   ASSERT_THAT(stage.roll(match).newest().seats, testing::Contains(stage.mesh->relays[newcomer].id));
   fault::isolate(stage, newcomer, 40s);
@@ -28,6 +30,14 @@ TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
   stage.run_for(5s);
   EXPECT_TRUE(stage.saves(0, match));
   EXPECT_TRUE(stage.run_until([&] { return !stage.machines[kSleeper]->is_running(); }, 30s));
+}
+
+TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
+  expect_a_sleeper_to_hold_up_its_drain(1s, 1s);
+}
+
+TEST(ANeededSeat, HoldsUpADrainThoughItsFellowLeftJustAsItWasCutOff) {
+  expect_a_sleeper_to_hold_up_its_drain(0s, 6s);
 }
 
 TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
