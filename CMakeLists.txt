@@ -36,6 +36,8 @@ add_subdirectory(src/api)
 add_subdirectory(src/store)
 add_subdirectory(src/net)
 add_subdirectory(src/game_host)
+add_subdirectory(src/websocket)
+add_subdirectory(src/gateway)
 add_subdirectory(src/relay)
 add_subdirectory(src/cli)
 

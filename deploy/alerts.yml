@@ -114,6 +114,16 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The kernel of {{ $labels.instance }} is dropping datagrams"}
 
+      - alert: TidewaterGatewayFull
+        expr: tidewater_gateway_busy_ratio > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The gateway of {{ $labels.instance }} is near to refusing clients"}
+      - alert: TidewaterGatewayCertificateExpires
+        expr: (tidewater_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 2 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Browsers will soon refuse the gateway of {{ $labels.instance }}"}
+
       - alert: TidewaterXdpRefused
         expr: tidewater_xdp_refused == 1
         for: 5m

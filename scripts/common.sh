@@ -35,6 +35,20 @@ install_web_tools() {
   [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund --ignore-scripts
 }
 
+# Puts Emscripten on PATH, after installing it if there is none.
+use_emscripten() {
+  local folder=$PWD/build-web/emscripten
+  ! command -v emcc >/dev/null || return 0
+  if [[ ! -x $folder/bin/emcc ]]; then
+    if ! command -v micromamba >/dev/null; then
+      echo "The client for browsers needs Emscripten 4 on PATH, or micromamba to install it with." >&2
+      return 1
+    fi
+    micromamba create --yes --quiet --prefix "$folder" --channel conda-forge emscripten=4.0.9
+  fi
+  PATH=$PATH:$folder/bin # Last, since it has a native compiler too.
+}
+
 # How many compilers to run at once: $JOBS, or one a core as far as there is 1 GiB free for each.
 job_count() {
   local cores free_gib

@@ -1,7 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(http_server REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd gnutls)
 pkg_check_modules(http_client REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib openssl)
-tidewater_component(api tw_config tw_control tw_game tw_net tw_protocol tw_recording tw_spectate
+tidewater_component(api tw_config tw_control tw_game tw_gateway tw_net tw_protocol tw_recording tw_spectate
   nlohmann_json::nlohmann_json PkgConfig::http_server PkgConfig::http_client)
 target_compile_definitions(tw_api PUBLIC TIDEWATER_VERSION="${PROJECT_VERSION}")
 tidewater_embed_web(tw_api tw::api console_files console shared)

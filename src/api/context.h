@@ -10,6 +10,7 @@
 #include "api/certificate.h"
 #include "config/mesh_file.h"
 #include "game/game.h"
+#include "gateway/figures.h"
 #include "net/port.h"
 
 namespace tw::api {
@@ -58,6 +59,8 @@ struct Context {
   std::vector<std::string> unresolved_names{};  ///< Its DNS names whose last look-up failed.
   /// Which relays are well, and the ports that they really have. Tickets go by it.
   std::function<std::shared_ptr<const MeshView>()> view{};
+  std::function<gateway::Figures()> gateway = [] { return gateway::Figures{}; };
+  std::shared_ptr<const Certificate> gateway_certificate{};
 };
 
 }  // namespace tw::api

@@ -90,8 +90,9 @@ void read_players(const JsonObject& match, const Context& context, Creation& cre
          .team = static_cast<std::uint8_t>(player.integer("team", TW_PLAYERS_MAX - 1).value_or(0)),
          .setup = player.blob("setup", TW_PLAYER_SETUP_BYTES_MAX),
          .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
+    creation.near.push_back(nearest_first(creation.request.players.back().rtt_ms));
     if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect))) {
-      wish->near = nearest_first(creation.request.players.back().rtt_ms);
+      wish->near = creation.near.back();
       creation.request.entry_sites.insert(control::first_entry_site(*wish, *context.view()));
     }
   }

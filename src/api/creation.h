@@ -14,6 +14,7 @@ struct Creation {
   std::shared_ptr<const Game> game;
   std::set<std::string> ignored_sites;
   std::vector<std::optional<control::EntryWish>> entries;  ///< For each player.
+  std::vector<std::vector<std::string>> near{};            ///< Each player's sites, the nearest first.
 };
 
 /// Throws BadRequest. `entropy` makes the seed if the body has none.

@@ -58,6 +58,26 @@ void put_identity(Exposition& out, const reply::Status& status, const GameList& 
   for (const std::string& game : labels) out.sample(game, 1);
 }
 
+void put_gateway(Exposition& out, const Context& context) {
+  const gateway::Figures figures = context.gateway();
+  const auto count = [&](std::string_view name, std::string_view help, std::uint64_t value) {
+    out.family(name, "counter", help);
+    out.sample("", value);
+  };
+  out.gauge("gateway_tunnels", "Connections of clients that hold a ticket.", figures.tunnels);
+  out.gauge("gateway_pending", "Connections that no relay has answered yet.", figures.pending);
+  out.gauge("gateway_busy_ratio", "The share of its time that the busiest gateway thread works.",
+            figures.busy);
+  count("gateway_refused_total", "Connections refused for their origin, or for lack of room.",
+        figures.refused);
+  count("gateway_failed_handshakes_total", "Connections that ended before asking for a tunnel.",
+        figures.failed_handshakes);
+  count("gateway_skipped_datagrams_total", "Datagrams that a client's line had no room for.",
+        figures.skipped_datagrams);
+  out.gauge("gateway_certificate_expiry_timestamp_seconds", "When the gateway's certificate expires, or 0.",
+            context.gateway_certificate ? context.gateway_certificate->facts().expires_s : 0);
+}
+
 void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("uptime_seconds", "Since the process started.", to_seconds(status.uptime));
   out.gauge("ready", "1 once it has heard from the mesh.", status.ready);
@@ -202,6 +222,7 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   put_state(out, status);
   put_recordings(out, status.recordings);
   put_process(out);
+  put_gateway(out, context);
   out.family("mesh_file_info", "gauge", "The mesh file that is in force.");
   out.sample(fmt::format(R"({{fingerprint="{}"}})", context.mesh_file), 1);
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/entries.h"
+#include "api/ticket_gateways.h"
 
 namespace tw::api {
 namespace {
@@ -61,12 +62,14 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
       request::Order{match, std::move(order)},
       [echo = std::move(echo), issues_ticket, entries = std::move(entries)](const reply::Applied& applied,
                                                                             const Context& context) {
+        const std::shared_ptr<const MeshView> view = context.view();
         Json reply_body = echo;
         reply_body["tick"] = applied.tick.value;
         if (issues_ticket)
           reply_body["ticket"] =
-              applied.ticket ? Json(ticket_to_text(with_entries(*applied.ticket, entries, *context.view())))
-                             : Json();
+              applied.ticket
+                  ? Json(ticket_to_text(with_gateways(with_entries(*applied.ticket, entries, *view), *view)))
+                  : Json();
         return json_response(200, reply_body);
       },
       [](const reply::Refused& refused, const Context&) { return refusal(refused); },

@@ -17,6 +17,7 @@
 #include "api/recording_route.h"
 #include "api/relay_json.h"
 #include "api/spectator_route.h"
+#include "api/ticket_gateways.h"
 #include "net/progress.h"
 
 namespace tw::api {
@@ -74,12 +75,15 @@ Outcome create(const Call& call) {
     return forbidden("pin", Scope::kOperate);
   }
   Json echo = echo_json(creation);
-  return ask(std::move(creation.request), [echo = std::move(echo), entries = std::move(creation.entries)](
-                                              reply::Created created, const Context& context) {
-    for (Ticket& ticket : created.tickets)
-      ticket = with_entries(ticket, entries.at(ticket.player), *context.view());
-    return json_response(201, created_json(created, echo));
-  });
+  return ask(std::move(creation.request),
+             [echo = std::move(echo), entries = std::move(creation.entries), near = std::move(creation.near)](
+                 reply::Created created, const Context& context) {
+               const std::shared_ptr<const MeshView> view = context.view();
+               for (Ticket& ticket : created.tickets)
+                 ticket = with_gateways(with_entries(ticket, entries.at(ticket.player), *view), *view,
+                                        near.at(ticket.player));
+               return json_response(201, created_json(created, echo));
+             });
 }
 
 Outcome look_up(const Call& call) {
@@ -112,8 +116,8 @@ Outcome read_recording(const Call& call) {
 
 Outcome ping_ticket(const Call& call) {
   refuse_keys(call);
-  return ask(request::PingTicket{}, [](const reply::PingTicket& ping, const Context&) {
-    return json_response(201, {{"ticket", ticket_to_text(ping.ticket)}});
+  return ask(request::PingTicket{}, [](const reply::PingTicket& ping, const Context& context) {
+    return json_response(201, {{"ticket", ticket_to_text(with_gateways(ping.ticket, *context.view()))}});
   });
 }
 

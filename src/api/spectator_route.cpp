@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/json_reader.h"
+#include "api/ticket_gateways.h"
 #include "spectate/tickets.h"
 
 namespace tw::api {
@@ -30,7 +31,8 @@ Wish read_wish(const Call& call) {
   return wish;
 }
 
-HttpResponse issue(Wish wish, const report::Details::Live& live, const Mesh& mesh) {
+HttpResponse issue(Wish wish, const report::Details::Live& live, const MeshView& view) {
+  const Mesh& mesh = *view.mesh;
   const tw_audience audience = wish.grant.audience;
   if (audience.scope == TW_SCOPE_PLAYER && audience.index >= live.players.size()) {
     return error_response(
@@ -46,7 +48,8 @@ HttpResponse issue(Wish wish, const report::Details::Live& live, const Mesh& mes
   const Whereabouts& where = live.whereabouts;
   Json tickets = Json::array();
   for (; tickets.size() < wish.count; ++wish.grant.serial)
-    tickets.push_back(ticket_to_text(spectate::issue_ticket(mesh, where.match, wish.grant, where.seats)));
+    tickets.push_back(ticket_to_text(
+        with_gateways(spectate::issue_ticket(mesh, where.match, wish.grant, where.seats), view)));
   return json_response(201, {{"match", to_string(where.match)}, {"tickets", std::move(tickets)}});
 }
 
@@ -56,7 +59,7 @@ Outcome spectator_tickets(const Call& call) {
   return ask(
       request::LookUp{match_of(call)},
       [wish = read_wish(call)](const reply::Live& live, const Context& context) {
-        return issue(wish, live.details, *context.view()->mesh);
+        return issue(wish, live.details, *context.view());
       },
       [](const reply::Saved& /*saved*/, const Context& /*context*/) {
         return error_response(kMatchOver, "the match is over");

@@ -193,11 +193,12 @@ class Reader {
     return value;
   }
 
-  ByteView raw(std::size_t count) {
-    if (count > in_.size()) [[unlikely]] {
+  ByteView raw(std::uint64_t wanted) {
+    if (wanted > in_.size()) [[unlikely]] {
       require(false);
       return {};
     }
+    const auto count = static_cast<std::size_t>(wanted);
     return std::exchange(in_, in_.subspan(count)).first(count);
   }
 

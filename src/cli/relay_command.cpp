@@ -13,6 +13,7 @@
 #include "cli/exposure.h"
 #include "cli/games.h"
 #include "config/resolver.h"
+#include "gateway/gateway.h"
 #include "net/clock.h"
 #include "relay/relay.h"
 #include "relay/watcher.h"
@@ -130,6 +131,7 @@ class RunningRelay {
         hosted_(context_.games),
         relay_(settings_of(*file_.find(name_), watcher), std::make_shared<const Mesh>(context_.mesh),
                hosted_),
+        gateway_(open_gateway()),
         server_(file_.find(name_)->api, std::make_shared<const api::Context>(context_),
                 [this](Request request, auto done) {
                   if (std::holds_alternative<request::Status>(request)) status_asked_at_ = net::now();
@@ -179,6 +181,19 @@ class RunningRelay {
     return status != nullptr && status->draining;
   }
 
+  [[nodiscard]] gateway::Terms gateway_terms() const {
+    const std::shared_ptr<const api::Certificate>& certificate = context_.gateway_certificate;
+    return {certificate ? gateway::Credentials(certificate, certificate->credentials()) : nullptr,
+            file_.origins};
+  }
+
+  std::unique_ptr<gateway::Gateway> open_gateway() {
+    const RelayEntry& self = *file_.find(name_);
+    if (!self.gateway) return nullptr;
+    return std::make_unique<gateway::Gateway>(
+        gateway::Settings{self.gateway->bind, self.bind, self.threads, context_.view}, gateway_terms());
+  }
+
   void publish() {
     context_.unresolved_names = resolver_.failing();
     server_.use(std::make_shared<const api::Context>(context_));
@@ -212,15 +227,20 @@ class RunningRelay {
     for (const std::string& exposure : exposures_of(file, path_))
       spdlog::warn("mesh_file_exposed cause={}", api::to_text(exposure));
     const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
-    return {.keyring = api::Keyring(file),
-            .mesh = std::move(mesh),
-            .games = load_games(file),
-            .run = run_,
-            .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
-            .network = [this] { return network_of(relay_.io()); },
-            .places = file.places,
-            .mesh_file = file.fingerprint(),
-            .view = [this] { return relay_.view(); }};
+    api::Context context{.keyring = api::Keyring(file),
+                         .mesh = std::move(mesh),
+                         .games = load_games(file),
+                         .run = run_,
+                         .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
+                         .network = [this] { return network_of(relay_.io()); },
+                         .places = file.places,
+                         .mesh_file = file.fingerprint(),
+                         .view = [this] { return relay_.view(); }};
+    if (const std::optional<GatewayEntry>& gateway = file.find(name_)->gateway) {
+      context.gateway = [this] { return gateway_->figures(); };
+      if (gateway->tls) context.gateway_certificate = std::make_shared<const api::Certificate>(*gateway->tls);
+    }
+    return context;
   }
 
   std::future<void> start_reload() {
@@ -265,6 +285,7 @@ class RunningRelay {
     file_ = std::move(file);
     context_ = std::move(context);
     hosted_ = std::move(hosted);
+    if (gateway_) gateway_->use(gateway_terms());
     resolver_.follow(file_);
   }
 
@@ -277,6 +298,7 @@ class RunningRelay {
   GameList hosted_;
   std::atomic<Instant> status_asked_at_ = kLongAgo;
   RelayProcess relay_;
+  std::unique_ptr<gateway::Gateway> gateway_;
   api::Server server_;
 };
 

@@ -37,6 +37,7 @@ std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesyst
   for (const ScopedToken& entry : tokens) files.insert(entry.file);
   for (const RelayEntry& relay : relays) {
     if (relay.tls) files.insert(relay.tls->key);
+    if (relay.gateway && relay.gateway->tls) files.insert(relay.gateway->tls->key);
   }
   if (files.erase(std::filesystem::path()) != 0) files.insert(own);
   return files;
@@ -59,6 +60,7 @@ Mesh MeshFile::mesh() const {
                            .entry = entry.entry,
                            .is_private = entry.is_private,
                            .by_name = !entry.address_name.empty()});
+    if (entry.gateway) mesh.relays.back().gateway = entry.gateway->url();
     mesh.sites[mesh.relays.back().site].holds_seats |= !entry.entry;
   }
   std::ranges::sort(mesh.relays, {}, &Relay::id);
@@ -79,6 +81,7 @@ std::string MeshFile::fingerprint() const {
     const RelayEntry& entry = *std::ranges::find(relays, relay.id, &RelayEntry::id);
     if (!entry.address_name.empty() || !entry.trunk_name.empty())
       chain = derive(chain, "names", entry.address_name, entry.trunk_name);
+    if (entry.gateway) chain = derive(chain, "gateway", relay.gateway, origins);
   }
   return to_hex(ByteView{chain}.first(8));
 }
@@ -104,6 +107,11 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
   if (before->entry != after->entry) return "entry";
   if (before->api != after->api) return "api";
   if (before->tls.has_value() != after->tls.has_value()) return "tls_certificate";
+  if (before->gateway.has_value() != after->gateway.has_value()) return "gateway";
+  if (before->gateway && after->gateway) {
+    if (before->gateway->bind != after->gateway->bind) return "gateway_bind";
+    if (before->gateway->tls.has_value() != after->gateway->tls.has_value()) return "gateway_certificate";
+  }
   if (before->data != after->data) return "data";
   if (before->recordings_mib != after->recordings_mib) return "recordings_mib";
   if (before->egress_mbit_s != after->egress_mbit_s) return "egress_mbit_s";

@@ -54,6 +54,17 @@ struct Place {
   bool operator==(const Place&) const = default;
 };
 
+/// Where a relay takes players who cannot use UDP.
+struct GatewayEntry {
+  std::string address;  ///< "HOST:PORT", as players reach it.
+  Address bind;
+  std::optional<TlsFiles> tls;  ///< Only a gateway on loopback may do without.
+
+  bool operator==(const GatewayEntry&) const = default;
+
+  [[nodiscard]] std::string url() const { return (tls ? "wss://" : "ws://") + address; }
+};
+
 struct RelayEntry {
   RelayId id{};
   std::string name;
@@ -77,6 +88,7 @@ struct RelayEntry {
   std::string address_name{};
   std::string trunk_name{};
   std::string api_name{};
+  std::optional<GatewayEntry> gateway{};
 
   bool operator==(const RelayEntry&) const = default;
 
@@ -103,6 +115,7 @@ struct MeshFile {
   std::filesystem::path secret_file{};
   std::filesystem::path other_secret_file{};
   std::filesystem::path token_file{};
+  std::vector<std::string> origins{};  ///< Of the pages that may use gateways. None means any.
 
   bool operator==(const MeshFile&) const = default;
 

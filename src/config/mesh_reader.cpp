@@ -120,6 +120,44 @@ void read_api(const TomlTable& table, RelayEntry& relay) {
   }
 }
 
+std::optional<GatewayEntry> read_gateway(const TomlTable& table, const RelayEntry& relay) {
+  if (!table.has("gateway")) {
+    for (const std::string_view key : {"gateway_bind", "gateway_certificate", "gateway_key"}) {
+      if (table.has(key)) table.fail(key, "is only for a relay with a `gateway`");
+    }
+    return std::nullopt;
+  }
+  if (relay.is_private) table.fail("gateway", "would reveal a private relay; give it to an entry relay");
+  const Endpoint reached = read_destination(table, "gateway", 1);
+  GatewayEntry gateway{.address = address_text(reached.address, reached.name),
+                       .bind = table.has("gateway_bind") ? read_address(table, "gateway_bind", 1)
+                                                         : reached.listening_address()};
+  if (table.has("gateway_certificate") || table.has("gateway_key")) {
+    gateway.tls =
+        TlsFiles{.certificate = table.path("gateway_certificate"), .key = table.path("gateway_key")};
+  } else if (!is_loopback(reached.listening_address())) {
+    table.fail("gateway", "is not loopback, so browsers need TLS; set gateway_certificate and gateway_key");
+  }
+  return gateway;
+}
+
+/// Only the form in which browsers send them, since any other would never match.
+std::vector<std::string> read_origins(const TomlTable& top) {
+  if (!top.has("origins")) return {};
+  const auto is_origin = [](std::string_view text) {
+    const std::size_t scheme_end = text.find("://");
+    return scheme_end != std::string_view::npos && scheme_end > 0 && text.size() > scheme_end + 3 &&
+           std::ranges::count(text, '/') == 2 &&
+           text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_.:[]/") == std::string_view::npos;
+  };
+  std::vector<std::string> origins = top.texts("origins");
+  if (origins.empty() || !std::ranges::all_of(origins, is_origin)) {
+    top.fail("origins", R"(must list one or more like "https://play.example.net", in lower case and with )"
+                        "no path or wildcard; leave it out to admit any page");
+  }
+  return origins;
+}
+
 std::string read_xdp_interface(const TomlTable& table) {
   if (table.choice("io", {"sockets", "xdp"}, 0) == 0) {
     if (table.has("interface")) table.fail("interface", R"(is only for io = "xdp")");
@@ -167,9 +205,29 @@ void read_addresses(const TomlTable& table, RelayEntry& relay) {
 }
 
 RelayEntry read_relay(const TomlTable& table) {
-  table.allow_only({"id", "name", "site", "threads", "cpus", "address", "trunk_address", "bind", "api",
-                    "api_plain_http", "tls_certificate", "tls_key", "data", "recordings_mib", "egress_mbit_s",
-                    "io", "interface", "entry", "trunk_bind"});
+  table.allow_only({"id",
+                    "name",
+                    "site",
+                    "threads",
+                    "cpus",
+                    "address",
+                    "trunk_address",
+                    "bind",
+                    "api",
+                    "api_plain_http",
+                    "tls_certificate",
+                    "tls_key",
+                    "data",
+                    "recordings_mib",
+                    "egress_mbit_s",
+                    "io",
+                    "interface",
+                    "entry",
+                    "trunk_bind",
+                    "gateway",
+                    "gateway_bind",
+                    "gateway_certificate",
+                    "gateway_key"});
   RelayEntry relay{.id = static_cast<RelayId>(table.integer("id", 1, 65535)),
                    .name = read_name(table, "name"),
                    .site = read_name(table, "site"),
@@ -178,6 +236,7 @@ RelayEntry read_relay(const TomlTable& table) {
   relay.entry = table.flag("entry", false);
   read_addresses(table, relay);
   read_api(table, relay);
+  relay.gateway = read_gateway(table, relay);
   relay.data = table.path("data", "data/" + relay.name).lexically_normal();
   relay.recordings_mib = static_cast<std::uint32_t>(
       table.integer("recordings_mib", 0, kRecordingsMibMax, kRecordingsMibDefault));
@@ -193,6 +252,7 @@ class Claims {
     const unsigned ports = relay.threads + 1U;
     ids_.claim(relay.id, table, "id");
     names_.claim(relay.name, table, "name");
+    if (relay.gateway) gateways_.claim(relay.gateway->address, table, "gateway");
     destinations_.claim({relay.address, relay.address_name}, ports, table,
                         relay.is_private ? "trunk_address" : "address");
     if (relay.has_own_trunk_address()) {
@@ -209,6 +269,7 @@ class Claims {
  private:
   Unique<RelayId> ids_;
   Unique<std::string> names_;
+  Unique<std::string> gateways_;
   PortRanges destinations_;
   PortRanges binds_;
   Unique<Address> apis_;
@@ -257,7 +318,7 @@ MeshFile read_mesh(const TomlTable& top) {
   }
   top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
                   "token_file", "tokens", "seats", "retention_days", "expired_through", "games", "sites",
-                  "relays"});
+                  "relays", "origins"});
   MeshFile file;
   read_secrets(top, file);
   read_tokens(top, file);
@@ -272,6 +333,7 @@ MeshFile read_mesh(const TomlTable& top) {
     table.allow_only({"path", "options"});
     file.games.push_back({.path = table.path("path"), .options = table.text("options", "")});
   }
+  file.origins = read_origins(top);
   read_sites_and_relays(top, file);
   return file;
 }

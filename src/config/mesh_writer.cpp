@@ -57,6 +57,14 @@ void put_relay(TomlText& out, const RelayEntry& relay) {
     out.put("tls_certificate", relay.tls->certificate.string());
     out.put("tls_key", relay.tls->key.string());
   }
+  if (const std::optional<GatewayEntry>& gateway = relay.gateway) {
+    out.put("gateway", gateway->address);
+    out.put("gateway_bind", gateway->bind.to_string());
+    if (gateway->tls) {
+      out.put("gateway_certificate", gateway->tls->certificate.string());
+      out.put("gateway_key", gateway->tls->key.string());
+    }
+  }
   if (!relay.data.empty()) out.put("data", relay.data.string());
   if (relay.recordings_mib != kRecordingsMibDefault)
     out.put("recordings_mib", std::int64_t{relay.recordings_mib});
@@ -86,6 +94,7 @@ std::string to_toml(const MeshFile& file) {
   out.put("seats", std::int64_t{file.seats});
   if (file.retention_days) out.line(fmt::format("retention_days = {}", *file.retention_days));
   if (file.expired_through != 0) out.line(fmt::format("expired_through = {}", file.expired_through));
+  if (!file.origins.empty()) out.line(fmt::format(R"(origins = ["{}"])", fmt::join(file.origins, R"(", ")")));
   for (const ScopedToken& token : file.tokens) {
     out.begin("tokens");
     out.put("name", token.name);

@@ -43,6 +43,7 @@ struct Relay {
   bool entry = false;        ///< It is only a way in for players: it holds no seat and is no home.
   bool is_private = false;   ///< Players cannot reach it, and are never told its address.
   bool by_name = false;      ///< `address` is a DNS name's, so the relay can move with no edit of the file.
+  std::string gateway{};     ///< Its URL for players without UDP, or empty.
 
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const { return port_for_lane(match.lane()); }

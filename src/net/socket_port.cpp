@@ -33,6 +33,7 @@ Descriptor open_socket(const Address& address, const SocketOptions& options) {
             what);
   }
   checked(set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1), what);
+  if (options.shares_port) checked(set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1), what);
   if (options.coalesce) checked(set_option(fd, IPPROTO_UDP, UDP_GRO, 1), what);
   for (const auto& [forced, capped] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
     if (set_option(fd, SOL_SOCKET, forced, options.buffer_bytes) < 0) {

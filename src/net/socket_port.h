@@ -18,6 +18,8 @@ struct SocketOptions {
   std::size_t batch = 64;
   /// Lets a run of equal datagrams to or from one peer cross the kernel as one (GSO and GRO).
   bool coalesce = true;
+  /// Several sockets may have this port, and the kernel gives each some of the peers.
+  bool shares_port = false;
   /// For a port that shares the numbers with another. Only a wildcard address needs them.
   std::shared_ptr<LocalAddresses> local_addresses = std::make_shared<LocalAddresses>();
 };

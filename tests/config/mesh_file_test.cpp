@@ -59,6 +59,25 @@ std::string complaint_about(const std::string& text) {
   return "";
 }
 
+TEST(MeshFile, AGatewayNeedsTlsBeyondLoopbackAndComesBackFromItsText) {
+  const std::string gateway = good_file() + "gateway = 'London.example:443'\n";
+  EXPECT_THAT(complaint_about(gateway), HasSubstr("set gateway_certificate and gateway_key"));
+  EXPECT_THAT(complaint_about(good_file() + "gateway_key = 'k'"),
+              HasSubstr("only for a relay with a `gateway`"));
+  for (const char* const origins : {"[]", "['a.example']", "['https://a.example/']", "['https://*.example']"})
+    EXPECT_THAT(complaint_about(fmt::format("origins = {}\n{}", origins, good_file())),
+                HasSubstr("origins must"));
+  EXPECT_EQ(parse(good_file() + "gateway = 'localhost:81'").mesh().relays[0].gateway, "ws://localhost:81");
+
+  const MeshFile file = parse("origins = ['https://a.example', 'http://[::1]:80']\n" + gateway +
+                              "gateway_certificate = 'c'\ngateway_key = 'k'");
+  EXPECT_EQ(file.mesh().relays[0].gateway, "wss://london.example:443");
+  EXPECT_EQ(file.find("london-1")->gateway->bind, Address::parse("[::]:443"));
+  EXPECT_EQ(parse(to_toml(file)), file);
+  EXPECT_EQ(key_needing_restart(parse(good_file()), file, "london-1"), "gateway");
+  EXPECT_EQ(key_needing_restart(parse(good_file()), file, "paris-1"), std::nullopt);
+}
+
 TEST(MeshFile, FillsInDefaults) {
   const MeshFile file = parse(good_file());
   const RelayEntry& london = *file.find("london-1");

@@ -62,19 +62,25 @@ function findChromium() {
   return process.env.CHROMIUM ?? onPath.find(existsSync) ?? assert.fail("install chromium, or set CHROMIUM");
 }
 
-/** Gives a function that runs a test's steps in a fresh tab, and fails if the page threw or broke its policy. */
-export async function startBrowser() {
+/** @param {string[]} options */
+export async function launchChromium(...options) {
   const browser = await chromium.launch({
     executablePath: findChromium(),
     args: [
       "--disable-gpu",
-      "--disable-quic",
+      ...options,
       "--disable-background-networking",
       "--disable-component-update",
       "--disable-sync",
     ],
   });
   after(() => browser.close());
+  return browser;
+}
+
+/** Gives a function that runs a test's steps in a fresh tab, and fails if the page threw or broke its policy. */
+export async function startBrowser() {
+  const browser = await launchChromium("--disable-quic");
   /** @type {(url: string, steps: (page: Page) => Promise<void>) => Promise<void>} */
   return async (url, steps) => {
     const page = await browser.newPage({ viewport: { width: 1280, height: 720 } });

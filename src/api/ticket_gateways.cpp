@@ -1,0 +1,25 @@
+#include "api/ticket_gateways.h"
+
+#include "mesh/gateways.h"
+#include "mesh/scatter.h"
+#include "protocol/tunnel.h"
+
+namespace tw::api {
+
+Ticket with_gateways(Ticket ticket, const MeshView& view, std::span<const std::string> near) {
+  const Mesh& mesh = *view.mesh;
+  const Relay* const first = ticket.relays.empty() ? nullptr : mesh.find(ticket.relays.front().relay);
+  const SiteIndex origin = first != nullptr ? first->site : 0;
+  const std::uint64_t draw = scatter(scatter_text(text_of(ticket.match.bytes)),
+                                     static_cast<std::uint64_t>(ticket.pass) + ticket.player);
+  const bool is_ping = ticket.player == kPingPlayer;
+  const std::size_t count = is_ping ? mesh.sites.size() : tunnel::kGatewaysNamed;
+  for (const Relay* const relay : choose_gateways(view, near, origin, draw, count))
+    ticket.gateways.push_back({relay->gateway, is_ping ? mesh.sites[relay->site].name : ""});
+  // Nobody knows where a spectator is, and a crowd must not all come through one site.
+  if (ticket.player == kSpectatorPlayer && !ticket.gateways.empty())
+    std::swap(ticket.gateways.front(), ticket.gateways[draw % ticket.gateways.size()]);
+  return ticket;
+}
+
+}  // namespace tw::api

@@ -1,0 +1,71 @@
+// Sends and receives a client's datagrams through gateways, and keeps a channel open to one that answers.
+//
+// Each of its lanes has a gateway of its own, and is one interface to the client. A lane uses its oldest
+// channel that answers. While none does it dials one way after another, and borrows another lane's channel.
+// To a relay a change of channel is a change of the player's address.
+#pragma once
+
+#include <list>
+
+#include "client/channel.h"
+#include "protocol/ticket.h"
+#include "protocol/tunnel.h"
+
+namespace tw::client {
+
+std::vector<std::string> gateways_of(const Ticket& ticket);
+
+class Tunnel {
+ public:
+  struct Way {
+    std::string url;
+    Carrier carrier{};
+    unsigned failures = 0;  ///< Since it last opened.
+    Instant dialed_at = kLongAgo;
+    std::string cause{};  ///< Of the last failure.
+  };
+
+  Tunnel(const std::vector<std::string>& urls, std::uint32_t lanes, Dialer dialer);
+
+  void update(Instant now);
+  /// Closes every channel, and forgets every failure. The next update dials again.
+  void hang_up();
+  void send(std::uint32_t lane, const Address& to, ByteView datagram);
+  std::optional<Socket::Arrival> receive(ByteSpan buffer);
+
+  [[nodiscard]] std::uint32_t interface_count() const { return lanes_; }
+  /// The one by which a datagram would leave. Null while no channel is open.
+  [[nodiscard]] const Way* way_of(std::uint32_t lane) const;
+  /// Why no channel is open, once every way has failed or long enough has passed. Otherwise nothing.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Call {
+    std::unique_ptr<Channel> channel;
+    Way* way = nullptr;
+    std::uint32_t lane = 0;
+    std::optional<Duration> opened_in{};
+    Instant owes_since = kNever;  ///< The first time since its last message that we wanted one.
+    Instant probed_at = kLongAgo;
+    std::string refusal{};
+  };
+
+  void learn(const std::string& url);
+  void dial(std::uint32_t lane);
+  /// False if it has ended.
+  bool tend(Call& call);
+  [[nodiscard]] bool is_hopeful(const Call& call) const;
+  [[nodiscard]] const Call* best_call(std::uint32_t lane) const;
+
+  std::uint32_t lanes_;
+  Dialer dialer_;
+  std::list<Way> ways_;
+  std::list<Call> calls_;  ///< The oldest first.
+  /// It leaves out the game's pauses, in which answers lie unread.
+  Instant clock_{};
+  Instant updated_at_ = kNever;
+  Instant open_at_{};  ///< When a channel last answered.
+  Bytes scratch_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,83 @@
+#include "gateway/connections.h"
+
+#include "gateway/connection.h"
+
+namespace tw::gateway {
+namespace {
+
+constexpr Rate kOpeningsPerNetwork{20, 64};
+/// The rest is for the players of another gateway that dies, whose tunnels here are open but idle.
+constexpr double kBusyMax = 0.6;
+constexpr std::size_t kOriginBytesShown = 100;
+
+/// One subscriber has an IPv4 address, or all of an IPv6 /64.
+decltype(Address::ip) network_of(Address address) {
+  if (!address.is_v4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
+  return address.ip;
+}
+
+}  // namespace
+
+Connections::Connections(Shared& shared, Limits limits)
+    : shared_(shared), limits_(limits), openings_(kOpeningsPerNetwork, Random(fresh_secret())()) {}
+
+Connections::~Connections() = default;
+
+bool Connections::make_room(const Address& from) {
+  const bool is_modest = openings_.take(network_of(from), shared_.now);
+  if (pending_.size() < limits_.pending) return true;
+  ++shared_.figures.refused;
+  if (is_modest) pending_.front()->close();
+  return is_modest;
+}
+
+void Connections::add(std::unique_ptr<Connection> connection) {
+  Connection& added = *connection;
+  added.place_ = pending_.insert(pending_.end(), std::move(connection));
+}
+
+/// No network gets more than it leaves to all others.
+bool Connections::has_room_for(const Address& from) const {
+  const auto held = tunnels_from_.find(network_of(from));
+  return tunnels_.size() + (held == tunnels_from_.end() ? 0 : held->second) < limits_.tunnels;
+}
+
+std::string Connections::objection_to(const Address& from, const std::optional<std::string>& origin) const {
+  const std::vector<std::string>& origins = shared_.terms.origins;
+  if (origin && !origins.empty() && std::ranges::count(origins, *origin) == 0)
+    return "the mesh file's `origins` does not list " + origin->substr(0, kOriginBytesShown);
+  return has_room_for(from) && shared_.figures.busy < kBusyMax ? "" : "the gateway is full";
+}
+
+bool Connections::promote(Connection& connection) {
+  if (!has_room_for(connection.from_)) return false;
+  tunnels_.splice(tunnels_.end(), pending_, connection.place_);
+  ++tunnels_from_[network_of(connection.from_)];
+  return true;
+}
+
+void Connections::retire(Connection& connection) {
+  closed_.splice(closed_.end(), connection.is_tunnel() ? tunnels_ : pending_, connection.place_);
+  const Network network = network_of(connection.from_);
+  if (connection.is_tunnel() && --tunnels_from_[network] == 0) tunnels_from_.erase(network);
+}
+
+void Connections::sweep() {
+  closed_.clear();
+}
+
+void Connections::review(bool offer_changed) {
+  for (auto* const list : {&pending_, &tunnels_}) {
+    for (auto next = list->begin(); next != list->end();) (*next++)->review(offer_changed);
+  }
+  shared_.figures.pending = pending_.size();
+  shared_.figures.tunnels = tunnels_.size();
+}
+
+void Connections::close_all() {
+  for (auto* const list : {&pending_, &tunnels_}) {
+    while (!list->empty()) list->front()->close();
+  }
+}
+
+}  // namespace tw::gateway

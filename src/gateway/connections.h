@@ -1,0 +1,69 @@
+// All the connections of one thread, and who gets a place among them.
+//
+// A connection is *pending* until a relay answers on a link through it, which shows that its client holds a
+// ticket. Then it is a *tunnel*. The two kinds have separate room and separate time, so that those who hold
+// no ticket can crowd out only each other.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/fair_share.h"
+#include "gateway/directory.h"
+#include "gateway/gateway.h"
+#include "gateway/poller.h"
+
+namespace tw::gateway {
+
+class Connection;
+
+/// What the connections of one thread share.
+struct Shared {
+  Terms terms;
+  Directory directory;
+  Instant now;
+  Poller tunnels{};
+  Poller pending{};
+  Figures figures{};
+  Encoder encoder{};
+};
+
+class Connections {
+ public:
+  using Place = std::list<std::unique_ptr<Connection>>::iterator;
+
+  Connections(Shared& shared, Limits limits);
+  ~Connections();
+
+  [[nodiscard]] Shared& shared() const { return shared_; }
+
+  /// When there is no room, the oldest pending one makes way, unless that network has opened many of late.
+  [[nodiscard]] bool make_room(const Address& from);
+  void add(std::unique_ptr<Connection> connection);
+  /// Why a client is not welcome, or nothing. Only browsers state an origin.
+  [[nodiscard]] std::string objection_to(const Address& from, const std::optional<std::string>& origin) const;
+
+  /// These two are the connection's to call.
+  [[nodiscard]] bool promote(Connection& connection);
+  void retire(Connection& connection);
+
+  /// Frees those that have closed. None of their calls may be running.
+  void sweep();
+  void review(bool offer_changed);
+  void close_all();
+
+ private:
+  using Network = decltype(Address::ip);
+
+  [[nodiscard]] bool has_room_for(const Address& from) const;
+
+  Shared& shared_;
+  Limits limits_;
+  FairShare openings_;
+  std::map<Network, std::size_t> tunnels_from_;
+  std::list<std::unique_ptr<Connection>> pending_;  ///< The oldest first.
+  std::list<std::unique_ptr<Connection>> tunnels_;
+  std::list<std::unique_ptr<Connection>> closed_;
+};
+
+}  // namespace tw::gateway

@@ -1,0 +1,146 @@
+#include "gateway/gateway.h"
+
+#include <poll.h>
+#include <pthread.h>
+
+#include <mutex>
+#include <thread>
+
+#include "gateway/quic_listener.h"
+#include "gateway/websocket_listener.h"
+#include "net/clock.h"
+
+namespace tw::gateway {
+namespace {
+
+/// A turn starts no more often, so that a busy thread wakes once for many datagrams. Pending connections get
+/// this long at a time, and then none for as long as they took.
+constexpr Duration kGatewayTurn = 500us;
+constexpr Duration kGatewayReviewPeriod = 250ms;
+
+}  // namespace
+
+/// One thread, with listeners and connections of its own.
+class Worker {
+ public:
+  Worker(const Settings& settings, const Terms& terms)
+      : view_(settings.view),
+        shared_{terms, Directory(settings.relay_bind), net::now()},
+        connections_(shared_, settings.limits),
+        websockets_(settings.bind, settings.threads > 1, connections_) {
+    if (terms.credentials) quic_.emplace(settings.bind, settings.threads > 1, connections_);
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
+
+  void stop() { thread_.request_stop(); }
+
+  void use(const Terms& terms) {
+    const std::lock_guard lock(mutex_);
+    next_terms_ = terms;
+  }
+
+  [[nodiscard]] Figures figures() {
+    const std::lock_guard lock(mutex_);
+    return figures_;
+  }
+
+ private:
+  void run(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "tw-gateway");
+    while (!stop.stop_requested()) {
+      const Instant began = shared_.now = net::now();
+      if (began >= reviewed_at_ + kGatewayReviewPeriod) review();
+      shared_.tunnels.serve();
+      finish_turn();
+      spent_on_tunnels_ += shared_.now - began;
+      if (shared_.now >= pending_at_) serve_pending();
+      const Instant timer = finish_turn();
+      net::sleep_until(began + kGatewayTurn);
+      wait(std::min(timer, reviewed_at_ + kGatewayReviewPeriod));
+    }
+    connections_.close_all();
+    finish_turn();
+  }
+
+  /// Returns when the next timer is due.
+  Instant finish_turn() {
+    const Instant timer = quic_ ? quic_->finish_turn() : kNever;
+    connections_.sweep();
+    shared_.now = net::now();
+    return timer;
+  }
+
+  [[nodiscard]] bool has_pending_packets() const { return quic_ && quic_->has_pending(); }
+
+  void serve_pending() {
+    if (const std::lock_guard lock(mutex_); next_terms_) shared_.terms = *std::exchange(next_terms_, {});
+    const Instant began = shared_.now;
+    for (bool more = true; more && shared_.now < began + kGatewayTurn; shared_.now = net::now()) {
+      if (has_pending_packets()) quic_->serve_one_pending();
+      more = shared_.pending.serve(1) > 0 || has_pending_packets();
+      connections_.sweep();
+    }
+    pending_at_ = shared_.now + (shared_.now - began);
+  }
+
+  void wait(Instant until) {
+    const Instant now = net::now();
+    const bool may_serve_pending = now >= pending_at_;
+    if (!may_serve_pending || has_pending_packets()) until = std::min(until, pending_at_);
+    std::array<pollfd, 2> sets{
+        {{shared_.tunnels.descriptor(), POLLIN}, {shared_.pending.descriptor(), POLLIN}}};
+    const timespec patience = net::to_timespec(std::max(until - now, Duration{}));
+    ppoll(sets.data(), may_serve_pending ? 2 : 1, &patience, nullptr);
+  }
+
+  void review() {
+    const double busy = to_seconds(std::exchange(spent_on_tunnels_, {})) /
+                        to_seconds(shared_.now - std::exchange(reviewed_at_, shared_.now));
+    shared_.figures.busy += (busy - shared_.figures.busy) / 4;
+    connections_.review(shared_.directory.follow(*view_()));
+    const std::lock_guard lock(mutex_);
+    figures_ = shared_.figures;
+  }
+
+  std::function<std::shared_ptr<const MeshView>()> view_;
+  Shared shared_;
+  Connections connections_;
+  WebSocketListener websockets_;
+  std::optional<QuicListener> quic_;
+  Instant reviewed_at_ = kLongAgo;
+  Instant pending_at_ = kLongAgo;  ///< When pending connections may next be served.
+  Duration spent_on_tunnels_{};
+
+  std::mutex mutex_;  ///< For the next two.
+  std::optional<Terms> next_terms_;
+  Figures figures_;
+  std::jthread thread_;
+};
+
+Gateway::Gateway(const Settings& settings, const Terms& terms) {
+  while (workers_.size() < settings.threads) workers_.push_back(std::make_unique<Worker>(settings, terms));
+}
+
+Gateway::~Gateway() {
+  for (const auto& worker : workers_) worker->stop();
+}
+
+void Gateway::use(const Terms& terms) {
+  for (const auto& worker : workers_) worker->use(terms);
+}
+
+Figures Gateway::figures() const {
+  Figures sum;
+  for (const auto& worker : workers_) {
+    const Figures part = worker->figures();
+    sum.tunnels += part.tunnels;
+    sum.pending += part.pending;
+    sum.busy = std::max(sum.busy, part.busy);
+    sum.refused += part.refused;
+    sum.failed_handshakes += part.failed_handshakes;
+    sum.skipped_datagrams += part.skipped_datagrams;
+  }
+  return sum;
+}
+
+}  // namespace tw::gateway

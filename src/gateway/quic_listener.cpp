@@ -1,0 +1,91 @@
+#include "gateway/quic_listener.h"
+
+#include "gateway/webtransport_connection.h"
+#include "net/socket_address.h"
+#include "net/socket_port.h"
+
+namespace tw::gateway {
+namespace {
+
+constexpr std::size_t kPendingPacketsMax = 1024;
+
+}  // namespace
+
+QuicListener::QuicListener(const Address& bind, bool shares_port, Connections& connections)
+    : connections_(connections),
+      endpoint_{net::open_socket_port(bind, {.coalesce = false, .shares_port = shares_port})} {
+  net::checked(connections.shared().tunnels.add(endpoint_.port->descriptor(), reader_) ? 0 : -1,
+               "cannot listen on UDP " + bind.to_string());
+}
+
+void QuicListener::read() {
+  endpoint_.port->receive_turn(
+      [this](const Received& packet) {
+        if (WebTransportConnection* const known = find(packet.bytes); known != nullptr && known->is_tunnel())
+          return known->read(packet.bytes, packet.from);
+        if (!packet.bytes.empty() && pending_.size() < kPendingPacketsMax)
+          pending_.emplace_back(Bytes(packet.bytes.begin(), packet.bytes.end()), packet.from);
+      },
+      Poller::kBatch);
+}
+
+WebTransportConnection* QuicListener::find(ByteView packet) const {
+  ngtcp2_version_cid header{};
+  QuicEndpoint::Id id = 0;
+  if (packet.empty() ||
+      ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), sizeof id) != 0 ||
+      header.dcidlen != sizeof id)
+    return nullptr;
+  std::memcpy(&id, header.dcid, sizeof id);
+  const auto found = endpoint_.by_id.find(id);
+  return found == endpoint_.by_id.end() ? nullptr : found->second;
+}
+
+void QuicListener::serve_one_pending() {
+  const auto [packet, from] = std::move(pending_.front());
+  pending_.pop_front();
+  if (find(packet) == nullptr) open(packet, from);
+  if (WebTransportConnection* const known = find(packet)) known->read(packet, from);
+}
+
+/// Every client first gets a Retry, so a forged source address costs no memory.
+void QuicListener::open(ByteView packet, const Address& from) {
+  ngtcp2_pkt_hd first{};
+  if (ngtcp2_accept(&first, packet.data(), packet.size()) != 0 || first.version != NGTCP2_PROTO_VER_V1)
+    return;
+  const auto source = net::SocketAddress::of(from);
+  const ngtcp2_tstamp now = stamp_of(connections_.shared().now);
+
+  if (first.token.len == 0 || first.token.base[0] != NGTCP2_CRYPTO_TOKEN_MAGIC_RETRY) {
+    const ngtcp2_cid ours = cid_of(endpoint_.random());
+    std::array<std::uint8_t, NGTCP2_CRYPTO_MAX_RETRY_TOKENLEN> token{};
+    const ngtcp2_ssize token_bytes = ngtcp2_crypto_generate_retry_token(
+        token.data(), retry_secret_.data(), retry_secret_.size(), first.version, &source.any, source.size(),
+        &ours, &first.dcid, now);
+    if (token_bytes < 0) return;
+    std::array<std::uint8_t, NGTCP2_MAX_UDP_PAYLOAD_SIZE> retry{};
+    const ngtcp2_ssize size =
+        ngtcp2_crypto_write_retry(retry.data(), retry.size(), first.version, &first.scid, &ours, &first.dcid,
+                                  token.data(), token_bytes);
+    if (size > 0) endpoint_.port->send(from, ByteView{retry}.first(size));
+    return;
+  }
+
+  ngtcp2_cid original{};
+  if (ngtcp2_crypto_verify_retry_token(&original, first.token.base, first.token.len, retry_secret_.data(),
+                                       retry_secret_.size(), first.version, &source.any, source.size(),
+                                       &first.dcid, tunnel::kOpeningMax.count(), now) == 0 &&
+      connections_.make_room(from))
+    connections_.add(
+        std::make_unique<WebTransportConnection>(connections_, endpoint_, from, first, original));
+}
+
+Instant QuicListener::finish_turn() {
+  const auto& timers = endpoint_.timers;
+  while (!timers.empty() && timers.begin()->first <= connections_.shared().now)
+    timers.begin()->second->wake();
+  endpoint_.port->flush();
+  return timers.empty() ? kNever : timers.begin()->first;
+}
+
+}  // namespace tw::gateway

@@ -1,0 +1,256 @@
+#include "gateway/webtransport_connection.h"
+
+#include <ngtcp2/ngtcp2_crypto_gnutls.h>
+
+#include "base/check.h"
+#include "gateway/requests.h"
+#include "net/socket_address.h"
+
+namespace tw::gateway {
+namespace {
+
+/// Room for a full datagram. On a path that drops these, the client finds that out and asks for smaller ones.
+constexpr std::size_t kQuicPacketBytes = 1252;
+/// Timers wait this long, so that an acknowledgement rides with the next frame and needs no packet of its
+/// own.
+constexpr Duration kAckDelay = 20ms;
+
+/// The client may open only one. A datagram starts with a quarter of its number.
+constexpr std::uint8_t kRequestStream = 0;
+// clang-format off
+constexpr std::array<std::uint8_t, 12> kControlStream{
+    0x00,                          // Its type.
+    0x04, 9,                       // SETTINGS, and their length.
+    0x08, 1,                       // ENABLE_CONNECT_PROTOCOL
+    0x33, 1,                       // H3_DATAGRAM
+    0xab, 0x60, 0x37, 0x42, 1};    // ENABLE_WEBTRANSPORT
+// clang-format on
+/// HEADERS frames with one entry of QPACK's static table.
+constexpr std::array<std::uint8_t, 5> kStatus200{0x01, 3, 0, 0, 0xc0 | 25};
+constexpr std::array<std::uint8_t, 5> kStatus404{0x01, 3, 0, 0, 0xc0 | 27};
+
+/// Ours is the same for every packet, as far as ngtcp2 need know.
+struct QuicPath {
+  explicit QuicPath(const Address& peer) : remote(net::SocketAddress::of(peer)) {}
+  QuicPath(const QuicPath&) = delete;
+
+  net::SocketAddress local = net::SocketAddress::of({});
+  net::SocketAddress remote;
+  ngtcp2_path path{{&local.any, local.size()}, {&remote.any, remote.size()}};
+};
+
+QuicEndpoint::Id id_of(const ngtcp2_cid& cid) {
+  QuicEndpoint::Id id = 0;
+  std::memcpy(&id, cid.data, sizeof id);
+  return id;
+}
+
+}  // namespace
+
+struct WebTransportConnection::Packet {
+  QuicPath to{{}};
+  std::array<std::uint8_t, kQuicPacketBytes> bytes;
+};
+
+/// ngtcp2 must not be asked to write from inside these, so they only take notes.
+struct WebTransportConnection::Callbacks {
+  static WebTransportConnection& of(void* connection) {
+    return *static_cast<WebTransportConnection*>(connection);
+  }
+
+  static int take_stream(ngtcp2_conn*, std::uint32_t flags, std::int64_t stream, std::uint64_t,
+                         const std::uint8_t* bytes, std::size_t size, void* connection, void*) {
+    WebTransportConnection& self = of(connection);
+    if (stream != kRequestStream) return 0;
+    if (!self.answered_) Writer{self.request_}.raw({bytes, size});
+    self.request_ended_ |= (flags & NGTCP2_STREAM_DATA_FLAG_FIN) != 0;
+    return 0;
+  }
+
+  static int take_datagram(ngtcp2_conn*, std::uint32_t, const std::uint8_t* bytes, std::size_t size,
+                           void* connection) {
+    ByteView message{bytes, size};
+    if (take_varint(message) == kRequestStream) append_with_length(of(connection).messages_, message);
+    return 0;
+  }
+
+  static int add_id(ngtcp2_conn*, ngtcp2_cid* cid, std::uint8_t* reset_token, std::size_t, void* connection) {
+    WebTransportConnection& self = of(connection);
+    *cid = cid_of(self.ids_.emplace_back(self.endpoint_.random()));
+    self.endpoint_.by_id[self.ids_.back()] = &self;
+    self.endpoint_.random.fill({reset_token, NGTCP2_STATELESS_RESET_TOKENLEN});
+    return 0;
+  }
+
+  static int remove_id(ngtcp2_conn*, const ngtcp2_cid* cid, void* connection) {
+    std::erase(of(connection).ids_, id_of(*cid));
+    of(connection).endpoint_.by_id.erase(id_of(*cid));
+    return 0;
+  }
+
+  static constexpr ngtcp2_callbacks kAll{
+      .recv_client_initial = ngtcp2_crypto_recv_client_initial_cb,
+      .recv_crypto_data = ngtcp2_crypto_recv_crypto_data_cb,
+      .encrypt = ngtcp2_crypto_encrypt_cb,
+      .decrypt = ngtcp2_crypto_decrypt_cb,
+      .hp_mask = ngtcp2_crypto_hp_mask_cb,
+      .recv_stream_data = take_stream,
+      .rand =
+          [](std::uint8_t* to, std::size_t size, const ngtcp2_rand_ctx*) {
+            Random(fresh_secret()).fill({to, size});
+          },
+      .get_new_connection_id = add_id,
+      .remove_connection_id = remove_id,
+      .update_key = ngtcp2_crypto_update_key_cb,
+      .delete_crypto_aead_ctx = ngtcp2_crypto_delete_crypto_aead_ctx_cb,
+      .delete_crypto_cipher_ctx = ngtcp2_crypto_delete_crypto_cipher_ctx_cb,
+      .recv_datagram = take_datagram,
+      .get_path_challenge_data = ngtcp2_crypto_get_path_challenge_data_cb,
+      .version_negotiation = ngtcp2_crypto_version_negotiation_cb};
+};
+
+WebTransportConnection::WebTransportConnection(Connections& all, QuicEndpoint& endpoint, const Address& from,
+                                               const ngtcp2_pkt_hd& first, const ngtcp2_cid& original)
+    : Connection(all, from),
+      endpoint_(endpoint),
+      tls_(shared().terms.credentials, TlsSession::Over::kQuic),
+      reference_{[](ngtcp2_crypto_conn_ref* own) { return Callbacks::of(own->user_data).quic_; }, this},
+      ids_{id_of(first.dcid)} {
+  ngtcp2_settings settings;
+  ngtcp2_settings_default(&settings);
+  settings.initial_ts = stamp_of(shared().now);
+  settings.token = first.token;
+  settings.max_tx_udp_payload_size = kQuicPacketBytes;
+  settings.no_tx_udp_payload_size_shaping = 1;
+  settings.no_pmtud = 1;
+
+  ngtcp2_transport_params terms;
+  ngtcp2_transport_params_default(&terms);
+  terms.original_dcid = original;
+  terms.retry_scid = first.dcid;
+  terms.retry_scid_present = 1;
+  terms.initial_max_streams_bidi = 1;
+  terms.initial_max_streams_uni = 3;  // HTTP/3's control stream, and two for QPACK.
+  terms.initial_max_stream_data_bidi_remote = kRequestBytesMax;
+  terms.initial_max_stream_data_uni = 1024;
+  terms.initial_max_data = 2 * kRequestBytesMax;
+  terms.max_datagram_frame_size = net::kPayloadBytesMax;
+  terms.max_udp_payload_size = net::kPayloadBytesMax;
+
+  const QuicPath way(from);
+  TW_CHECK(ngtcp2_conn_server_new(&quic_, &first.scid, &first.dcid, &way.path, first.version,
+                                  &Callbacks::kAll, &settings, &terms, nullptr, this) == 0);
+  TW_CHECK(ngtcp2_crypto_gnutls_configure_server_session(tls_.get()) == 0);
+  gnutls_session_set_ptr(tls_.get(), &reference_);
+  ngtcp2_conn_set_tls_native_handle(quic_, tls_.get());
+  endpoint_.by_id[ids_.front()] = this;
+}
+
+void WebTransportConnection::read(ByteView packet, const Address& from) {
+  if (!charge(packet.size())) return;
+  const QuicPath way(from);
+  local_ = from.local;
+  messages_.clear();
+  error_ =
+      ngtcp2_conn_read_pkt(quic_, &way.path, nullptr, packet.data(), packet.size(), stamp_of(shared().now));
+  if (error_ != 0) return close();
+  if (!answered_) answer_request();
+  for (Reader reader(messages_); !reader.empty();) take(reader.read<ByteView>());
+  if (request_ended_) close();
+  flush();
+}
+
+void WebTransportConnection::answer_request() {
+  if (std::int64_t stream = 0;
+      !has_control_stream_ && ngtcp2_conn_open_uni_stream(quic_, &stream, nullptr) == 0) {
+    has_control_stream_ = true;
+    stream_output_.emplace_back(stream, kControlStream);
+  }
+  const Request request = read_connect(request_);
+  const bool is_right = request.kind == Request::Kind::kTunnel;
+  answered_ = request.kind != Request::Kind::kIncomplete;
+  if (answered_) {
+    request_ = Bytes();
+    stream_output_.emplace_back(kRequestStream, is_right ? kStatus200 : kStatus404);
+  }
+  write_all();
+  if (is_right && !is_closed()) greet(request.origin);
+}
+
+void WebTransportConnection::write_all() {
+  while (!is_closed()) {
+    Packet packet;
+    const auto [stream, bytes] =
+        stream_output_.empty() ? std::pair<std::int64_t, ByteView>{-1, {}} : stream_output_.front();
+    ngtcp2_ssize taken = -1;
+    const ngtcp2_ssize size =
+        ngtcp2_conn_write_stream(quic_, &packet.to.path, nullptr, packet.bytes.data(), packet.bytes.size(),
+                                 &taken, 0, stream, bytes.data(), bytes.size(), stamp_of(shared().now));
+    if (taken > 0) stream_output_.front().second = bytes.subspan(taken);
+    std::erase_if(stream_output_, [](const auto& output) { return output.second.empty(); });
+    if (!send(packet, size)) return;
+  }
+}
+
+bool WebTransportConnection::put(ByteView message) {
+  std::uint8_t session = kRequestStream;
+  const std::array<ngtcp2_vec, 2> parts{
+      {{&session, 1}, {const_cast<std::uint8_t*>(message.data()), message.size()}}};
+  // Other frames that are due go first, and may leave no room in the packet.
+  for (int taken = 0; taken == 0;) {
+    Packet packet;
+    if (is_closed() ||
+        !send(packet, ngtcp2_conn_writev_datagram(quic_, &packet.to.path, nullptr, packet.bytes.data(),
+                                                  packet.bytes.size(), &taken, 0, 0, parts.data(),
+                                                  parts.size(), stamp_of(shared().now))))
+      return false;
+  }
+  return true;
+}
+
+bool WebTransportConnection::send(const Packet& packet, ngtcp2_ssize size) {
+  if (size < 0) {
+    error_ = static_cast<int>(size);
+    close();
+  }
+  if (size <= 0) return false;
+  Address to = packet.to.remote.address();
+  to.local = local_;
+  endpoint_.port->send(to, ByteView{packet.bytes}.first(size));
+  return true;
+}
+
+void WebTransportConnection::flush() {
+  if (is_closed()) return;
+  const Instant expiry{Duration{std::min(ngtcp2_conn_get_expiry(quic_), stamp_of(kNever))}};
+  const Instant due = std::max(expiry + kAckDelay, shared().now + Duration{NGTCP2_MILLISECONDS});
+  if (due >= wake_at_) return;
+  endpoint_.timers.erase({std::exchange(wake_at_, due), this});
+  endpoint_.timers.emplace(due, this);
+}
+
+void WebTransportConnection::wake() {
+  endpoint_.timers.erase({std::exchange(wake_at_, kNever), this});
+  const Instant now = shared().now;
+  // What the timer was set for has usually left with a frame.
+  if (ngtcp2_conn_get_expiry(quic_) <= stamp_of(now - kAckDelay)) {
+    error_ = ngtcp2_conn_handle_expiry(quic_, stamp_of(now));
+    if (error_ != 0) return close();
+    write_all();
+  }
+  flush();
+}
+
+void WebTransportConnection::hang_up() {
+  for (const QuicEndpoint::Id id : ids_) endpoint_.by_id.erase(id);
+  endpoint_.timers.erase({wake_at_, this});
+  if (error_ == NGTCP2_ERR_DRAINING || error_ == NGTCP2_ERR_DROP_CONN || error_ == NGTCP2_ERR_IDLE_CLOSE)
+    return;
+  ngtcp2_connection_close_error cause;
+  ngtcp2_connection_close_error_set_transport_error_liberr(&cause, error_, nullptr, 0);
+  Packet packet;
+  send(packet, ngtcp2_conn_write_connection_close(quic_, &packet.to.path, nullptr, packet.bytes.data(),
+                                                  packet.bytes.size(), &cause, stamp_of(shared().now)));
+}
+
+}  // namespace tw::gateway

@@ -1,0 +1,2 @@
+find_library(WSLAY_LIBRARY wslay REQUIRED)
+tidewater_component(websocket tw_crypto PkgConfig::nettle ${WSLAY_LIBRARY})

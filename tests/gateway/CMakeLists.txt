@@ -1,0 +1,1 @@
+tidewater_tests(gateway tw_gateway)
