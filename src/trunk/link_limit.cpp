@@ -120,6 +120,8 @@ void LinkLimit::review(const Reading& reading, Instant now) {
       (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) / to_seconds(now - at(kReviewsPerRate).at);
   use_ = std::max(reading.demand, probe_ ? use_ : limit_ > 0 ? sent : 0);
 
+  // A standby may have a single busy trunk. No probe can then show that its link has widened again.
+  const bool cannot_probe = probe_ && !reading.evidence;
   if (probe_ && !seen) probe_.reset();
   if (probe_) return follow_probe(loss, now);
   const bool flooded = std::min(at(0).queueing, at(1).queueing) > kQueueFull && queueing() > kQueueFlooded;
@@ -136,7 +138,7 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   }
   const Duration unmet = now - std::max(full_at_, probe_filled_at_);
   if (doubt_ && unmet > kSwing) drop_doubted_limit();
-  if (limit_ > 0 && unmet > kLimitKept) proven_ = std::exchange(limit_, 0);
+  if (limit_ > 0 && unmet > (cannot_probe ? kLimitFresh : kLimitKept)) proven_ = std::exchange(limit_, 0);
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
   advance(reading.demand, sent, loss);
 }
