@@ -189,6 +189,16 @@ std::string LayoutRecord::refusal_for(std::string_view objection) const {
   return fmt::format("{}. To give those results up instead, delete {}", objection, file_.string());
 }
 
+/// A relay cannot know of its own removal, nor that the mesh caught up with the edits that followed.
+std::string LayoutRecord::refusal_to_start(std::string_view objection) const {
+  return fmt::format(
+      "the homes have changed since this relay wrote {}. If it was removed from the mesh meanwhile, it has "
+      "missed edits: add it with a new `id`, and keep its disk. If it was not, {}{}. For relays that are "
+      "gone "
+      "for good, see \"Removing relays\" in operations.md",
+      file_.string(), objection, doubt_about_entries());
+}
+
 std::string LayoutRecord::refusal_for_expiry(std::string_view objection) const {
   return fmt::format("{} (but if nothing up to that date has expired in this mesh, delete {})", objection,
                      file_.string());

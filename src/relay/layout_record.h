@@ -30,6 +30,7 @@ class LayoutRecord {
                                                                             RelayId self) const;
   /// Each with the way round it.
   [[nodiscard]] std::string refusal_for(std::string_view objection) const;
+  [[nodiscard]] std::string refusal_to_start(std::string_view objection) const;
   [[nodiscard]] std::string refusal_for_expiry(std::string_view objection) const;
   /// To add to an objection at a start. Empty unless the record is of the first format.
   [[nodiscard]] std::string doubt_about_entries() const;

@@ -69,7 +69,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   setup.lineage = layout.read(*setup.mesh);
   setup.lineage.refilling |= !up_to_date;
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
-    throw std::runtime_error(layout.refusal_for(*objection + layout.doubt_about_entries()));
+    throw std::runtime_error(layout.refusal_to_start(*objection));
   if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, std::time(nullptr)))
     throw std::runtime_error(layout.refusal_for_expiry(*objection));
   setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);

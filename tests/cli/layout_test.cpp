@@ -31,5 +31,29 @@ TEST_F(Program, ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom)
   }
 }
 
+TEST_F(Program, ARemovedRelayThatMissedLaterEditsAsksForANewIdAndReturnsWithIt) {
+  RelayEntry spare = *file_.find("paris-1");
+  spare.id = RelayId{4};
+  spare.name = "paris-2";
+  spare.data += "-2";
+  spare.address.port = ports_.udp(spare.threads + 1);
+  spare.bind = spare.trunk_address = spare.address;
+  spare.api.port = ports_.tcp();
+  file_.relays.push_back(spare);
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  fs::create_directories(spare.data);
+  std::ofstream(spare.data / "layout") << "layout 2 known whole\nroster 2\n1 paris-1 paris\n4 paris-2 paris\n"
+                                          "2 london-1 london\n5 london-2 london\n"
+                                          "3 frankfurt-1 frankfurt\n6 frankfurt-2 frankfurt\nend\n";
+  const Outcome refused = run({"relay", "--name", spare.name});
+  EXPECT_EQ(refused.ending, kFailure);
+  EXPECT_THAT(refused.output, HasSubstr("add it with a new `id`"));
+
+  file_.relays.back().id = RelayId{7};
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  start_relays();
+  EXPECT_TRUE(eventually([&] { return client(spare.name).status().body["results"]["caught_up"] == true; }));
+}
+
 }  // namespace
 }  // namespace tw::cli
