@@ -127,6 +127,21 @@ TEST(Drains, FailIfTheRelayIsCutOffWithTheLastCopies) {
   EXPECT_FALSE(world.drain(world.relay_at("amsterdam"), 65s));
 }
 
+TEST(Drains, OfTwoRelaysThatAreCutOffTogetherAreNotTakenForAStopOfTheMesh) {
+  Shrinking world(cities(0, 5));
+  const std::set island{world.relay_at("london"), world.relay_at("paris")};
+  for (const RelayId from : world.running()) {
+    for (const RelayId to : world.running()) {
+      if (island.contains(from) != island.contains(to)) world.machine(from).out_of_reach.insert(to);
+    }
+  }
+  world.finish(world.relay_at("london"), numbered_match(1));
+  ASSERT_TRUE(world.is_saved_within(numbered_match(1), 1s));
+  world.run_for(3s);
+  for (const RelayId id : island) world.machine(id).plane->drain(world.now());
+  for (const RelayId id : island) EXPECT_FALSE(world.drain(id, 65s));
+}
+
 TEST(Drains, OfTheWholeMeshAtOnceCopyNothingThoughARelayIsDead) {
   Shrinking world;
   world.save(100);

@@ -19,6 +19,12 @@ namespace tw::control {
 /// So many relays of a large mesh may stay silent, as may those of one site, and not hold up the rest.
 inline constexpr std::size_t kStragglersPerHundred = 5;
 
+bool are_few(const Mesh& mesh, const std::ranges::sized_range auto& silent) {
+  return silent.size() * 100 <= mesh.relays.size() * kStragglersPerHundred ||
+         std::ranges::all_of(
+             silent, [&](RelayId id) { return mesh.find(id)->site == mesh.find(*silent.begin())->site; });
+}
+
 class Custody {
  public:
   using Stint = std::uint64_t;

@@ -138,10 +138,7 @@ void Repair::count_stragglers() {
   const Mesh& mesh = *context_.mesh;
   // Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere. Custody waits
   // for every relay once it knows of one, and to learn of it we need not hear from them all.
-  few_behind_ = behind_.size() * 100 <= mesh.relays.size() * kStragglersPerHundred ||
-                std::ranges::all_of(behind_, [&](RelayId id) {
-                  return mesh.find(id)->site == mesh.find(*behind_.begin())->site;
-                });
+  few_behind_ = are_few(mesh, behind_);
   holders_behind_ = std::ranges::any_of(behind_, [&](RelayId id) { return holds_results(mesh, id); });
   if (holders_behind_ && context_.custody.has_seen_absences()) return;
   if (std::ranges::none_of(fellow_homes_, [&](RelayId home) { return behind_.contains(home); }))

@@ -49,13 +49,18 @@ void HandOver::read_disk() {
   });
 }
 
-/// Relays that fell silent without draining may only be cut off from us. Not so if a draining relay of
-/// another site has answered since. And if we never heard any, we have taken nothing since our last stop.
+/// Relays that fell silent without draining may only be cut off from us. They are taken for dead if they are
+/// few, and a draining relay of another site has answered since. And if we never heard any, we have taken
+/// nothing since our last stop.
 bool HandOver::is_mesh_stopping() const {
   const MeshView& view = *watch_.view();
   Instant last_lost_at = kLongAgo;
   Instant last_answer_at = kLongAgo;
+  std::vector<RelayId> silent;
   for (const Relay& relay : view.mesh->relays) {
+    if (relay.id == context_.self || !holds_results(*view.mesh, relay.id)) continue;
+    if (!view.of(relay).draining && !context_.custody.absences().is_away(relay.id))
+      silent.push_back(relay.id);
     if (!context_.homes.are_apart(relay.id, context_.self)) continue;
     if (view.of(relay).draining) {
       last_answer_at = std::max(last_answer_at, watch_.answered_at(relay.id));
@@ -63,7 +68,7 @@ bool HandOver::is_mesh_stopping() const {
       last_lost_at = std::max(last_lost_at, view.of(relay).since);
     }
   }
-  return last_answer_at >= last_lost_at;
+  return last_answer_at >= last_lost_at && (last_answer_at == kLongAgo || are_few(*view.mesh, silent));
 }
 
 bool HandOver::hand_over_duties(Slot slot, const std::vector<RelayId>& staff) {
