@@ -41,6 +41,8 @@ void Parts::beat() {
   leads_.beat();
   saver_.beat();
   seat_copies_.beat();
+  backend_orders_.beat();
+  player_searches_.beat();
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();

@@ -12,8 +12,10 @@
 #include "control/peers/inspections.h"
 #include "control/recorder.h"
 #include "control/repair/archive.h"
+#include "control/results/backend_orders.h"
 #include "control/results/home.h"
 #include "control/results/inquiries.h"
+#include "control/results/player_searches.h"
 #include "control/results/seat_copies.h"
 #include "control/results/silent_matches.h"
 #include "control/results/tidying.h"
@@ -73,6 +75,8 @@ class Parts {
   Saver saver_{context, watch, detours_, tails_, [this](const MatchId& match) { saved(match); }};
   SeatCopies seat_copies_{context, detours_, tails_};
   Inquiries inquiries_{context, watch, detours_, saver_};
+  BackendOrders backend_orders_{context, watch, inquiries_};
+  PlayerSearches player_searches_{context, inquiries_};
   EndingsFeed endings_feed_{context, watch};
   Repair repair_{context, watch, endings_feed_, [this](const MatchId& match) {
                    home_.on(report::Orphaned{match, context.now});

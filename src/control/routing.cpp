@@ -31,7 +31,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Visit& visit) { leads_.on(from, visit); },
                  [&](Visited& visited) { inquiries_.on(from, std::move(visited)); },
                  [&](Deliver& delivery) { leads_.on(from, std::move(delivery)); },
-                 [&](report::Obeyed& obeyed) { inquiries_.on(obeyed); },
+                 [&](report::Obeyed& obeyed) { backend_orders_.on(obeyed); },
                  [&](ReadLog& read) { endings_feed_.on(from, read); },
                  [&](LogRead& read) {
                    if (!feed_readers_.take(read)) endings_feed_.on(from, std::move(read));
@@ -100,7 +100,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Unsaved& unsaved) { seat_copies_.on(unsaved); },
                  [&](report::Orphaned& orphaned) { home_.on(orphaned); },
-                 [&](report::Seeking& seeking) { inquiries_.seek(seeking.match, shard); },
+                 [&](report::Seeking& seeking) { player_searches_.start(seeking.match, shard); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },
                  [&](report::Load& load) {
@@ -122,7 +122,7 @@ void Parts::ask(RequestId id, Request& request) {
                  [&](request::LookUp& look) { inquiries_.start(id, Purpose::kLookUp, look.match); },
                  [&](request::End& end) { inquiries_.start(id, Purpose::kEnd, end.match); },
                  [&](request::ReadResult& read) { inquiries_.start(id, Purpose::kReadResult, read.match); },
-                 [&](request::Order& order) { inquiries_.order(id, std::move(order)); },
+                 [&](request::Order& order) { backend_orders_.start(id, std::move(order)); },
                  [&](request::Endings& endings) { feed_readers_.start(id, std::move(endings)); },
                  [&](request::PingTicket&) {
                    host.reply(id, reply::PingTicket{issue_ping_ticket(*watch.view(), context.random)});

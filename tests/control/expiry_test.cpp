@@ -353,6 +353,35 @@ TEST(Expiry, TheLineEmptiesNothingAndInOneFileHidesNothing) {
   EXPECT_EQ(world.relays_that_give(match), 5U);
 }
 
+TEST(Expiry, ACopyDatedASecondAfterTheLineBringsNoResultBack) {
+  Aging world;
+  const MatchId match = world.play();
+  world.age(1h);
+  MemoryStore& late = world.machine(world.homes_of(match)[0]).disk;
+  auto mesh = std::make_shared<Mesh>(world.mesh());
+  mesh->expired_through_s = late.copies().at(match).stored_at_s + 1;
+  late.execute({{0, store::Redate{match, mesh->expired_through_s + 1}}});
+  for (const RelayId id : world.running())
+    EXPECT_FALSE(world.machine(id).plane->reload(mesh, world.machine(id).games, world.now()));
+  world.run_for(5s);
+  EXPECT_EQ(world.relays_that_give(match), 0U);
+}
+
+TEST(Expiry, NorDoesALaterCopyWhileTheHomesThatEmptiedItAreDown) {
+  Aging world;
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  world.age(1h);
+  for (const RelayId home : std::span(homes).first(3)) {
+    MemoryStore& disk = world.machine(home).disk;
+    disk.execute({{0, store::Redate{match, disk.copies().at(match).stored_at_s + 50}}});
+  }
+  world.set_retention(1h);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[0], request::ReadResult{match})));
+  for (const RelayId home : std::span(homes).last(2)) world.kill(home);
+  EXPECT_EQ(world.relays_that_give(match), 0U);
+}
+
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
   Aging world;
   const MatchId match = world.play();

@@ -138,6 +138,14 @@ bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
   return (!agreed_ || now < doubted_until_) && copy.is_due(std::max(horizon_s, terms_.expired_through_s));
 }
 
+bool Calendar::is_near_expiry(const store::Copy& copy, Instant now) const {
+  const Terms& terms = agreed_ ? agreed_->terms : terms_;
+  const std::int64_t soon_s = (agreed_ ? date_s(now) : own(now).calendar_ms / 1000) +
+                              std::min<std::int64_t>(kDatesApartMaxS, terms.retention_s / 2);
+  return copy.is_due(store::horizon_of(soon_s, terms.retention_s)) ||
+         (terms.expired_through_s != 0 && copy.is_due(terms.expired_through_s + kDatesApartMaxS));
+}
+
 Duration Calendar::error() const {
   return std::chrono::milliseconds(agreed_ && own_ ? own_->offset_ms - agreed_->offset_ms : 0);
 }

@@ -10,6 +10,9 @@
 
 namespace tw::control {
 
+/// Homes date their copies of one result within this of each other. Beyond it, the earlier date may be wrong.
+inline constexpr std::int64_t kDatesApartMaxS = 60;
+
 class Calendar {
  public:
   /// As in Mesh.
@@ -58,6 +61,8 @@ class Calendar {
   /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date. Or it has
   /// if the silent sites say so.
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
+  /// Another home's copy may have, by its earlier date.
+  [[nodiscard]] bool is_near_expiry(const store::Copy& copy, Instant now) const;
   /// How far ours is ahead of the agreed one.
   [[nodiscard]] Duration error() const;
 

@@ -86,10 +86,12 @@ void Evidence::weigh_copies(Summary& summary) const {
     if (tell.copy.expired() || tell.due || context_.calendar.has_expired(tell.copy, context_.now)) {
       summary.emptied += tell.copy.expired() ? 1 : 0;
       summary.due += tell.due ? 1 : 0;
+      if (tell.due) summary.due_through_s = std::max(summary.due_through_s, tell.copy.stored_at_s);
       summary.aged = true;
       continue;
     }
-    summary.copy = &tell.copy;
+    if (summary.copy == nullptr || tell.copy.stored_at_s >= summary.copy->stored_at_s)
+      summary.copy = &tell.copy;
     summary.saved |= tell.copy.settled ||
                      (context_.homes.includes(slot_, relay) &&
                       ++on_homes[context_.custody.party_of(tell.layout)] >= context_.homes.copies_needed());
@@ -114,12 +116,23 @@ void Evidence::weigh_homes(Summary& summary) const {
 }
 
 /// One home may be mistaken, but two that have emptied it outweigh a copy from an old disk. Until they have,
-/// it goes by the latest of its homes' dates, as in Tidying.
+/// a much younger copy shows their dates to be wrong, as in Tidying.
 bool Evidence::proves_expiry(const Summary& summary) const {
   const std::size_t needed = context_.homes.copies_needed();
   if (summary.emptied >= needed) return true;
-  return summary.emptied + summary.due >= needed && summary.copy == nullptr && summary.awaited == 0 &&
+  const bool younger =
+      summary.copy != nullptr && !summary.copy->is_due(summary.due_through_s + kDatesApartMaxS);
+  return summary.emptied + summary.due >= needed && !younger && summary.awaited == 0 &&
          (is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty());
+}
+
+bool Evidence::leaves_expiry_open(const Summary& summary) const {
+  const std::int64_t date_s = context_.calendar.date_s(context_.now);
+  if (date_s != store::kUndated && date_s <= summary.copy->stored_at_s + 1) return false;
+  std::size_t unheard = summary.awaited;
+  if (context_.calendar.is_near_expiry(*summary.copy, context_.now))
+    unheard = std::max(unheard, context_.homes.of(slot_).size() - summary.read);
+  return unheard > 0 && summary.emptied + summary.due + unheard >= context_.homes.copies_needed();
 }
 
 bool Evidence::is_in_steady_touch(const Relay& relay) const {

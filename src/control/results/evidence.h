@@ -12,7 +12,7 @@ class Evidence {
  public:
   /// Good until the next answer is added.
   struct Summary {
-    const store::Copy* copy = nullptr;  ///< One that is not due.
+    const store::Copy* copy = nullptr;  ///< The youngest that is not due.
     bool saved = false;
     bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
@@ -21,8 +21,9 @@ class Evidence {
     std::size_t read_in_their_place = 0;  ///< Stand-ins that do, and could.
     std::size_t emptied = 0;              ///< Copies that have been.
     std::size_t due = 0;                  ///< Copies that are yet to be, as their holders say.
-    bool aged = false;                    ///< There is either, or one that is due as we say.
-    std::size_t awaited = 0;              ///< Relays that may yet answer, and are worth waiting for.
+    std::int64_t due_through_s = store::kUndated;  ///< The latest date of those.
+    bool aged = false;                             ///< Some copy is emptied or due, if only as we say.
+    std::size_t awaited = 0;                       ///< Relays that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
   };
@@ -36,6 +37,8 @@ class Evidence {
   [[nodiscard]] std::size_t answers() const { return told_.size(); }
   [[nodiscard]] Summary weigh() const;
   [[nodiscard]] bool proves_expiry(const Summary& summary) const;
+  /// For a saved result: the homes that have not answered may have called it expired.
+  [[nodiscard]] bool leaves_expiry_open(const Summary& summary) const;
   /// The newest Tell::lingering.
   [[nodiscard]] std::optional<Whereabouts> lingering() const;
   /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.

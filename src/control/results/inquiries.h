@@ -1,12 +1,10 @@
-// Finds out what became of a match, for a backend or for a player: asks its homes, then its authority.
+// Finds out what became of a match: asks its homes, then its authority.
 #pragma once
 
+#include <functional>
 #include <map>
-#include <set>
 
 #include "control/results/evidence.h"
-#include "control/results/order_pacer.h"
-#include "control/results/receipt_pages.h"
 #include "control/results/saver.h"
 
 namespace tw::control {
@@ -14,54 +12,69 @@ namespace tw::control {
 class Inquiries {
  public:
   static constexpr std::size_t kOpenMax = 10'000;
-  /// Players get a share of their own, so that a crowd of them cannot lock the backend out.
-  static constexpr std::size_t kSeekingMax = 5'000;
+  /// Outlasts a takeover, and a restarted home's catching up if it missed little.
+  static constexpr Duration kTimeMax = 3s;
+  static constexpr Duration kRetryAfter = 1s;
 
-  enum class Purpose : std::uint8_t { kLookUp, kEnd, kReadResult, kSeek, kOrder };
+  enum class Purpose : std::uint8_t {
+    kLookUp,
+    kEnd,
+    kReadResult,
+    kLocate,         ///< The homes' word is enough, so reply::Live has only the whereabouts.
+    kReviewSilence,  ///< For the feed of endings, which needs no proof of a loss.
+  };
+
+  struct Finding {
+    Reply reply;
+    ByteView packed{};                       ///< What is saved under the id, if anything.
+    std::optional<Whereabouts> lingering{};  ///< As in Tell.
+  };
+
+  struct Query {
+    Purpose purpose = Purpose::kLookUp;
+    MatchId match;
+    Instant started_at;
+    std::function<void(Finding)> then;
+    /// Whether a round of questions may go out now, for a caller that paces them itself.
+    std::function<bool(bool waited)> take_turn{};
+    /// What seats are sent in place of a Visit. The caller passes their answer to settle().
+    std::function<Message(Question)> for_seats{};
+  };
 
   Inquiries(Context& context, const Watch& watch, Detours& detours, Saver& saver)
       : context_(context), watch_(watch), detours_(detours), saver_(saver) {}
 
+  /// For a backend, which is given the reply.
   void start(RequestId id, Purpose purpose, const MatchId& match);
-  void order(RequestId id, request::Order order);
-  /// For the control plane itself, which bounds how many it has open.
-  void look_up(const MatchId& match, std::function<void(const Reply&)> then);
-  /// Answered to the shard, by order::Sighting.
-  void seek(const MatchId& match, PortIndex shard);
+  /// Whether there is room for a backend's request. If not, it has been refused.
+  [[nodiscard]] bool admit(RequestId id);
+  /// The caller bounds how many it has open.
+  void open(Query query);
+  void settle(Question question, Reply reply);
+  /// Draws on the budget for repeats.
+  [[nodiscard]] bool may_repeat() { return repeats_.take(kRepeatRate, context_.now); }
 
   void on(RelayId from, Tell tell);
   void on(RelayId from, const Vouch& vouch);
   void on(RelayId from, Visited visited);
-  void on(const report::Obeyed& obeyed);
   void mesh_changed();
   void beat();
 
-  [[nodiscard]] bool idle() const { return open_.size() == seeking_.size(); }
+  /// But for players, who can ask another relay.
+  [[nodiscard]] bool idle() const;
+  [[nodiscard]] static reply::Unavailable unreadable();
 
  private:
-  struct Inquiry {
-    RequestId id = 0;
-    Purpose purpose = Purpose::kLookUp;
-    MatchId match;
-    Instant started_at;
-    Instant ask_at;
+  struct Inquiry : Query {
+    Instant ask_at{};
     std::optional<Evidence> evidence{};  ///< From when it is posed.
     std::size_t rounds = 0;
-    bool seats_asked = false;               ///< In this round.
-    std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
-    std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
-    BackendOrder order;
-    OrderPacer::Tab tab{};
-    bool sent = false;  ///< The order has left for a seat, so it may be applied whatever we hear.
-    /// For an order whose match is saved. `match` is then the id of the page that is being read.
-    std::optional<ReceiptSearch> search{};
-    std::function<void(const Reply&)> then;  ///< In place of a reply to the host.
+    bool seats_asked = false;                 ///< In this round.
+    std::optional<Epoch> visited{};           ///< The epoch whose seats were last visited.
+    std::optional<Whereabouts> first_seen{};  ///< As the latest authority to answer first gave them.
   };
   using Open = std::map<Question, Inquiry>;
 
-  void admit(Inquiry inquiry);
-  void tell_seekers(const order::Sighting& sighting);
-  void open(Inquiry inquiry);
   /// Under a new number.
   void pose(Inquiry inquiry);
   void ask(Open::iterator entry);
@@ -69,17 +82,16 @@ class Inquiries {
   [[nodiscard]] bool is_slow(const Inquiry& inquiry) const {
     return context_.now >= inquiry.started_at + Detours::kPatience;
   }
-  [[nodiscard]] bool may_ask_again(const Inquiry& inquiry);
+  [[nodiscard]] bool take_turn(const Inquiry& inquiry, bool waited);
   void ask_again(Open::iterator entry);
-  void give_orders_their_turns();
+  void repeat_questions();
   [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence::Summary& evidence);
   void judge(Open::iterator entry);
   /// What the homes hold is saved.
   void read(Open::iterator entry, ByteView packed);
   void judge_silence(Open::iterator entry, const Evidence::Summary& evidence);
   void give_up(Open::iterator entry, const Evidence::Summary& evidence);
-  void finish(Open::iterator entry, Reply reply);
-  void close(Open::iterator entry);
+  void finish(Open::iterator entry, Reply reply, ByteView packed = {});
 
   Context& context_;
   const Watch& watch_;
@@ -87,11 +99,7 @@ class Inquiries {
   Saver& saver_;
   StandIns stand_ins_{context_, watch_};
   Open open_;
-  std::map<MatchId, std::set<PortIndex>> seeking_;  ///< The shards that asked.
-  std::map<MatchId, Instant> sought_at_;  ///< When a shard last asked for each match, if that was lately.
-  Instant swept_at_ = kLongAgo;
-  TokenBucket repeats_;  ///< Of all but orders.
-  OrderPacer pacer_;
+  TokenBucket repeats_;
 };
 
 }  // namespace tw::control

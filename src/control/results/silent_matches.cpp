@@ -14,8 +14,9 @@ void SilentMatches::beat() {
   }
   for (; !waiting_.empty() && open_.size() < kOpenMax; waiting_.pop_back()) {
     const MatchId match = waiting_.back();
-    if (open_.insert(match).second)
-      inquiries_.look_up(match, [this, match](const Reply& reply) { conclude(match, reply); });
+    if (!open_.insert(match).second) continue;
+    inquiries_.open({Inquiries::Purpose::kReviewSilence, match, context_.now,
+                     [this, match](const Inquiries::Finding& found) { conclude(match, found.reply); }});
   }
 }
 

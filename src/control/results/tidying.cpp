@@ -91,7 +91,7 @@ void Tidying::end_round() {
   if (more_) tidy_at_ = context_.now;
   const bool still_due = context_.calendar.horizon_s(context_.now) >= horizon_s_;
   for (const auto& [match, due] : std::exchange(due_, {})) {
-    if (due.latest_s > horizon_s_) {
+    if (due.latest_s > horizon_s_ + kDatesApartMaxS) {
       context_.on_disk(store::Redate{match, due.latest_s}, [](const store::Answer&) {});
     } else if (still_due && have_enough_answered(match, due)) {
       context_.on_disk(store::Expire{match}, [](const store::Answer&) {});
