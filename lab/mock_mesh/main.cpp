@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "lab/mock_mesh/churn.h"
 #include "lab/mock_mesh/following.h"
 #include "lab/mock_mesh/keeping.h"
 #include "lab/mock_mesh/launch.h"
@@ -66,6 +67,22 @@ void print(const UpheavalFigures& got) {
              got.delayed);
 }
 
+/// A single seed is told in full. Returns whether none had a fault.
+bool sweep_churn(std::uint64_t first, std::uint64_t seeds) {
+  ChurnReport all;
+  std::uint64_t failed = 0;
+  for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
+    const ChurnReport got = run_churn(seed);
+    if (seeds == 1) fmt::print("{}\n", fmt::join(got.story, "\n"));
+    if (!got.faults.empty()) fmt::print("seed {}: {}\n", seed, got.faults.front());
+    failed += got.faults.empty() ? 0 : 1;
+    all.add_counts(got);
+  }
+  fmt::print("{} of {} seeds failed; {} drains, {} edits, {} results saved on stand-ins, {} expired\n",
+             failed, seeds, all.drains, all.edits, all.saved_on_stand_ins, all.expired);
+  return failed == 0;
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Measures the control plane at launch scale"};
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -100,6 +117,14 @@ int run(int argc, char** argv) {
     print(go_through_upheaval(plan_for(launch), launch.seed, geography()));
   });
 
+  std::uint64_t seeds = 1;
+  bool held = true;
+  CLI::App& churn = *app.add_subcommand(
+      "churn", "Check answers while relays drain, join and fail, and the retention changes");
+  churn.add_option("--seed", launch.seed);
+  churn.add_option("--seeds", seeds)->check(CLI::Range(1, 1'000'000));
+  churn.callback([&] { held = sweep_churn(launch.seed, seeds); });
+
   std::size_t results = 1'000'000;
   std::size_t missed = 4000;
   CLI::App& repair =
@@ -122,7 +147,7 @@ int run(int argc, char** argv) {
   plant.callback([&] { plant_results(results, bytes, directory); });
 
   CLI11_PARSE(app, argc, argv);
-  return 0;
+  return held ? 0 : 1;
 }
 
 }  // namespace
