@@ -32,6 +32,11 @@ TEST_F(Program, ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom)
 }
 
 TEST_F(Program, ARemovedRelayThatMissedLaterEditsAsksForANewIdAndReturnsWithIt) {
+  start_relays();
+  const auto catches_up = [&](const std::string& name) {
+    return eventually([&] { return client(name).status().body["results"]["caught_up"] == true; });
+  };
+  ASSERT_TRUE(std::ranges::all_of(file_.relays, catches_up, &RelayEntry::name));
   RelayEntry spare = *file_.find("paris-1");
   spare.id = RelayId{4};
   spare.name = "paris-2";
@@ -51,8 +56,10 @@ TEST_F(Program, ARemovedRelayThatMissedLaterEditsAsksForANewIdAndReturnsWithIt) 
 
   file_.relays.back().id = RelayId{7};
   write_mesh_file(file_, path_, IfExists::kReplace);
-  start_relays();
-  EXPECT_TRUE(eventually([&] { return client(spare.name).status().body["results"]["caught_up"] == true; }));
+  for (const auto& [name, relay] : relays_) ASSERT_EQ(reload(name), "");
+  const std::vector<std::string> words{TIDEWATER_PROGRAM, "relay", "--mesh", path_, "--name", spare.name};
+  relays_.try_emplace(spare.name, words, folder_ / spare.name);
+  EXPECT_TRUE(catches_up(spare.name));
 }
 
 }  // namespace
