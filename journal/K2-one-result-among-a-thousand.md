@@ -1,4 +1,4 @@
-# K2: one saved result was not read back among 1,000 relays (not explained)
+# K2: one saved result was not read back among 1,000 relays (not explained, and not seen again)
 
 **Found by** a [fleet run](control-among-a-thousand.md) whose logs are gone.
 
@@ -16,3 +16,16 @@ So K2 has no test that is expected to fail: no case is known in which the mesh d
 **Causes that have been fixed since.** The fleet's reader never repeats a 4xx, so one wrong answer was enough. Two bugs of that time together give one: a result could [stay on two homes for 300 s](control-among-a-thousand.md),
 and with both out of reach the other three answered `presumed_lost` ([K10](K10-presumed-lost-without-proof.md)). That fits a run which killed a site and emptied 30 disks, but without its logs it is no proof.
 `mesh_scale upheaval --relays 96`, on seeds 2 and 3, now loses, denies and delays none of 2,172 results, and has each on four homes or more within 10 s. Two runs with 240 relays were stopped unfinished after seven minutes.
+
+**Repeated with real relays,** on 16 cores of one machine, keeping logs and disks. There were 48 sites, and 1% of datagrams were dropped. A hundred backends created matches, ended them and read their results, while 40 readers asked
+any relay for any saved result. After about 25 s one site was killed, and 30 other relays were killed and started on empty disks. Some 35 s later each saved result was read once more.
+
+| Relays | Cores busy | Saved, and read back at the first try | Readings meanwhile | Denied, changed or `unavailable` | On four disks at the end | On more |
+|---|---|---|---|---|---|---|
+| 240 | 75% | 3,961 of 3,961 | 20,282 | 0 | 262 | 3,699 |
+| 384 | 95% | 2,620 of 2,620 | 9,390 | 0 | 110 | 2,510 |
+
+The dead site's disks are counted. One reading of the second run got no HTTP answer, 33 s after the faults; my reader does not tell a time-out of 10 s from a broken connection. The fleet's parts gave up after 8 s,
+so one such reading would have looked like K2. That is a lead, and no proof. A first run of 384 saved 3,128 results and logged no wrong answer, but its script hung before its summary, so it is not counted.
+
+The matches had no players and the trunks no delay. 384 relays nearly fill these cores, so 1,000 still need many machines.
