@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "game/guard.h"
+#include "protocol/ticket.h"
 
 namespace tw::lab {
 namespace {
@@ -12,11 +13,6 @@ namespace {
 constexpr double kOneShotShare = 0.02;
 /// Long enough to hear the verdict of every input that reached the authority.
 constexpr Duration kListenAfterLeaving = 3s;
-/// This many inputs of any size fit in one datagram.
-constexpr std::uint32_t kInputsInOneDatagram = 24;
-/// For this long after its line was full, a client may leave out of a datagram inputs that it has sent
-/// before.
-constexpr Duration kLimitLasts = 10s;
 
 }  // namespace
 
@@ -48,6 +44,7 @@ void Bot::open(Instant now) {
   tw_error error{};
   client_.reset(tw_client_open(&options, &error));
   if (!client_) throw std::runtime_error(std::string("a bot could not use its ticket: ") + error.message);
+  tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);
   tw_match_info info{};
   tw_client_info(client_.get(), &info);
   player_ = info.player;
@@ -83,6 +80,9 @@ void Bot::act(Instant now) {
   }
   if (now >= restart_at_) restart(now);
 
+  tw_client_stats stats{};
+  tw_client_get_stats(client_.get(), &stats);
+  authority_ = stats.via_relay == stats.authority ? static_cast<RelayId>(stats.authority) : kNoRelay;
   const std::int64_t local = local_ns(now);
   tw_client_update(client_.get(), local);
   poll(now, {});
@@ -97,6 +97,7 @@ void Bot::act(Instant now) {
 
 void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
   if (stopped()) return;
+  tap_->came_down(datagram);
   tw_client_receive(client_.get(), local_ns(arrived), datagram.data(),
                     static_cast<std::uint32_t>(datagram.size()));
   poll(arrived, arrived - sent);
@@ -118,6 +119,7 @@ void Bot::prefetch(std::uint32_t stage) const {
   tw_client_prefetch(client_.get(), stage);
   if (stage != 1) return;
   session_.diary.prefetch();
+  tap_->prefetch();
   if (!session_.traffic.empty()) prefetch_object(session_.traffic.back());
   if (!session_.leads.empty()) prefetch_object(session_.leads.back());
 }
@@ -150,7 +152,6 @@ void Bot::poll(Instant now, Duration age) {
       session_.leads.push_back(
           {static_cast<std::uint32_t>(to_ms(now - session_.started)), event.lead.lead_us});
     } else if (event.kind == TW_EVENT_JOINED) {
-      next_seq_ = {event.joined.next_seq};
       if (kind_.command_every > 0s) command_at_ = now + dice_.exponential(kind_.command_every);
       if (!std::exchange(joined_, true) && kind_.leave_after) {
         leave_at_ = now + dice_.between(kind_.leave_after->low, kind_.leave_after->high);
@@ -169,21 +170,12 @@ void Bot::poll(Instant now, Duration age) {
 void Bot::submit(Instant now, Tick stamp) {
   const Input input{stamp, dice_.chance(kOneShotShare) ? IfLate::kMove : IfLate::kRefuse,
                     choose_input(now, stamp)};
-  tw_client_stats stats{};
-  tw_client_get_stats(client_.get(), &stats);
-  if (stats.uplink_limited != 0) limited_until_ = now + kLimitLasts;
-  if (stats.open_inputs < kInputsInOneDatagram && now >= limited_until_) {
-    cargo_ = {stats.via_relay == stats.authority ? static_cast<RelayId>(stats.authority) : kNoRelay,
-              next_seq_};
-  }
   InputSeq seq;
   const tw_submit_status status =
       tw_client_submit(client_.get(), local_ns(now), stamp.value, input.bytes.data.data(), input.bytes.size,
                        input.if_late == IfLate::kMove ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE, &seq.value);
-  cargo_ = {};
   if (status != TW_SUBMITTED) return;
   session_.diary.write(now, history::Submitted{seq, input});
-  next_seq_ = seq + 1;
 }
 
 /// Random bytes, which a game must put up with: mostly as many as a chat line, and sometimes up to the limit.
@@ -223,7 +215,8 @@ void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
   traffic_at(now_).up_bytes += static_cast<std::uint32_t>(datagram.size());
   Address address{.port = to.port};
   std::ranges::copy(to.ip, address.ip.begin());
-  network_.send(via, address, datagram, cargo_);
+  const std::optional<UplinkTap::Run> inputs = tap_->goes_up(datagram);
+  network_.send(via, address, datagram, inputs ? std::optional(Cargo{authority_, *inputs}) : std::nullopt);
 }
 
 Session::Traffic& Bot::traffic_at(Instant now) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/address.h"
+#include "lab/bots/uplink_tap.h"
 #include "lab/report/session.h"
 #include "lab/scenario/lineup.h"
 #include "lab/shaping/dice.h"
@@ -12,11 +13,10 @@ namespace tw::lab {
 /// A player, on the public client library. It does no I/O: datagrams and time go in, and datagrams come out.
 class Bot {
  public:
-  /// A datagram holds every open input up to `through`, and `authority`, if any, led the bot's newest
-  /// frame and is its way in.
+  /// The inputs in a datagram. `authority`, if any, led the bot's newest frame and is its way in.
   struct Cargo {
     RelayId authority = kNoRelay;
-    InputSeq through;
+    UplinkTap::Run inputs;
   };
 
   class Network {
@@ -91,9 +91,8 @@ class Bot {
   Instant leave_at_ = kNever;
   Instant deaf_at_ = kNever;
   Instant command_at_ = kNever;
-  Instant limited_until_ = kLongAgo;
-  InputSeq next_seq_;
-  std::optional<Cargo> cargo_;
+  std::optional<UplinkTap> tap_;  ///< Of the present client.
+  RelayId authority_ = kNoRelay;  ///< As in Cargo.
   bool joined_ = false;
   bool silent_ = false;
   bool saw_the_end_ = false;

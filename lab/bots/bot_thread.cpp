@@ -75,7 +75,11 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     const std::optional<RelayNumber> relay = thread.finder_.at(to);
     if (!relay) return;
     Up label{interfaces[via].host, socket, to, static_cast<std::uint16_t>(*relay)};
-    if (cargo) label.delivery = {cargo->through, id_of(*relay), cargo->authority == id_of(*relay)};
+    if (cargo) {
+      const auto [first, last] = cargo->inputs;
+      label.delivery = {last, id_of(*relay), cargo->authority == id_of(*relay),
+                        static_cast<std::uint8_t>(last - first)};
+    }
     for (const Instant at : interfaces[via].up.pass(acting_at, datagram.size())) {
       if (!thread.up_.push(at + thread.distance(city, *relay), label, datagram)) ++thread.figures_.dropped;
     }

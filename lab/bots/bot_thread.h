@@ -45,7 +45,7 @@ class BotThread {
     std::uint16_t socket;
     Address to;
     std::uint16_t relay;
-    std::optional<history::Delivered> delivery;  ///< If it is known to hold the bot's open inputs.
+    std::optional<history::Delivered> delivery;  ///< If it holds inputs.
     bool queued = false;
   };
 

@@ -28,8 +28,8 @@ MatchClocks::MatchClocks(const Facts& facts) : tick_rate_(facts.tick_rate()) {
     for (std::size_t seq = 0; seq < inputs.size(); ++seq) {
       // If it was noted with a later input, its own datagram may have gone by a way that is not noted.
       const InputFact& input = inputs[seq];
-      const bool by_its_own = input.surely_delivered &&
-                              (seq + 1 == inputs.size() || inputs[seq + 1].delivered != input.delivered);
+      const bool by_its_own =
+          input.delivered && (seq + 1 == inputs.size() || inputs[seq + 1].delivered != input.delivered);
       note_delivery(input, by_its_own ? *input.delivered : input.submitted_at);
     }
   }

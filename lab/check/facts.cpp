@@ -57,19 +57,19 @@ class DiaryReader {
     // A new client numbers from the first input that the match never heard, so any later ones are void.
     inputs_.resize(seq);
     inputs_.push_back({submitted.input, facts_.stays.size(), stay_.newest, at});
-    first_undelivered_ = std::min(first_undelivered_, seq);
+    first_submitted_ = std::min(first_submitted_, seq);
   }
 
   void take(Instant at, const Delivered& delivered) {
-    if (!facts_.history.successions.empty())
-      facts_.deliveries[player_].push_back({at, delivered.relay, delivered.through, facts_.stays.size()});
-    if (!delivered.leads) return;
-    const std::size_t end = std::min<std::size_t>(delivered.through.value + std::size_t{1}, inputs_.size());
-    for (std::size_t seq = end; seq-- > first_undelivered_;) {
-      if (inputs_[seq].delivered && *inputs_[seq].delivered <= at) break;
-      inputs_[seq].delivered = at;
-      inputs_[seq].surely_delivered = inputs_[seq].goes_with(inputs_[end - 1]);
+    stay_.notes_deliveries = true;
+    if (!facts_.history.successions.empty()) {
+      facts_.deliveries[player_].push_back(
+          {at, delivered.relay, delivered.first(), delivered.last, facts_.stays.size()});
     }
+    if (!delivered.leads) return;
+    const std::size_t end = std::min<std::size_t>(delivered.last.value + std::size_t{1}, inputs_.size());
+    for (std::size_t seq = std::max<std::size_t>(delivered.first().value, first_submitted_); seq < end; ++seq)
+      inputs_[seq].delivered = std::min(at, inputs_[seq].delivered.value_or(at));
   }
 
   void take(Instant at, const Judged& judged) {
@@ -178,7 +178,7 @@ class DiaryReader {
   bool any_confirmed_ = false;
   Instant confirmed_at_ = kLongAgo;
   ViewHash newest_view_ = 0;
-  std::size_t first_undelivered_ = SIZE_MAX;
+  std::size_t first_submitted_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;
   std::vector<InputSeq> judged_after_frame_;  ///< At another time than any frame, and so not by one.
   EventNumber next_event_;

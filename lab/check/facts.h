@@ -26,8 +26,9 @@ struct InputFact {
   std::size_t diary = 0;  ///< That submitted it.
   Position submitted_after;
   Instant submitted_at;
+  /// When its authority was first handed a copy, in order or not. Another relay may have passed one on
+  /// sooner.
   std::optional<Instant> delivered;
-  bool surely_delivered = false;  ///< By that datagram.
 
   std::optional<Verdict> verdict;
   /// When the verdict was first heard, and the frame that it came with, if it came with one.
@@ -38,10 +39,6 @@ struct InputFact {
   std::optional<Position> next_frame;
   history::ViewHash next_view = 0;
 
-  /// A datagram that left when `newest` was submitted is sure to repeat this. Older ones it may leave out.
-  [[nodiscard]] bool goes_with(const InputFact& newest) const {
-    return newest.submitted_at - submitted_at < kRewindWindow;
-  }
   [[nodiscard]] bool accepted() const { return verdict && is_accepted(verdict->fate); }
   /// An accepted input had reached the authority by the time that this tick was due.
   [[nodiscard]] Tick arrival() const { return input.stamp + verdict->late_ticks; }
@@ -51,11 +48,12 @@ struct InputFact {
   }
 };
 
-/// A relay was handed a client's open inputs.
+/// A relay was handed a run of a client's inputs.
 struct Delivery {
   Instant at;
   RelayId relay{};
-  InputSeq through;
+  InputSeq first;
+  InputSeq last;
   std::size_t diary = 0;
 };
 
@@ -89,6 +87,7 @@ struct Stay {
   Instant newest_at = kLongAgo;
   Tick confirmed;
   bool untimed = false;  ///< See history::Untimed.
+  bool notes_deliveries = false;
 };
 
 /// Somebody was told that the result is saved.

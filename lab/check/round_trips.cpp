@@ -61,7 +61,8 @@ void check_round_trips(const Facts& facts, Notebook& notebook) {
       const InputFact& input = facts.inputs[player][seq];
       const std::optional<Epoch> epoch = judge_of(input);
       if (!epoch || !was_called_late(input)) continue;
-      if (!facts.stays[input.diary].untimed && (!input.delivered || input.surely_delivered)) continue;
+      const Stay& stay = facts.stays[input.diary];
+      if (!stay.untimed && (input.delivered || !stay.notes_deliveries)) continue;
       if (!dues) dues.emplace(facts);
       const std::optional<Instant> due = dues->of(*epoch, input.input.stamp);
       if (!due || input.judged_at >= *due + kRewindWindow) continue;

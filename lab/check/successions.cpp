@@ -8,13 +8,13 @@
 namespace tw::check {
 namespace {
 
-/// When the successor was first sure to be handed an input, by the client that submitted it.
+/// When the successor was first handed an input, by the client that submitted it.
 std::optional<Instant> reached(std::span<const Delivery> deliveries, std::span<const InputFact> inputs,
                                InputSeq seq, RelayId successor) {
   const InputFact& input = inputs[seq.value];
   const auto found = std::ranges::find_if(deliveries, [&](const Delivery& delivery) {
-    return delivery.relay == successor && delivery.diary == input.diary && delivery.through >= seq &&
-           delivery.through.value < inputs.size() && input.goes_with(inputs[delivery.through.value]);
+    return delivery.relay == successor && delivery.diary == input.diary && delivery.first <= seq &&
+           seq <= delivery.last;
   });
   return found == deliveries.end() ? std::nullopt : std::optional(found->at);
 }

@@ -23,8 +23,7 @@ class WindowCheck {
         ++notebook_.counts(checked).deliveries;
       }
       if (input.accepted()) passed_ = std::max(passed_, input.input.stamp);
-      if (input.verdict && input.verdict->fate != Fate::kApplied && input.verdict->late_ticks > 0)
-        late_until_ = std::max(late_until_, input.arrival());
+      if (input.verdict && input.verdict->fate != Fate::kApplied) hold_later_ones(input);
       ++seq_;
     }
   }
@@ -46,17 +45,28 @@ class WindowCheck {
   }
 
   /// Only if one epoch spans the input's whole life is it known which authority decided it.
+  static bool has_one_judge(const InputFact& input) {
+    return input.judged_with && input.judged_with->epoch == input.submitted_after.epoch;
+  }
+
+  /// An input has arrived only when those before it have. Any that was applied came inside its own window,
+  /// and so inside theirs. Of the rest, the relay's word is taken only if no delivery is known.
+  void hold_later_ones(const InputFact& input) {
+    if (input.delivered && has_one_judge(input) && !troubled(*input.delivered)) {
+      held_until_ = std::max(held_until_, *input.delivered);
+    } else if (input.verdict->late_ticks > 0) {
+      late_until_ = std::max(late_until_, input.arrival());
+    }
+  }
+
   bool check_timely(const InputFact& input) {
     const Epoch epoch = input.submitted_after.epoch;
-    if (!clocks_.knows(epoch) || !input.surely_delivered || !input.judged_with ||
-        input.judged_with->epoch != epoch)
-      return false;
+    if (!clocks_.knows(epoch) || !has_one_judge(input)) return false;
     if (is_justified(input)) return true;
-    // A client stops repeating an input whose window has ended, and then those after it wait for it.
     if (late_until_ > input.input.stamp + facts_.window()) return false;
     const std::optional<Instant> due = clocks_.earliest_due(epoch, input.input.stamp);
     if (!due) return false;
-    const Duration lateness = *input.delivered - *due;
+    const Duration lateness = std::max(*input.delivered, held_until_) - *due;
     if (lateness < kRewindWindow) {
       notebook_.broken(Promise::kWindow,
                        "player {}'s seq {} was delivered {} ms after tick {} was due, yet not applied there",
@@ -124,7 +134,8 @@ class WindowCheck {
   PlayerIndex player_;
   Notebook& notebook_;
   InputSeq seq_;
-  Tick late_until_;  ///< The tick that was next due when the last late input came.
+  Instant held_until_ = kLongAgo;  ///< The last delivery of an input that was not applied.
+  Tick late_until_;  ///< The tick that was next due when the last late input came, of those with no delivery.
   Tick passed_;      ///< The newest stamp that was accepted.
 };
 

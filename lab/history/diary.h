@@ -35,14 +35,24 @@ struct Submitted {
   }
 };
 
-/// The network handed a relay a datagram with this client's open inputs, up to and including `through`.
-/// Leave it out when in doubt.
+/// The network handed a relay a datagram with this client's input `last`, and those just before it. Leave it
+/// out when in doubt.
 struct Delivered {
-  InputSeq through;
+  InputSeq last;
   RelayId relay = kNoRelay;
-  bool leads = true;  ///< The relay leads the epoch of the client's newest frame.
+  bool leads = true;         ///< The relay leads the epoch of the client's newest frame.
+  std::uint8_t earlier = 0;  ///< How many others it held.
 
-  void fields(auto& io) { io(through, relay, leads); }
+  [[nodiscard]] InputSeq first() const { return last - std::int64_t{earlier}; }
+
+  void fields(auto& io) {
+    auto packed = static_cast<std::uint8_t>(earlier << 1 | (leads ? 1 : 0));
+    io(last, relay, packed);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      leads = (packed & 1) != 0;
+      earlier = packed >> 1;
+    }
+  }
 };
 
 /// The input may be one that an earlier client of the same player submitted.

@@ -314,15 +314,34 @@ TEST_F(Checker, WindowCatchesTheRefusalOfATimelyInput) {
   expect_broken(Promise::kWindow, "seq 100 was delivered 49 ms after tick 102 was due");
 }
 
-TEST_F(Checker, WindowBlamesOnlyTheFirstOfTheInputsThatWaitedForAnother) {
-  entry(1, &Judged::seq, 100).verdict = {Fate::kTooLate, 12};
-  entry(1, &Judged::seq, 101).verdict = {Fate::kTooLate, 11};
-  entry(1, &Judged::seq, 103).verdict = {Fate::kTooLate, 9};
-  std::vector<std::string> blamed;
-  for (const Violation& violation : check().violations) {
-    if (violation.promise == Promise::kWindow) blamed.push_back(violation.evidence);
+/// Player 1's seq 100 is refused, and so are two that were delivered in time.
+class BehindALateInput : public Checker {
+ protected:
+  BehindALateInput() {
+    entry(1, &Judged::seq, 100).verdict = {Fate::kTooLate, 12};
+    entry(1, &Judged::seq, 101).verdict = {Fate::kTooLate, 11};
+    entry(1, &Judged::seq, 103).verdict = {Fate::kTooLate, 9};
+    entry(1, &Delivered::last, 100).leads = false;
   }
-  EXPECT_THAT(blamed, testing::ElementsAre(HasSubstr("seq 100 "), HasSubstr("seq 103 ")));
+
+  std::vector<std::string> blamed() {
+    std::vector<std::string> all;
+    for (const Violation& violation : check().violations) {
+      if (violation.promise == Promise::kWindow) all.push_back(violation.evidence);
+    }
+    return all;
+  }
+};
+
+TEST_F(BehindALateInput, InputsHaveArrivedOnceItIsDelivered) {
+  lines_[1].emplace_back(due(102) + 210ms, Delivered{{100}});
+  EXPECT_THAT(blamed(), testing::IsEmpty());
+  lines_[1].emplace_back(due(102) + 155ms, Delivered{{100}});
+  EXPECT_THAT(blamed(), testing::ElementsAre(HasSubstr("seq 101 "), HasSubstr("seq 103 ")));
+}
+
+TEST_F(BehindALateInput, ItsVerdictSaysWhenTheyArrivedIfNoDeliveryIsKnown) {
+  EXPECT_THAT(blamed(), testing::ElementsAre(HasSubstr("seq 103 "), HasSubstr("seq 100 was called late")));
 }
 
 TEST_F(Checker, WindowCatchesAnInputThatIsSilentlyDropped) {
@@ -377,7 +396,7 @@ class TakenOver : public Checker {
   }
 
   std::uint64_t losses_if_handed(RelayId relay, Duration after_due) {
-    lines_[0].emplace_back(due(98) + after_due, Delivered{{100}, relay, false});
+    lines_[0].emplace_back(due(98) + after_due, Delivered{{100}, relay, false, 5});
     const std::uint64_t losses = check().checked.window_losses;
     lines_[0].pop_back();
     return losses;
@@ -388,21 +407,21 @@ TEST_F(TakenOver, WindowCatchesTheRefusalOfAnInputThatTheSuccessorHadInTime) {
   EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
   EXPECT_EQ(losses_if_handed(kSuccessor, 150ms), 0);
   EXPECT_EQ(losses_if_handed(RelayId{3}, 95ms), 0);
-  lines_[0].emplace_back(due(98) + 95ms, Delivered{{100}, kSuccessor, false});
+  lines_[0].emplace_back(due(98) + 95ms, Delivered{{100}, kSuccessor, false, 5});
   expect_broken(Promise::kWindow, "seq 96 reached the authority of epoch 2 95 ms after tick 98 was due");
 }
 
-TEST_F(TakenOver, WindowDoesNotCountOnADatagramToRepeatAnInputOfAWindowAgo) {
-  lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false});
+TEST_F(TakenOver, WindowCountsOnlyTheInputsThatADatagramHeld) {
+  lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false, 9});
   EXPECT_EQ(check().checked.window_losses, 0);
-  lines_[0].emplace_back(due(98) + 141ms, Delivered{{104}, kSuccessor, false});
+  lines_[0].emplace_back(due(98) + 141ms, Delivered{{104}, kSuccessor, false, 8});
   EXPECT_EQ(check().checked.window_losses, 1);
 }
 
 TEST_F(TakenOver, WindowForgivesAnInputThatWaitedUntilItsWindowHadEndedForTheOneBefore) {
   entry(0, &Judged::seq, 95).verdict = {Fate::kTooLate, 11};
   EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
-  lines_[0].emplace_back(due(98) + 140ms, Delivered{{104}, kSuccessor, false});
+  lines_[0].emplace_back(due(98) + 140ms, Delivered{{104}, kSuccessor, false, 8});
   EXPECT_EQ(check().checked.window_losses, 0);
 }
 

@@ -25,8 +25,8 @@ struct Lot {
   std::optional<Duration> refused_after{};  ///< The input for `refused_tick` came so late, and was refused.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> silences{};  ///< Between these ticks it hears nothing.
   std::uint32_t ticks_to_confirm = 2;
-  /// No datagram is known to have held the refused input until one a second later, as on a limited uplink.
-  bool limited = false;
+  /// The refused input went by another relay, so only the deliveries of others are known.
+  bool relayed = false;
   bool untimed = false;                    ///< As in a fleet, nobody knows when its datagrams arrive.
   std::optional<Duration> closes_after{};  ///< The last tick that it hears of is a broken game's final one.
   Duration held{};                         ///< Every frame comes this long after its tick was due.
@@ -43,9 +43,9 @@ class Strictness : public testing::Test {
     for (std::uint32_t now = 1; now <= kFinalTick; ++now) {
       const InputSeq seq{now - 1};
       diary.write(due_time(now), Submitted{seq, {{now}}});
-      if (now == lot.refused_tick && lot.refused_after && !lot.untimed && !lot.limited)
+      if (now == lot.refused_tick && lot.refused_after && !lot.untimed && !lot.relayed)
         diary.write(due_time(now) + *lot.refused_after, Delivered{seq});
-      if (now == lot.refused_tick + 60 && lot.limited) diary.write(due_time(now), Delivered{seq});
+      if (now == lot.refused_tick + 60 && lot.relayed) diary.write(due_time(now), Delivered{seq});
       const auto is_silent = [&](const auto& span) { return span.first < now && now < span.second; };
       if (std::ranges::any_of(lot.silences, is_silent)) continue;
       diary.write(due_time(now) + lot.held, Provisional{{1}, {now}});
@@ -161,16 +161,16 @@ TEST_F(Strictness, ARefusalThatComesBackInsideTheWindowIsWrongWheneverItsInputAr
   EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .untimed = true}), IsEmpty());
 }
 
-TEST_F(Strictness, SoIsOneThatComesBackOnALimitedUplink) {
-  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .limited = true}),
+TEST_F(Strictness, SoIsOneThatComesBackFromAnotherRelay) {
+  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .relayed = true}),
               ElementsAre(HasSubstr("seq 99 was called late")));
-  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .limited = true}), IsEmpty());
+  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .relayed = true}), IsEmpty());
 }
 
 /// Each input arrives as its tick is due, and is refused. Its verdict takes 150 ms to come back.
 TEST_F(Strictness, ARefusalOfAnInputThatWasOnTimeIsWrongHoweverLongItsVerdictTakes) {
-  const auto on_limited_uplink = complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .limited = true});
-  KNOWN_BUG("W3") EXPECT_THAT(on_limited_uplink, testing::SizeIs(1));
+  const auto by_another_relay = complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .relayed = true});
+  KNOWN_BUG("W3") EXPECT_THAT(by_another_relay, testing::SizeIs(1));
   const auto in_a_fleet = complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .untimed = true});
   KNOWN_BUG("W3") EXPECT_THAT(in_a_fleet, testing::SizeIs(1));
 }
