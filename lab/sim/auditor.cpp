@@ -8,8 +8,8 @@ namespace {
 
 using check::Promise;
 
-/// Leads are reported in units, so a tick's due time is known no better than this.
-constexpr Duration kDueSlack = 2 * down::kLeadUnit;
+/// An authority's first record can be written before its head is due, on one of the next few beats.
+constexpr Duration kGainMax = 17ms;
 constexpr Tick kAfterEveryHead{0xffffffff};
 
 const Witness& witness_in(const Bytes& view) {
@@ -50,29 +50,14 @@ void Auditor::leads(const Post& post, Epoch epoch) {
   reign.process_started = post.process_started;
 }
 
-void Auditor::replicated(Instant clock, const seat::Append& append) {
-  successions_.overhear(append);
-  Reign* news = nullptr;
-  LogIndex index = append.run.previous.index;
-  for (Reader records(append.run.records); !records.empty();) {
-    const auto record = Reader(records.read<ByteView>()).read<Record>();
-    ++index;
-    if (record.epoch != append.heading.epoch || record.kind != Record::Kind::kPlay || record.payload.empty())
-      continue;
-    Reign& reign = reigns_[record.epoch];
-    const Instant seen = clock - length_of(Reader(record.payload).read<Tick>());
-    const Instant before = std::exchange(reign.origin, std::min(reign.origin, seen));
-    if (index <= reign.newest_record) continue;
-    reign.newest_record = index;
-    news = &reign;
-    if (!record.slipped || before == kNever) continue;  // In its first record, it has had no other clock.
-    // A frame can overtake the record of a slip, and then its lead is by the later clock. A slip only makes
-    // ticks due later, so the older floor stands until another lead raises it.
-    reign.origin_floor = std::min(before, reign.floor_at_last_record);
-    reign.unslipped.try_emplace(clock, reign.origin_floor);
-    reign.origin = seen;
-  }
-  if (news != nullptr) news->floor_at_last_record = news->origin_floor;
+void Auditor::keeps_time(const TrueClocks::Reading& reading, bool steady) {
+  clocks_.note(reading);
+  const Epoch epoch = reading.kept.last_record.epoch;
+  const auto inherited = successions_.inherited_by(epoch);
+  if (!steady || !inherited || std::exchange(reigns_[epoch].clock_compared, true)) return;
+  const Duration gain = clocks_.gain(epoch, *inherited).value_or(Duration{});
+  if (gain > kGainMax)
+    failures_.add(Promise::kWindow, "epoch {} moved the match's clock {} us forward", epoch, to_us(gain));
 }
 
 void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq, const Input& input) {
@@ -102,8 +87,6 @@ void Auditor::note_arrival(Node relay, Node via, PlayerIndex player, ConnectionI
   const auto& [epoch, reign] = *reigns_.rbegin();
   std::vector<Submission>& submissions = players_[player].inputs;
   const std::size_t end = std::min<std::size_t>(run.end.value, submissions.size());
-  for (std::size_t seq = run.from.value; seq < end; ++seq)
-    submissions[seq].first_seen_at = std::min(submissions[seq].first_seen_at, timeline_.now());
   if (reign.authority != relay || reign.first_frame == kNever || run.from.value > end) return;
   for (std::size_t seq = run.from.value; seq < end && submissions[seq].connection == connection; ++seq)
     submissions[seq].reached = epoch;
@@ -112,7 +95,7 @@ void Auditor::note_arrival(Node relay, Node via, PlayerIndex player, ConnectionI
     Submission& submission = submissions[seq];
     if (submission.connection != connection || submission.reached != epoch) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
-      submission.arrival = {epoch, run.clock, run.link, run.at - submission.first_seen_at, via, run.at};
+      submission.arrival = {epoch, run.clock, run.link, via, run.at};
   }
 }
 
@@ -126,21 +109,7 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
   }
   saw_the_end_ |= body.final;
 
-  const std::vector<Submission>& inputs = players_[link.player].inputs;
-  if (const std::size_t heard = tail.first_verdict.value + tail.heard_count;
-      tail.lead && heard - 1 < inputs.size()) {
-    const Submission& last = inputs[heard - 1];
-    if (last.arrival && last.arrival->epoch == body.epoch &&
-        reign.unslipped.lower_bound(last.arrival->clock) == reign.unslipped.end()) {
-      const Instant due = last.arrival->clock + *tail.lead * down::kLeadUnit;
-      reign.origin = std::min(reign.origin, due - length_of(last.input.stamp));
-      if (last.input.stamp > body.head)
-        reign.origin_floor =
-            std::max(reign.origin_floor, due - last.arrival->overtaken_by - length_of(last.input.stamp));
-    }
-  }
   if (direct) reign.published.try_emplace(body.head, post.lease_trusted ? timeline_.now() : Instant{});
-  if (direct) reign.origin = std::min(reign.origin, post.clock - length_of(body.head));
 
   std::array<Verdict, kOpenInputsMax> verdicts;
   if (!down::read_verdicts(tail, verdicts)) return failures_.add("protocol", "malformed verdicts");
@@ -305,10 +274,10 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
     return;
   }
   if (!submission.arrival || submission.arrival->epoch != epoch) return;
-  const std::optional<Duration> late = lateness(reign, stamp, submission.arrival->clock);
+  const std::optional<Duration> late = lateness(epoch, stamp, submission.arrival->clock);
   if (!late || !was_readable(*submission.arrival)) return;
   ++arrivals_checked_;
-  if (*late >= kRewindWindow - kDueSlack) return;
+  if (*late >= kRewindWindow) return;
 
   if (verdict.fate == Fate::kOutOfOrder && stamp >= player.first_tick) player.awaits_join = stamp;
   if (verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved) {
@@ -334,10 +303,10 @@ bool Auditor::hear(const Appeal& appeal) {
   // What came before anybody had voted is owed its tick by any clock.
   const auto vote = first_vote_.find(appeal.loss.epoch);
   const bool inherited = vote != first_vote_.end() && run->at < vote->second;
-  const std::optional<Duration> late = lateness(reign, submission.input.stamp, run->clock);
+  const std::optional<Duration> late = lateness(appeal.loss.epoch, submission.input.stamp, run->clock);
   if (!(inherited || late) || !links_.was_held(*run->link, run->clock)) return false;
   ++arrivals_checked_;
-  if (!inherited && *late >= kRewindWindow - kDueSlack) return true;
+  if (!inherited && *late >= kRewindWindow) return true;
   failures_.add(Promise::kWindow,
                 "player {}'s seq {} reached the authority of epoch {} {}, and lost tick {}, though the "
                 "inherited log had closed only {}",
@@ -347,13 +316,10 @@ bool Auditor::hear(const Appeal& appeal) {
   return true;
 }
 
-std::optional<Duration> Auditor::lateness(const Reign& reign, Tick stamp, Instant arrival) const {
-  const auto slip = reign.unslipped.lower_bound(arrival);
-  const Instant origin =
-      slip != reign.unslipped.end() ? slip->second : std::min(reign.origin, reign.origin_floor);
+std::optional<Duration> Auditor::lateness(Epoch epoch, Tick stamp, Instant arrival) const {
   // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
-  if (origin == kLongAgo || reign.highest_head <= reign.first_head) return std::nullopt;
-  return arrival - (origin + length_of(stamp));
+  const Reign& reign = reigns_.at(epoch);
+  return reign.highest_head > reign.first_head ? clocks_.lateness(epoch, stamp, arrival) : std::nullopt;
 }
 
 Instant Auditor::published_since(Epoch epoch, Tick head) const {

@@ -9,6 +9,7 @@
 #include "lab/sim/known_links.h"
 #include "lab/sim/network.h"
 #include "lab/sim/successions.h"
+#include "lab/sim/true_clocks.h"
 #include "lab/sim/witness/witness.h"
 #include "protocol/down.h"
 #include "protocol/up.h"
@@ -36,8 +37,9 @@ class Auditor {
   void voted(Epoch epoch) {
     if (!has_published(epoch)) first_vote_.try_emplace(epoch, timeline_.now());
   }
-  /// `clock` is the sender's. A record tells that its head was due, even while the gate holds frames back.
-  void replicated(Instant clock, const seat::Append& append);
+  void replicated(const seat::Append& append) { successions_.overhear(append); }
+  /// `steady` if no machine's clock has ever jumped or stood still.
+  void keeps_time(const TrueClocks::Reading& reading, bool steady);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void asked_for_fewer_confirmed(ConnectionId connection) { want_fewer_confirmed_.insert(connection); }
@@ -73,14 +75,7 @@ class Auditor {
     Instant first_frame = kNever;
     Tick first_head;
     Tick highest_head;
-    /// Tick 0 was due no later than this, on the authority's clock.
-    Instant origin = kNever;
-    /// And the earliest that it can be, from the leads that frames report.
-    Instant origin_floor = kLongAgo;
-    LogIndex newest_record;
-    Instant floor_at_last_record = kLongAgo;
-    /// By when each record of a slip left: the earliest that the origin can have been until then.
-    std::map<Instant, Instant> unslipped;
+    bool clock_compared = false;  ///< With its predecessor's.
     /// When each head first left, unless it was only ever seen on its way through another relay. It is 0 if
     /// the lease was in doubt.
     std::map<Tick, Instant> published;
@@ -93,7 +88,6 @@ class Auditor {
     Epoch epoch;
     Instant clock;                ///< The authority's.
     const Hello* link = nullptr;  ///< Null if it came along a trunk.
-    Duration overtaken_by{};      ///< An earlier copy may have come this much sooner.
     Node via = 0;                 ///< The other end of that trunk.
     Instant at;
   };
@@ -104,8 +98,7 @@ class Auditor {
     Instant at;
 
     std::optional<Arrival> arrival{};
-    Epoch reached{};                 ///< The newest whose authority has had it, in order or not.
-    Instant first_seen_at = kNever;  ///< At any relay, in order or not.
+    Epoch reached{};  ///< The newest whose authority has had it, in order or not.
   };
 
   struct Acknowledged {
@@ -154,9 +147,8 @@ class Auditor {
   [[nodiscard]] bool was_readable(const Arrival& arrival) const;
   /// False if it must wait.
   bool hear(const Appeal& appeal);
-  /// How long after its tick was due an input came, at most, if the authority's clock is known.
-  [[nodiscard]] std::optional<Duration> lateness(const Reign& reign, Tick stamp, Instant arrival) const;
-  [[nodiscard]] Duration length_of(Tick ticks) const { return Duration{1s} * ticks.value / tick_rate_; }
+  /// How long after its tick was due an input came, if the authority's clock is known.
+  [[nodiscard]] std::optional<Duration> lateness(Epoch epoch, Tick stamp, Instant arrival) const;
 
   const Timeline& timeline_;
   Failures& failures_;
@@ -170,6 +162,7 @@ class Auditor {
   std::map<Epoch, Instant> first_vote_;
   std::map<Node, Instant> refused_through_;
   Successions successions_;
+  TrueClocks clocks_;
   std::vector<Appeal> appeals_;
   Bytes scratch_;
   bool saw_the_end_ = false;

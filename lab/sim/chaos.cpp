@@ -37,7 +37,7 @@ lab::Link draw_link(Dice& dice, double rough_share) {
 Layout draw_layout(Dice& dice, double extent_ms) {
   Layout layout{.seats = one_of<std::uint8_t>(dice, {3, 3, 3, 3, 5}),
                 .backbone = draw_link(dice, 0.25),
-                .drift_ppm_max = one_of(dice, {0, 50, 500}),
+                .drift_ppm_max = one_of<std::int64_t>(dice, {0, 50, 500, kSlewPpmMax / 2}),
                 .egress_bytes_per_s = dice.chance(0.06) ? 8000U : 0U,
                 .rules = {one_of<std::uint32_t>(dice, {20, 20, 30, 30, 50, 60, 60, 128}),
                           one_of(dice, {TW_SCOPE_EVERYONE, TW_SCOPE_TEAM, TW_SCOPE_PLAYER}),

@@ -132,6 +132,16 @@ void step_calendar(World& world, Node relay, Duration by, Duration span) {
   world.timeline.after(span, [&offset, by] { offset.value() -= by; });
 }
 
+void slew(World& world, Node relay, std::int64_t ppm, Duration span) {
+  const auto set_rates = [&world, relay](std::int64_t apart) {
+    for (const auto& machine : world.machines)
+      machine->clock.set_drift(world.timeline.now(), (machine->node() == relay ? apart : -apart) / 2);
+  };
+  world.timeline.note("{}'s clock gains {} ppm for {} ms", world.mesh->relays[relay].name, ppm, to_ms(span));
+  set_rates(ppm);
+  if (span != kForGood) world.timeline.after(span, [set_rates] { set_rates(0); });
+}
+
 void strain(World& world, Node relay, Duration work_per_reading, Duration span) {
   Machine& machine = *world.machines[relay];
   machine.work_per_reading = work_per_reading;

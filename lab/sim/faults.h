@@ -27,6 +27,8 @@ void suspend(World& world, Node relay, Duration span);
 void jump_clock(World& world, Node relay, Duration by);
 /// Its monotonic clock is not affected. Does nothing to a machine with no calendar.
 void step_calendar(World& world, Node relay, Duration by, Duration span);
+/// Its clock runs fast by half of `ppm`, and every other relay's slow by as much. This excuses nothing.
+void slew(World& world, Node relay, std::int64_t ppm, Duration span);
 
 /// The relay's shards work so slowly that they fall behind, slow their matches and shed them.
 void strain(World& world, Node relay, Duration work_per_reading, Duration span);

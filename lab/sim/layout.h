@@ -21,6 +21,9 @@ struct Place {
   }
 };
 
+/// The promises allow one relay's clock to gain this much on another's.
+inline constexpr std::int64_t kSlewPpmMax = 30'000;
+
 struct Layout {
   struct Site {
     Place place;

@@ -162,6 +162,10 @@ void Storm::starve(Node relay) {
 }
 
 void Storm::upset_clock(Node relay) {
+  if (dice_.chance(0.3)) {
+    const std::int64_t ppm = dice_.chance(0.7) ? -kSlewPpmMax : kSlewPpmMax;
+    return fault::slew(world_, relay, ppm, draw_span(true));
+  }
   const Duration span = draw_span(false);
   dice_.chance(0.5) ? fault::suspend(world_, relay, span) : fault::jump_clock(world_, relay, span);
 }

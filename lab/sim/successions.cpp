@@ -16,7 +16,11 @@ void Successions::overhear(const seat::Append& append) {
     const auto known = closed_.find(before);
     std::optional<Tick> closed = known == closed_.end() ? std::nullopt : std::optional(known->second);
     Office& office = offices_[record.epoch];
-    if (before.first < record.epoch) office = {.inherited_closed = closed, .read_through = before.second};
+    if (before.first < record.epoch) {
+      office = {.inherited = Position{before.first, before.second},
+                .inherited_closed = closed,
+                .read_through = before.second};
+    }
     const bool in_turn = office.read_through == before.second;
     if (in_turn) office.read_through = position.second;
     if (record.kind == Record::Kind::kPlay && !record.payload.empty()) {

@@ -37,6 +37,10 @@ class Successions {
   void overhear(const seat::Append& append);
   void came_up(Node relay, const Run& run) { runs_[{relay, run.link->player}].push_back(run); }
 
+  /// The last record before the epoch's own, once that has been overheard.
+  [[nodiscard]] std::optional<Position> inherited_by(Epoch epoch) const {
+    return offices_.contains(epoch) ? offices_.at(epoch).inherited : std::nullopt;
+  }
   /// Nothing if the verdict is not for lateness, or no record was overheard to hold it.
   [[nodiscard]] std::optional<Loss> find_loss(PlayerIndex player, InputSeq seq, Tick stamp,
                                               const Verdict& verdict, Epoch told_by) const;
@@ -55,6 +59,7 @@ class Successions {
   };
 
   struct Office {
+    std::optional<Position> inherited;
     std::optional<Tick> inherited_closed;
     LogIndex read_through;
     std::array<std::uint32_t, TW_PLAYERS_MAX> decided{};

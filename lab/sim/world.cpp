@@ -212,6 +212,14 @@ void World::reported(const Machine& machine, const Report& report) {
   if (on_report) on_report(machine.node(), report);
 }
 
+void World::turned(const Machine& machine, const Shard& shard, Instant finished) {
+  for (const auto& fixture : fixtures) {
+    if (const auto kept = fixture->is_created() ? shard.timekeeping(fixture->id()) : std::nullopt)
+      fixture->auditor().keeps_time({*kept, &machine.clock, finished, timeline.now()},
+                                    lease_trusted_from_.empty());
+  }
+}
+
 void World::called_saved(const MatchId& match) {
   if (sites_that_stored(match) >= 2) return;
   failures.add(check::Promise::kSavedAndResumed, "a result was called saved when {} sites had stored it",
@@ -263,15 +271,14 @@ void World::sent_between(Node from, Node to, const between::Message& message) {
     fixture->auditor().voted(vote->standing.epoch);
   const auto* append = std::get_if<seat::Append>(&to_seat->message);
   if (append == nullptr) return;
-  if (fixture != nullptr) return fixture->auditor().replicated(machines[from]->now(), *append);
-  std::vector<EarlyAppend>& early = early_appends_[match];
-  if (early.size() < kEarlyAppendsMax) early.push_back({machines[from]->now(), encode(*append)});
+  if (fixture != nullptr) return fixture->auditor().replicated(*append);
+  std::vector<Bytes>& early = early_appends_[match];
+  if (early.size() < kEarlyAppendsMax) early.push_back(encode(*append));
 }
 
 void World::brief(Auditor& auditor, const MatchId& match) {
   for (const auto& [epoch, node] : roll(match).authorities()) auditor.leads(post_of(node), epoch);
-  for (const auto& [clock, bytes] : early_appends_[match])
-    auditor.replicated(clock, decode<seat::Append>(bytes).value());
+  for (const Bytes& bytes : early_appends_[match]) auditor.replicated(decode<seat::Append>(bytes).value());
 }
 
 void World::passed_up(Node from, Node relay, const between::Up& up) {

@@ -105,11 +105,6 @@ class World : MachineObserver, Wiretap::Listener {
     bool lasting = false;
     std::function<void()> undo;
   };
-  /// If the authority is strained from then on, only these show when its ticks were due.
-  struct EarlyAppend {
-    Instant clock;
-    Bytes bytes;
-  };
   struct Stored {
     Bytes result;
     NodeSet sites = 0;
@@ -117,6 +112,7 @@ class World : MachineObserver, Wiretap::Listener {
 
   void queued(const Machine& machine, const Datagram& datagram) override;
   void reported(const Machine& machine, const Report& report) override;
+  void turned(const Machine& machine, const Shard& shard, Instant finished) override;
   void called_saved(const MatchId& match) override;
   void made_durable(const Machine& machine, const store::Copy& copy) override;
   void drained(const Machine& machine) override;
@@ -140,7 +136,7 @@ class World : MachineObserver, Wiretap::Listener {
   Rolls rolls_;
   std::set<MatchId> led_;
   std::map<MatchId, Stored> stored_;
-  std::map<MatchId, std::vector<EarlyAppend>> early_appends_;
+  std::map<MatchId, std::vector<Bytes>> early_appends_;  ///< From before the backend had the match.
   std::map<Node, Instant> lease_trusted_from_;
   std::deque<Fault> faults_;
   std::size_t faults_in_force_ = 0;

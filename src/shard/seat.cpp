@@ -6,8 +6,6 @@
 namespace tw {
 namespace {
 
-/// For each record, so that the estimate follows a trunk that has become slower.
-constexpr Duration kClockCreep = 20us;
 /// How much later than the quickest a datagram on a trunk is looked for.
 constexpr Duration kTrunkJitter = 1200us;
 /// A player that has been silent for longer makes no packets, and no rewinds.
@@ -94,25 +92,26 @@ void Seat::leave(Instant now) {
   if (tape_) tape_->finish(group_.log());
 }
 
-/// A record is written when its head is due, so the earliest of their arrivals gives the clock. The trunk's
-/// delay is left in: a successor's clock that ran ahead would shorten windows.
+/// A record is written when its head is due, so the earliest of their arrivals gives the clock.
 void Seat::follow_clock(Instant arrival) {
   const Record record = group_.log().record(group_.log().last());
   if (record.kind != Record::Kind::kPlay || record.payload.empty()) return;
-  MatchClock& clock = standby()->clock;
+  Standby& role = *standby();
   const auto summary = Reader(record.payload).read<Summary>();
-  const MatchClock seen = MatchClock::with(summary.head + record.lag, arrival, clock.tick_rate);
-  const bool fresh = std::exchange(standby()->clock_epoch, record.epoch) != record.epoch;
-  const Position slip = group_.log().last_slip();
-  const bool slipped = std::exchange(standby()->clock_slip, slip) != slip;
-  clock.origin = fresh || slipped ? seen.origin : std::min(seen.origin, clock.origin + kClockCreep);
-  standby()->awaited = holds_next_frame(summary) ? clock.due(summary.head + 1) : kNever;
+  if (role.knows_clock_of(group_.log())) {
+    role.clock.see(summary.head + record.lag, arrival);
+  } else {
+    role.clock.see_afresh(summary.head + record.lag, arrival);
+    role.clock_epoch = record.epoch;
+    role.clock_slip = group_.log().last_slip();
+  }
+  role.awaited = holds_next_frame(summary) ? role.clock.at(arrival).due(summary.head + 1) : kNever;
 }
 
 /// While a silent player keeps the whole window open, each frame waits for the record before it to commit. An
 /// answer that left only on our next beat would then be late, at a distance at which a prompt one is not.
 bool Seat::holds_next_frame(const Summary& summary) const {
-  const auto tick_rate = static_cast<std::uint32_t>(standby()->clock.tick_rate);
+  const auto tick_rate = static_cast<std::uint32_t>(standby()->clock.at(now_).tick_rate);
   if (summary.head - summary.sealed < window_ticks(tick_rate)) return false;
   const Duration spare = Duration{1s} / tick_rate - standby()->follower.distance();
   return spare > Duration{} && spare < kBeats.due(Tick{1}).time_since_epoch() + 2 * kTrunkJitter;
@@ -174,12 +173,11 @@ void Seat::announce_candidacy() {
 
 /// The log's head was due before this moment, though perhaps not before the shard last read its socket.
 MatchClock Seat::inherit_clock(Tick head) {
-  // A slip that came with a vote does not say when it was.
+  // Records that came with a vote do not say when they were written.
   const Log& log = group_.log();
   const Tick reached = head + (log.last() > log.base() ? log.record(log.last()).lag : 0);
-  const MatchClock known = standby()->clock_slip == log.last_slip()
-                               ? standby()->clock
-                               : MatchClock::with(reached, now_, standby()->clock.tick_rate);
+  if (!standby()->knows_clock_of(log)) standby()->clock.see_afresh(reached, now_);
+  const MatchClock known = standby()->clock.at(now_);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = std::max(known.tick_at(now_), head);
   const Instant due = std::min(known.due(lately), now_);

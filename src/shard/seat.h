@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "group/follower.h"
+#include "match/followed_clock.h"
 #include "recording/tape.h"
 #include "shard/authority.h"
 #include "shard/roll_call.h"
@@ -98,10 +99,17 @@ class Seat {
  private:
   struct Standby {
     Standby(Group& group, MatchClock known, Epoch known_in, Instant now)
-        : clock(known), clock_epoch(known_in), clock_slip(group.log().last_slip()), follower(group, now) {}
+        : clock(known, now),
+          clock_epoch(known_in),
+          clock_slip(group.log().last_slip()),
+          follower(group, now) {}
 
-    /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
-    MatchClock clock;
+    /// The log's last record was written by the clock that it has followed: in the same epoch, with no slip.
+    [[nodiscard]] bool knows_clock_of(const Log& log) const {
+      return clock_epoch == log.end().epoch && clock_slip == log.last_slip();
+    }
+
+    FollowedClock clock;
     Epoch clock_epoch;
     Position clock_slip;       ///< The log's last, when the clock was last followed.
     Epoch announced;           ///< The last whose election it has taken note of.

@@ -76,6 +76,7 @@ class Shard::Parts {
   void obey(Order order);
   void receive(std::span<const Received> batch);
   Instant run(Instant heard_until, Duration slept);
+  Seat* seat_of(const MatchId& match);
 
  private:
   /// One message in a trunk's datagram.
@@ -92,7 +93,6 @@ class Shard::Parts {
   void review_peers(Instant heard_until);
   void update_company();
   void answer_invite(RelayId from, const between::Invite& invite);
-  Seat* seat_of(const MatchId& match);
   Authority* authority_of(const MatchId& match);
   void describe(const order::Describe& question);
 
@@ -415,6 +415,12 @@ void Shard::receive(std::span<const Received> batch) {
 
 Instant Shard::run(Instant heard_until, Duration slept) {
   return parts_->run(heard_until, slept);
+}
+
+std::optional<Shard::Timekeeping> Shard::timekeeping(const MatchId& match) const {
+  const Seat* const seat = parts_->seat_of(match);
+  if (seat == nullptr || seat->authority() == nullptr) return std::nullopt;
+  return Timekeeping{seat->authority()->clock(), seat->group().log().end()};
 }
 
 }  // namespace tw

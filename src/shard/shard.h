@@ -5,6 +5,8 @@
 
 #include "base/received.h"
 #include "exchange/exchange.h"
+#include "group/log.h"
+#include "match/clock.h"
 
 namespace tw {
 
@@ -38,6 +40,13 @@ class Shard {
   /// Every datagram that arrived before `heard_until` has been received; no window closes past it.
   /// `slept` is how long the host was idle since the last call.
   Instant run(Instant heard_until, Duration slept);
+
+  struct Timekeeping {
+    MatchClock clock;
+    Position last_record;
+  };
+  /// Nothing unless it leads the match.
+  [[nodiscard]] std::optional<Timekeeping> timekeeping(const MatchId& match) const;
 
  private:
   class Parts;

@@ -1,12 +1,12 @@
 #include "shard/trunk_delays.h"
 
+#include "match/followed_clock.h"
+
 namespace tw {
 namespace {
 
 /// A busy trunk is allowed about this much before its sender holds frames back.
 constexpr Duration kQueueOrdinary = 100ms;
-/// Clocks may differ in rate by one part in so many.
-constexpr int kDrift = 32;
 /// A delay is the usual one once frames have come with it for as long again, or for this long. It may be a
 /// longer route, or a clock that has jumped.
 constexpr Duration kBelievedAfterMax = 2s;
@@ -20,7 +20,7 @@ Instant TrunkDelays::not_after(const MeshView& view, RelayId from, const between
   const Usual present{view.of(*sender).life, between::Down::stamp_of(arrival) - down.sent_ms, arrival};
   Usual& usual = usual_.try_emplace(from, present).first->second;
   const Duration excess =
-      static_cast<std::int32_t>(present.offset_ms - usual.offset_ms) * 1ms - (arrival - usual.seen) / kDrift;
+      static_cast<std::int32_t>(present.offset_ms - usual.offset_ms) * 1ms - drift_in(arrival - usual.seen);
 
   const bool goes_on = arrival - std::exchange(usual.last_arrival, arrival) < kBelievedAfterMax;
   usual.late_since = excess <= kQueueOrdinary ? kNever

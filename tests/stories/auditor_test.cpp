@@ -40,7 +40,7 @@ class Auditing : public testing::Test {
                                  Entry{entry::Judged{kRefusal, input_.stamp}});
     const Bytes record = encode(Record{.epoch = kEpoch, .payload = payload});
     const Bytes records = encode(ByteView{record});
-    auditor.replicated(post_.clock, {.heading = {kEpoch}, .run = {.records = records}});
+    auditor.replicated({.heading = {kEpoch}, .run = {.records = records}});
     const Bytes exceptions = encode(down::VerdictException{0, kRefusal});
     publish({.verdict_count = 1, .exceptions = exceptions, .heard_count = 1});
   }

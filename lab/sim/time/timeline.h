@@ -73,6 +73,12 @@ struct LocalClock {
     offset -= read(true_time) - reading;
   }
 
+  void set_drift(Instant true_time, std::int64_t ppm) {
+    const Instant reading = read(true_time);
+    drift_ppm = ppm;
+    offset -= read(true_time) - reading;
+  }
+
   [[nodiscard]] Instant read(Instant true_time) const {
     true_time = std::max(true_time, still_until);
     return true_time + offset + true_time.time_since_epoch() * drift_ppm / 1'000'000;

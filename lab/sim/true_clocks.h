@@ -1,0 +1,34 @@
+// The clocks of one match's authorities, as they were and not as the traffic suggests.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "lab/sim/time/timeline.h"
+#include "shard/shard.h"
+
+namespace tw::sim {
+
+class TrueClocks {
+ public:
+  /// An authority's clock, at the end of a turn of its shard.
+  struct Reading {
+    Shard::Timekeeping kept;
+    const LocalClock* machine = nullptr;  ///< It outlives this.
+    Instant at;                           ///< By the machine's clock.
+    Instant true_time;
+  };
+
+  void note(const Reading& reading);
+
+  /// How long after `tick` was due something came to the epoch's authority, by the clock that it had then, or
+  /// by its first.
+  [[nodiscard]] std::optional<Duration> lateness(Epoch epoch, Tick tick, Instant arrival) const;
+  /// How far an epoch's first clock is ahead of the one by which a record was written, had that run on.
+  [[nodiscard]] std::optional<Duration> gain(Epoch epoch, Position record) const;
+
+ private:
+  std::map<Epoch, std::vector<Reading>> readings_;  ///< The first, and one for each slip.
+};
+
+}  // namespace tw::sim

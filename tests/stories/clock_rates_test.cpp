@@ -1,0 +1,47 @@
+// Relays' clocks may differ in rate by 3%. A successor must not make up for that at once.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+/// The parameter is what the authority's clock gains on the others', in parts per million.
+class ClockRates : public testing::TestWithParam<std::int64_t> {
+ protected:
+  ClockRates() { fault::slew(story, match.authority(), GetParam(), kForGood); }
+
+  void expect_a_successor_that_refuses_nothing() {
+    const Player::Experience since = story.during(2s, *match.players[0]);
+    EXPECT_NE(match.authority(), first);
+    EXPECT_EQ(since.on_tick, since.verdicts);
+    EXPECT_GT(since.verdicts, 100U);
+  }
+
+  Story story{{.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}}}};
+  Fixture& match = story.play(wired(2));
+  Node first = match.authority();
+};
+
+TEST_P(ClockRates, CostAHandoffNoInput) {
+  story.run_for(20s);
+  fault::drain(story, first, kForGood);
+  expect_a_successor_that_refuses_nothing();
+}
+
+TEST_P(ClockRates, CostATakeoverNoInput) {
+  story.run_for(20s);
+  fault::crash(story, first, kForGood);
+  expect_a_successor_that_refuses_nothing();
+}
+
+TEST_P(ClockRates, AreAllowedForByAnHeirThatHasLongHeardNothing) {
+  fault::isolate(story, node_of(match.roll().newest().seats[1]), 2s, fault::From::kRelays);
+  story.run_for(1999ms);
+  fault::isolate(story, first, kForGood);
+  story.run_for(3s);
+  EXPECT_NE(match.authority(), first);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClockRates, testing::Values(-kSlewPpmMax, kSlewPpmMax));
+
+}  // namespace
+}  // namespace tw::sim
