@@ -281,7 +281,8 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
     return;
   }
   if (phase_ != Phase::kJoining) {
-    if (!ours) return close(TW_CLOSE_REPLACED, arrived);
+    // A delayed Join of a client that has been replaced is answered as if it had left.
+    if (!ours || (standing.left && phase_ != Phase::kLeaving)) return close(TW_CLOSE_REPLACED, arrived);
     commands_.take(standing, arrived, play_.events());
     if (standing.left) close(TW_CLOSE_LEFT, arrived);
     return;

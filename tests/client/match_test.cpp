@@ -25,6 +25,17 @@ TEST(Joining, ARestartedClientReplacesTheOldAndLearnsItsVerdicts) {
   EXPECT_EQ(mesh.match.generation, 2U);
 }
 
+TEST(Joining, OneThatIsToldItHasLeftWithoutAskingToWasReplaced) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(1s);
+  mesh.garble = [&](Bytes& message) {
+    message = encode(down::Message{down::Standing{mesh.match.epoch, 2, mesh.match.connection, true}});
+  };
+  player.run(100ms);
+  EXPECT_EQ(cause(player), TW_CLOSE_REPLACED);
+}
+
 TEST(Joining, LeavingWaitsForOpenInputs) {
   FakeMesh mesh({});
   Player player(mesh);
