@@ -82,7 +82,30 @@ struct Ordered {
   void fields(auto& io) { io(tick, order); }
 };
 
-/// What only the authority can measure, logged so that any seat would write the same result.
+/// What only the authority can measure of a player's network, since it last logged one of these. They add up
+/// across authorities, and any seat would write the same result.
+struct Metered {
+  std::uint64_t round_trips_us = 0;  ///< One for each of `ticks`.
+  std::uint32_t ticks = 0;
+  std::uint32_t received = 0;  ///< This and the next count the player's datagrams.
+  std::uint32_t lost = 0;
+
+  Metered operator+(const Metered& more) const {
+    return {round_trips_us + more.round_trips_us, ticks + more.ticks, received + more.received,
+            lost + more.lost};
+  }
+  bool operator==(const Metered&) const = default;
+  [[nodiscard]] std::uint32_t rtt_ms() const {
+    return static_cast<std::uint32_t>(round_trips_us / std::max(ticks, 1U) / 1000);
+  }
+  [[nodiscard]] std::uint32_t loss_permille() const {
+    return static_cast<std::uint32_t>(std::uint64_t{1000} * lost / std::max(received + lost, 1U));
+  }
+
+  void fields(auto& io) { io(round_trips_us, ticks, received, lost); }
+};
+
+/// In recordings of 0.5 and earlier, in place of Metered. Each replaces the last.
 struct Measured {
   std::uint32_t rtt_ms = 0;
   std::uint32_t loss_permille = 0;
@@ -183,6 +206,6 @@ struct Passed {
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
                            entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
                            entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
-                           entry::Stirred, entry::Issued, entry::Passed>;
+                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered>;
 
 }  // namespace tw

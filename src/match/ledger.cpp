@@ -141,6 +141,12 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             entrant.stirred_at = stirred.head;
             return true;
           },
+          [&](const entry::Metered& metered) {
+            entrant.metered = entrant.metered + metered;
+            entrant.figures.rtt_ms = entrant.metered.rtt_ms();
+            entrant.figures.loss_permille = entrant.metered.loss_permille();
+            return true;
+          },
           [&](const entry::Measured& measured) {
             entrant.figures.rtt_ms = measured.rtt_ms;
             entrant.figures.loss_permille = measured.loss_permille;
@@ -359,7 +365,7 @@ void Ledger::trace(Footprint& footprint) const {
 
 void Ledger::Player::fields(auto& io) {
   io(presence, last_bytes.size, last_bytes.data, pass, next_seq, last_stamp, Fixed<8>(connection), figures,
-     generation, presence_tick, next_command, command_tick, deferred_from, stirred_at);
+     generation, presence_tick, next_command, command_tick, deferred_from, stirred_at, metered);
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 

@@ -52,6 +52,7 @@ class Ledger {
     Tick command_tick;  ///< Of its last command.
     std::optional<InputSeq> deferred_from;
     Tick stirred_at;
+    entry::Metered metered;  ///< In all, of its present holder.
 
     /// The newest tick at which the log shows that it was there.
     [[nodiscard]] Tick last_sign() const { return std::max({last_stamp, presence_tick, stirred_at}); }

@@ -79,6 +79,7 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
   if (order.kind == Kind::kReplace) {
     orders_.replacements.push_back(
         {player, tick, entrant.next_seq, order.name, std::exchange(entrant.figures, {})});
+    entrant.metered = {};
   }
 
   orders_.receipts.push_back({order.key, content_of(order), tick, entrant.pass.ticket});

@@ -174,8 +174,8 @@ void Referee::command(PlayerIndex player, ByteView bytes) {
   draft_.seated |= 1U << player;
 }
 
-void Referee::note(PlayerIndex player, entry::Measured measured) {
-  if (!ledger_.outcome()) ledger_.write(player, measured, draft_.entries);
+void Referee::note(PlayerIndex player, const entry::Metered& metered) {
+  if (!ledger_.outcome()) ledger_.write(player, metered, draft_.entries);
 }
 
 void Referee::end(EndReason reason) {

@@ -55,7 +55,7 @@ class Referee {
   void command(PlayerIndex player, ByteView bytes);
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
-  void note(PlayerIndex player, entry::Measured measured);
+  void note(PlayerIndex player, const entry::Metered& metered);
   void note_stirring(PlayerIndex player) {
     if (!ledger_.ending()) ledger_.write(player, entry::Stirred{ledger_.head()}, draft_.entries);
   }

@@ -1,32 +1,41 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "match/entries.h"
 
 namespace tw {
 
-/// What the authority measures of one player's network.
+/// What the authority has measured of one player's network, and has yet to log.
 class ConnectionMeter {
  public:
   void count_datagram(std::int32_t lost) {
     ++received_;
     lost_ += lost;
   }
+  /// Ticks weigh alike, so a bad spell counts for as long as it lasted, however few frames came through it.
+  void count_ticks(std::int64_t ticks, Duration round_trip) {
+    if (round_trip == Duration{}) return;
+    ticks_ += ticks;
+    round_trips_ += ticks * round_trip;
+  }
 
-  /// Nothing until a round trip has been timed.
-  [[nodiscard]] std::optional<entry::Measured> reading(Duration round_trip) const {
-    if (round_trip == Duration{}) return std::nullopt;
-    const std::int64_t lost = std::max<std::int64_t>(lost_, 0);
-    return entry::Measured{
-        static_cast<std::uint32_t>(to_ms(round_trip)),
-        static_cast<std::uint32_t>(1000 * lost / std::max<std::int64_t>(1, received_ + lost))};
+  [[nodiscard]] entry::Metered reading() const {
+    return {static_cast<std::uint64_t>(to_us(round_trips_)), static_cast<std::uint32_t>(ticks_), received_,
+            static_cast<std::uint32_t>(std::max(lost_, 0))};
+  }
+  /// Datagrams that were logged as lost and have come since are taken off later losses.
+  void clear() {
+    round_trips_ = {};
+    ticks_ = received_ = 0;
+    lost_ = std::min(lost_, 0);
   }
 
  private:
-  std::int64_t received_ = 0;
-  std::int64_t lost_ = 0;
+  Duration round_trips_{};
+  std::int64_t ticks_ = 0;
+  std::uint32_t received_ = 0;
+  std::int32_t lost_ = 0;
 };
 
 }  // namespace tw

@@ -66,6 +66,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
   for (const PlayerIndex player : std::span(order).first(player_count())) {
     Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
+    session.meter.count_ticks(terms.stride, streams_.controller(player).round_trip());
     if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record ||
         session.events.holds_frames(now) || must_wait(player))
       continue;

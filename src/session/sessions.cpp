@@ -144,6 +144,8 @@ void Sessions::turn_away(const Origin& origin) {
 }
 
 OrderOutcome Sessions::obey(const BackendOrder& order) {
+  if (order.kind != BackendOrder::Kind::kCommand && order.player < player_count())
+    log_measurement(order.player);
   const std::size_t logged = referee_.ledger().orders().receipts.size();
   const OrderOutcome outcome = referee_.obey(order);
   if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand) {
@@ -352,7 +354,9 @@ void Sessions::keep_unheard_events() {
 }
 
 void Sessions::log_measurement(PlayerIndex player) {
-  if (const std::optional<entry::Measured> reading = measurement(player)) referee_.note(player, *reading);
+  ConnectionMeter& meter = sessions_[player].meter;
+  if (meter.reading() != entry::Metered{}) referee_.note(player, meter.reading());
+  meter.clear();
 }
 
 void Sessions::log_measurements() {

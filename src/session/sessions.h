@@ -29,8 +29,9 @@ class Sessions {
   void keep_unheard_events();
   /// Logs what has been measured of each player's network.
   void log_measurements();
-  [[nodiscard]] std::optional<entry::Measured> measurement(PlayerIndex player) const {
-    return sessions_[player].meter.reading(streams_.controller(player).round_trip());
+  /// In the whole match so far, logged or not.
+  [[nodiscard]] entry::Metered measurement(PlayerIndex player) const {
+    return entrant(player).metered + sessions_[player].meter.reading();
   }
   /// Answers the joins, leaves and commands that are now committed.
   void answer_settled(Instant now);

@@ -9,7 +9,8 @@ using Kind = report::Activity::Kind;
 
 constexpr Duration kDutiesPeriod = 200ms;
 constexpr Duration kUrgentDutiesPeriod = 30ms;
-constexpr Duration kMeasurementPeriod = 10s;
+/// What was measured since is lost with the authority.
+constexpr Duration kMeasurementPeriod = 2s;
 constexpr Duration kFinishedPeriod = 1s;
 constexpr int kRouteRepeats = 3;
 /// A smaller state has no progress worth waking the control plane for.
@@ -203,10 +204,9 @@ report::Details::Live Duties::details() const {
     live.players.push_back(
         {referee_.ledger().orders().name_of(static_cast<PlayerIndex>(player), charter_.spec),
          players[player].presence == Ledger::Presence::kPresent, players[player].figures});
-    if (const auto measured = sessions_.measurement(static_cast<PlayerIndex>(player))) {
-      live.players.back().figures.rtt_ms = measured->rtt_ms;
-      live.players.back().figures.loss_permille = measured->loss_permille;
-    }
+    const entry::Metered metered = sessions_.measurement(static_cast<PlayerIndex>(player));
+    live.players.back().figures.rtt_ms = metered.rtt_ms();
+    live.players.back().figures.loss_permille = metered.loss_permille();
   }
   return live;
 }

@@ -61,7 +61,7 @@ function stripCard({ head, confirmed }, stretches) {
 }
 
 /**
- * A round trip is 0 until the authority has first logged one.
+ * A round trip is 0 until the authority has timed one.
  * @type {(players: Player[]) => Child}
  */
 const playerCard = (players) =>
@@ -71,8 +71,8 @@ const playerCard = (players) =>
       [
         "Name",
         players[0]?.team === undefined ? "State" : "Team",
-        "Round trip",
-        "Loss",
+        "Mean round trip",
+        "Mean loss",
         "Inputs",
         "Late",
         "Mean ticks late",
@@ -199,7 +199,7 @@ export function matchPage(id) {
       stripCard(match, stretches),
       columns(card("Seats", table(["Role", "Relay", "Site"], seats)), seatEvents.card(match.epoch)),
       playerCard(match.players),
-      note("Round trips and loss are measured every 10 s."),
+      note("Every figure is for the whole match so far."),
     ];
   }
 
