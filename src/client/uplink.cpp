@@ -14,17 +14,12 @@ constexpr std::uint32_t kOpeningBytes = 2000;
 /// The longest that an Inputs can be without its run.
 constexpr std::size_t kAcknowledgementBytesMax = 24;
 
-/// Repeats, and copies for the other seats, each add an eighth at most, once what a takeover needs is spent.
+/// Copies for the other seats add an eighth at most, once what a takeover needs is spent.
 /// A second interface does not burden the first, and gets more.
 constexpr std::int32_t kUsefulPerRepeatedByte = 8;
 constexpr std::int32_t kRepeatsSaved = 20;
 constexpr std::int32_t kUsefulPerSecondPathByte = 2;
 constexpr std::int32_t kSecondPathSaved = 180;
-/// Inputs beyond a gap are ignored, so one that goes unheard this long after a round trip is always repeated.
-constexpr Duration kRepeatBeyondRtt = 100ms;
-
-/// A rate has some to spare once this much of it has gone unused.
-constexpr Duration kSpareCredit = kTuning.burst / 2;
 
 /// Trouble comes in bursts, so a second path stays in use for this long after the last sign of it.
 constexpr Duration kSecondPathHold = 1s;
@@ -62,7 +57,6 @@ Uplink::Uplink(Paths& paths, Play& play, tw_multipath multipath)
       play_(play),
       multipath_(multipath),
       controller_(kTuning, kOpeningBytes),
-      repeats_(kUsefulPerRepeatedByte, kRepeatsSaved),
       copies_(kUsefulPerRepeatedByte, kRepeatsSaved),
       second_path_(kUsefulPerSecondPathByte, kSecondPathSaved) {}
 
@@ -158,9 +152,8 @@ void Uplink::follow_authority(Instant now) {
   if (authority_since_ == paths_.authority_changed_at()) return;
   authority_since_ = paths_.authority_changed_at();
   send_at_ = now;
-  sent_at_ = all_sent_at_ = kLongAgo;
+  sent_at_ = kLongAgo;
   sent_input_ = false;
-  repeats_.refill();
   copies_.refill();
   measure_afresh();
 }
@@ -202,30 +195,14 @@ InputSeq Uplink::first_wanted(Instant now) const {
                                                                        : play_.inputs().first();
 }
 
-InputSeq Uplink::first_free(Instant now) {
-  // An input is repeated for as long as that could save its tick, however long the round trip is.
-  // Under a rate that takes what is spare, and still counts as demand, or the rate would be lifted for want
-  // of it and the line filled again.
-  const bool spare = controller_.rate_limit() == 0 || controller_.may_send(now - kSpareCredit);
-  return play_.inputs().first_sent_after(spare ? now - kRewindWindow : now);
-}
-
+/// Inputs are judged in order, so those that went without an earlier one that was lost would only wait for
+/// it.
 void Uplink::send_primary(Path& primary, Instant now) {
   OpenInputs& open = play_.inputs();
-  const InputSeq wanted = first_wanted(now);
-  const InputSeq free = std::max(wanted, first_free(now));
-  const bool missed = alarmed_at_ != kNever || play_.is_hearing_overdue(now) || wanted < open.heard_end() ||
-                      all_sent_at_ == kLongAgo;
-  const bool all = free == wanted ||
-                   (missed && now >= all_sent_at_ + paths_.rtt(primary) + kRepeatBeyondRtt) ||
-                   ((missed || controller_.rate_limit() > 0) && repeats_.allows());
-  if (all) all_sent_at_ = now;
-
-  const InputSeq from = all ? wanted : free;
+  const InputSeq from = first_wanted(now);
   const std::size_t bytes = transmit(primary, from, now);
-  const std::size_t repeated = from < free ? std::min(bytes, open.bytes_between(from, free)) : 0;
-  repeats_.spend(repeated);
-  repeats_.earn(bytes - repeated);
+  const std::size_t repeated =
+      std::min(bytes, open.bytes_between(from, open.first_sent_after(now - kRewindWindow)));
   copies_.earn(bytes - repeated);
   second_path_.earn(bytes - repeated);
   if (from < open.end()) open.mark_sent(controller_.sent(bytes, now));

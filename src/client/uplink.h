@@ -40,10 +40,8 @@ class Uplink {
 
   void send(Instant now);
   void send_primary(Path& primary, Instant now);
-  /// The first input that the next datagram on the primary path should carry, and the first that it may carry
-  /// without drawing on the budget.
+  /// The first input that the next datagram on the primary path should carry.
   [[nodiscard]] InputSeq first_wanted(Instant now) const;
-  [[nodiscard]] InputSeq first_free(Instant now);
   void copy_to_seats(const Path& primary, Instant now);
   void copy_to_second_path(const Path& primary, Instant now);
   /// Sends the open inputs from `from` on, and returns what that put on the wire.
@@ -58,7 +56,6 @@ class Uplink {
   Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.
   Instant alarmed_at_ = kNever;
   Instant sent_at_ = kLongAgo;
-  Instant all_sent_at_ = kLongAgo;  ///< When the primary path last carried every input that was wanted.
   Instant seats_sent_at_ = kLongAgo;
   /// Small frames say nothing of how large a datagram the path takes upward. So once inputs have gone unheard
   /// for long, runs are cut to the least size for a spell, which is longer each time.
@@ -71,7 +68,6 @@ class Uplink {
   congestion::Controller controller_;       ///< Of the primary's interface.
   RelayId first_relay_ = kNoRelay;          ///< The primary's.
   Duration least_first_hop_ = kUnmeasured;  ///< Of the primaries that the controller has measured.
-  RepeatBudget repeats_;
   RepeatBudget copies_;
   RepeatBudget second_path_;
   /// The earliest that news has come of an input that was heard at match time 0, and the latest news's delay

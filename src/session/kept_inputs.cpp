@@ -89,11 +89,9 @@ bool KeptInputs::forget_before(PlayerIndex player, InputSeq first_open) {
   return !kept.inputs.empty();
 }
 
-const Input* KeptInputs::find(const Origin& sender, InputSeq seq) const {
+const Referee::Offer* KeptInputs::find(const Origin& sender, InputSeq seq) const {
   if (sender.player >= players_.size()) return nullptr;
-  const Referee::Offer* const offer =
-      find_in(players_[sender.player].inputs, sender.ticket, sender.connection, seq);
-  return offer != nullptr ? &offer->input : nullptr;
+  return find_in(players_[sender.player].inputs, sender.ticket, sender.connection, seq);
 }
 
 Offers KeptInputs::all() const {

@@ -30,7 +30,7 @@ class KeptInputs {
   bool forget_before(PlayerIndex player, InputSeq first_open);
 
   /// Null unless the sender's own input with that number is here.
-  [[nodiscard]] const Input* find(const Origin& sender, InputSeq seq) const;
+  [[nodiscard]] const Referee::Offer* find(const Origin& sender, InputSeq seq) const;
   [[nodiscard]] std::span<const Player> players() const { return players_; }
   /// Player by player, and each one's in order.
   [[nodiscard]] std::vector<Referee::Offer> all() const;

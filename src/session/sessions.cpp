@@ -309,23 +309,28 @@ void Sessions::keep(const Origin& origin, const up::Inputs& message) {
 bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
   const Ledger::Player& player = entrant(origin.player);
   Session& session = sessions_[origin.player];
-  const auto admit = [&](const Input& input) {
+  const auto admit = [&](const Input& input, Instant arrival) {
     if (!may_admit(origin.player, origin.arrival)) return false;
     using Range = std::numeric_limits<std::int16_t>;
-    const std::int64_t lead = (referee_.clock().due(input.stamp) - origin.arrival) / down::kLeadUnit;
+    const std::int64_t lead = (referee_.clock().due(input.stamp) - arrival) / down::kLeadUnit;
     session.leads[player.next_seq.value % kOpenInputsMax] =
         static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Range::min(), Range::max()));
-    referee_.admit(origin.player, input, origin.arrival);
+    referee_.admit(origin.player, input, arrival);
     return true;
   };
+  // The first copy is the one that arrived, though it had to wait beyond a gap.
+  const auto admit_waiting = [&] {
+    while (session.has_kept) {
+      const Referee::Offer* const waiting = kept_.find(origin, player.next_seq);
+      if (waiting == nullptr || !admit(waiting->input, waiting->arrival)) break;
+    }
+  };
   bool whole = true;
+  admit_waiting();
   for_each_input(message, [&](InputSeq seq, const Input& input) {
-    return whole = seq < player.next_seq || (seq == player.next_seq && admit(input));
+    if (seq == player.next_seq && admit(input, origin.arrival)) admit_waiting();
+    return whole = seq < player.next_seq;
   });
-  while (session.has_kept) {
-    const Input* const waiting = kept_.find(origin, player.next_seq);
-    if (waiting == nullptr || !admit(*waiting)) break;
-  }
   return whole;
 }
 

@@ -57,16 +57,16 @@ class Reticent {
 
   std::uint32_t verdicts = 0;
   std::ptrdiff_t on_tick = 0;
+  std::array<Verdict, kOpenInputsMax> told;
 
  private:
   static constexpr PlayerIndex kPlayer = 2;
 
   void take(const down::Frame& frame) {
     head_ = frame.body.head;
-    std::array<Verdict, kOpenInputsMax> all;
-    ASSERT_TRUE(down::read_verdicts(frame.tail, all));
+    ASSERT_TRUE(down::read_verdicts(frame.tail, told));
     verdicts = frame.tail.verdict_count;
-    on_tick = std::ranges::count(std::span(all).first(verdicts), Fate::kApplied, &Verdict::fate);
+    on_tick = std::ranges::count(std::span(told).first(verdicts), Fate::kApplied, &Verdict::fate);
   }
 
   Story& story_;
@@ -143,6 +143,30 @@ TEST_F(Arrivals, BeyondAGapAreTakenAsSoonAsItIsFilled) {
   player.send(0, 2);
   player.stay_for(1s);
   EXPECT_EQ(player.verdicts, 8);
+}
+
+TEST_F(Arrivals, BeyondAGapKeepTheirOwnTimes) {
+  player.submit();
+  player.send(1, 2);
+  player.stay_for(600ms);
+  player.send(0, 2);
+  player.stay_for(200ms);
+  ASSERT_EQ(player.verdicts, 2);
+  EXPECT_EQ(player.told[0].fate, Fate::kTooLate);
+  EXPECT_EQ(player.told[1], Verdict{});
+}
+
+/// Its client learns of the loss only a round trip later.
+TEST(Window, OfAFarPlayersInputIsNotSpentWaitingForOneThatWasLost) {
+  Story story;
+  MatchPlan plan = wired(2);
+  plan.entrants[0].access = {.delay = 100ms};
+  const Player& player = *story.play(plan).players[0];
+  story.run_for(2s);
+  fault::isolate(story, player.node(), 170ms, fault::From::kAll, fault::Way::kOutOnly);
+  const Player::Experience seen = story.during(2s, player);
+  EXPECT_GT(seen.verdicts, 115U);
+  EXPECT_LE(seen.verdicts - seen.on_tick, 2U);
 }
 
 TEST(Window, IsNotCutShortByAnHeirThatWasSlowToReadOfItsElection) {
