@@ -168,6 +168,9 @@ void Client::note(const tw_event& event) {
     case TW_EVENT_VERDICT:
       log_.verdicts.push_back(verdict_of(event.verdict));
       break;
+    case TW_EVENT_LEAD:
+      log_.leads.emplace(event.lead.seq, event.lead.lead_us * 1us);
+      break;
     case TW_EVENT_COMMAND:
       log_.command_verdicts.push_back(event.command);
       break;

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -107,6 +108,7 @@ struct Connection {
   std::vector<Verdict> earlier_verdicts;
   std::vector<Input> inputs;
   std::vector<Delivery> deliveries;  // Only on a link that neither loses nor reorders.
+  std::map<uint32_t, Time> leads;    // By seq: how long before its tick the relay says that it arrived.
   std::set<uint32_t> addressed;      // Relays.
   std::vector<Verdict> verdicts;
   std::vector<Command> commands;
@@ -253,6 +255,7 @@ struct Record {
   uint32_t sites = 0;  // Relay number n is at site n % sites.
   uint32_t seats = 0;
   uint32_t first_entry = UINT32_MAX;  // Relays from this number on are entry relays.
+  bool over_veths = false;
   std::vector<Episode> episodes;
   std::vector<Overflow> overflows;
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.

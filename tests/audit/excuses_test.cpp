@@ -82,6 +82,21 @@ TEST_F(Excuses, AnInputThatReachedItsRelaysMachineInTimeIsOwedItsTick) {
   KNOWN_BUG("W6") EXPECT_TRUE(caught);
 }
 
+TEST_F(Excuses, ARelaysOwnTimeOfArrivalCountsOnlyBehindAVethAndOnlyIfItIsNear) {
+  refuse(200);
+  Connection& player = match_.connections.front();
+  player.verdicts.at(198).at += 200ms;
+  for (Delivery& delivery : std::span(player.deliveries).subspan(198)) delivery.at += 135ms;
+  player.leads[198] = -160ms;
+  EXPECT_TRUE(breaks(kWindowCheck));
+  record_.over_veths = true;
+  EXPECT_FALSE(breaks(kWindowCheck));
+  for (const Time lead : {-149ms, -200ms}) {
+    player.leads[198] = lead;
+    EXPECT_TRUE(breaks(kWindowCheck));
+  }
+}
+
 TEST_F(Excuses, AStarvedAuthorityOwesItsLease) {
   constexpr const char* kLeaseCheck = "no-frame-outlives-its-lease";
   std::vector<Frame>& frames = match_.connections.front().frames;
