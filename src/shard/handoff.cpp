@@ -160,6 +160,8 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
   if (starves_players(service) || loses_frames(service)) return true;
   if (now_ < blames_no_line_until_) return false;
+  // A full link shows the first signs of a bad line, and a pinned match does not move for load.
+  if (line_ != Line::kBad && context_.egress.congested && membership_.is_pinned_here()) return false;
   if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
   // may also stall each path by itself, and then one trunk will do, with a longer wait than a radio causes.

@@ -57,6 +57,10 @@ class Membership {
   /// Something is under way, so every answer from a standby is worth a review.
   [[nodiscard]] bool busy() const { return busy_; }
 
+  [[nodiscard]] bool is_pinned_here() const {
+    return context_.mesh().sites[context_.view->me().site].name == charter_.spec.pinned_site;
+  }
+
  private:
   struct Invitation {
     RelayId relay{};
