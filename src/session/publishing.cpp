@@ -148,11 +148,14 @@ ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& sha
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
   // Every head past a verdict's reflects it. Some past a settled frame's may have been published before the
-  // input came, so that frame only repeats verdicts. But a final one has no head past it, and owes them all.
-  const InputSeq end =
-      shape.settled && !referee_.gate().committed().concluded ? session.verdicts_sent : committed;
-  for (; session.first_open + count < end; ++count) {
+  // input came, so that frame has a new verdict only if its tick is a window old. But a final one has no head
+  // past it, and owes them all.
+  const Tick news_through = shape.settled && !referee_.gate().committed().concluded
+                                ? head - std::int64_t{window_ticks(referee_.game().table().tick_rate)}
+                                : head;
+  for (; session.first_open + count < committed; ++count) {
     const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
+    if (ruling.applied_at > news_through && session.first_open + count >= session.verdicts_sent) break;
     // A verdict is never ahead of the state that reflects it.
     if (ruling.applied_at > head || !referee_.has_played(ruling.applied_at)) break;
     if (ruling.verdict != Verdict{})
