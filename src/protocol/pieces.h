@@ -15,8 +15,7 @@ struct Piece {
   static constexpr std::size_t kCountMax = 64;
   /// The most that its code and other fields add to its bytes.
   static constexpr std::size_t kOverheadBytes = 10;
-  /// On a link, a message of more than this that goes again keeps its number, so many times.
-  static constexpr std::size_t kAddsUpFromBytes = 2 * kBytesMax;
+  /// On a link, a message that goes again keeps its number, so many times.
   static constexpr std::uint8_t kRepeatsMax = 12;
 
   std::uint32_t message = 0;  ///< Counts such messages on the channel.

@@ -100,7 +100,7 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
   in_frame_at_ = now;
   const bool stalled = now > unanswered_since_ + patience(source) + kStalledAfter;
   // A large body goes by repeats, seldom and with the same tail, so that had better be full.
-  if (large == 0 && stalled && body_bytes <= Piece::kAddsUpFromBytes)
+  if (large == 0 && stalled && body_bytes <= 2 * Piece::kBytesMax)
     return batch_of(source, next_, source.confirmed, kStalledBatch);
   const std::size_t room =
       LargeBatches::kMessageBytesMax - std::min(body_bytes, LargeBatches::kMessageBytesMax);

@@ -42,8 +42,6 @@ constexpr Duration kFirstFramesGap = 45ms;
 /// less loss, the frames may as well be waiting in a long queue.
 constexpr float kLossOfOverflow = 0.3F;
 constexpr Duration kOverflowStands = 2s;
-/// Frames that lean on a large one are of no use until all of it has come, and must leave numbers for then.
-constexpr std::int64_t kAgeWhileRepeating = 20;
 /// A fresh frame is the better one, where it is likely to arrive.
 constexpr std::uint8_t kTriesBeforeRepeats = 2;
 constexpr Duration kLeaningInVainAfter = 400ms;
@@ -145,7 +143,7 @@ bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration 
        stream.unreported -= up::Report::kDatagramsCounted)
     stream.controller.count(up::Report::kDatagramsCounted, 0, pieces);
   const Duration age = age_of(sent.at_us, arrival);
-  stream.came_by_repeats = stream.repeats > 0 && number == stream.baseline.own;
+  stream.came_by_repeats = stream.rounds > 0 && number == stream.baseline.own;
   if (stream.came_by_repeats) {
     // There is no telling which copy completed it.
     stream.controller.progressed(arrival);
@@ -193,8 +191,8 @@ void FrameStreams::adopt_baseline(Stream& stream, Numbers held) const {
   }
   // If it leaned on the baseline, the client has that too.
   stream.proven = true;
-  stream.alone_frame = Bytes();
-  stream.repeats = stream.vain_tries = 0;
+  stream.paced_frame = Bytes();
+  stream.rounds = stream.vain_tries = 0;
   stream.repeated_in_vain = false;
   stream.alone_count = 0;
 }
@@ -259,8 +257,7 @@ bool FrameStreams::owes_first_view(const Stream& stream, Instant now) {
 
 /// The controller would take its lost frames, and acknowledgements that cannot be timed, for a slow path.
 bool FrameStreams::lives_on_repeats(const Stream& stream, Instant now) {
-  return stream.came_by_repeats && stream.last_bytes > Piece::kAddsUpFromBytes &&
-         now - stream.overflowed_at < kOverflowStands;
+  return stream.came_by_repeats && stream.last_was_large && now - stream.overflowed_at < kOverflowStands;
 }
 
 bool FrameStreams::may_send(Stream& stream, Instant now) {
@@ -290,11 +287,10 @@ bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) const {
          std::min(gap, std::max(time_for(stream.alone_bytes, kAloneRateMin), kAloneGapMin));
 }
 
-/// Frames that are nearly as large as a whole view, and do not arrive. Giving their baseline up costs little.
+/// Frames of several pieces do not arrive. The line may drop the end of every burst.
 bool FrameStreams::leans_in_vain(PlayerIndex player, Instant now) const {
   const Stream& stream = streams_[player];
-  return stream.proven && stream.leaning_is_dear && stream.last_bytes > Piece::kAddsUpFromBytes &&
-         stream.last_bytes > stream.alone_bytes / 2 &&
+  return stream.proven && stream.last_was_large &&
          unacknowledged_for(player, now) >
              2 * stream.controller.round_trip() +
                  (lives_on_repeats(stream, now) ? Duration{} : kLeaningInVainAfter);
@@ -324,7 +320,7 @@ bool FrameStreams::follows_key(const Stream& stream) const {
 std::optional<FrameBodies::Shape> FrameStreams::alternative(PlayerIndex player,
                                                             FrameBodies::Shape shape) const {
   const Stream& stream = streams_[player];
-  if (shape.number - shape.baseline_age != stream.baseline.own || !may_lean_on_key(stream) ||
+  if (shape.settled || shape.number - shape.baseline_age != stream.baseline.own || !may_lean_on_key(stream) ||
       bodies_.number() - stream.key.frame > ticks_per(kKeysPerS))
     return std::nullopt;
   lean(player, stream.key, shape);
@@ -352,7 +348,9 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   // The gate holds some ticks' frames back, and those count among the ones that are skipped.
   const std::int64_t ticks =
       std::max((frame - stream.last.frame) * terms.stride, terms.head - stream.last_head);
-  if (!first && (ticks < stride || !may_send(stream, now))) return std::nullopt;
+  // While the relay itself is full, frames go missing whatever the player's line.
+  const bool stuck = (!terms.one_path || lives_on_repeats(stream, now)) && leans_in_vain(player, now);
+  if (!first && (ticks < stride || !(stuck || may_send(stream, now)))) return std::nullopt;
 
   const std::int64_t rate = stream.controller.rate_limit();
   if (rate > 0) stride = std::max(stride, (std::int64_t{stream.last_bytes} * tick_rate_ + rate - 1) / rate);
@@ -360,12 +358,9 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   if (stream.proven && stream.controller.loss() < kLossWhileCatchingUp)
     own = std::clamp(stream.baseline.own + kAgeWhileCatchingUp, own, frame);
   const bool in_reach = stream.baseline.own != FrameNumber{} && own - stream.baseline.own <= kAgeMax;
-  const bool repeating = !stream.alone_frame.empty();
-  if (repeating && own - stream.baseline.own > kAgeWhileRepeating) return std::nullopt;
-  const bool stuck = leans_in_vain(player, now);
-  const bool alone = stuck || (!repeating && !(in_reach && stream.proven) && may_stand_alone(stream, now));
+  const bool alone = !(in_reach && stream.proven) && (stuck || may_stand_alone(stream, now));
   if (!alone && !in_reach) return std::nullopt;
-  const bool settled = stuck || (alone && stream.vain_tries == kTriesBeforeRepeats);
+  const bool settled = stuck || (alone && stream.vain_tries >= kTriesBeforeRepeats);
   // A head never falls, and the last may have arrived.
   if (settled && bodies_.confirmed() < stream.last_head) return std::nullopt;
   if (first || own != stream.last.own + 1 || frame != stream.last.frame + 1) stream.unbroken_from = frame;
@@ -379,6 +374,10 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
       .one_path = terms.one_path || rate > 0,
       .settled = settled};
   if (alone) return shape;
+  if (settled) {
+    lean(player, stream.baseline, shape);
+    return shape;
+  }
   lean(player, stride > 1 && follows_key(stream) ? stream.key : stream.baseline, shape);
   shape.confirms_only_cheaply = stream.confirms_less && !must_confirm(stream, shape.stride);
   if (stream.proven) choose_reference(player, terms, shape);
@@ -426,7 +425,7 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
     stream.leaning_is_dear = bytes > std::max(kDatagramBytesMax, std::size_t{stream.alone_bytes} / 3);
   sent_[place_of(player, shape.number)] = {numbers, stream.controller.sent(bytes, now).bytes,
                                            wrapped_us(now)};
-  if (shape.baseline_age != 0) return;
+  if (shape.baseline_age != 0 && !shape.settled) return;
 
   if (stream.baseline.own != FrameNumber{} && !stream.proven)
     stream.alone_count = std::min<std::uint8_t>(stream.alone_count + 1, kAloneBackoff);
@@ -438,33 +437,40 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
   }
   stream.proven = false;
   stream.alone_at = now;
-  stream.alone_bytes = stream.last_bytes;
+  if (shape.baseline_age == 0) stream.alone_bytes = stream.last_bytes;
 }
 
-void FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body,
-                                    ByteView tail) {
-  if (shape.baseline_age != 0 || body.size() <= Piece::kAddsUpFromBytes) return;
+ByteView FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body,
+                                        ByteView tail) {
   Stream& stream = streams_[player];
-  stream.repeats = 0;
-  if (!shape.settled) return void(++stream.vain_tries);
-  stream.alone_frame = encode(Rest{body}, Rest{tail});
-}
-
-ByteView FrameStreams::repeat(PlayerIndex player, Instant now) {
-  Stream& stream = streams_[player];
-  if (stream.alone_frame.empty() || !may_stand_alone(stream, now) || !may_send(stream, now)) return {};
-  if (stream.repeats == Piece::kRepeatsMax) {
-    stream.alone_frame.clear();
-    stream.repeated_in_vain = true;
-    return {};
+  // One that is large only by its events will soon have fewer.
+  stream.last_was_large = pieces_of(stream.last_bytes) > 1 && body.size() > kDatagramBytesMax / 2;
+  if (shape.settled) {
+    stream.rounds = 1;
+    return stream.paced_frame = encode(Rest{body}, Rest{tail});
   }
-  stream.controller.sent(stream.alone_bytes, now);
-  // Each brings the client nearer, so they are hardly slowed until a whole round has been in vain.
-  const bool early = ++stream.repeats < Piece::kRepeatsMax / 2;
-  stream.alone_count = stream.repeated_in_vain ? (early ? 1 : kAloneBackoff) : (early ? 0 : 1);
+  if (shape.baseline_age == 0 && stream.last_was_large) {
+    stream.rounds = 0;
+    ++stream.vain_tries;
+  }
+  return {};
+}
+
+std::optional<ByteView> FrameStreams::repeat(PlayerIndex player, Instant now) {
+  Stream& stream = streams_[player];
+  if (stream.paced_frame.empty()) return std::nullopt;
+  const Duration round = PacedFrame::round_time(stream.paced_frame.size(), stream.rounds - 1U);
+  if (now < stream.alone_at + round) return ByteView{};
+  if (stream.rounds == PacedFrame::kRoundsMax) {
+    stream.paced_frame.clear();
+    stream.repeated_in_vain = true;
+    return std::nullopt;
+  }
+  stream.controller.sent(stream.last_bytes, now);
+  ++stream.rounds;
   stream.alone_at = stream.last_at = now;
   stream.rerouted = false;
-  return stream.alone_frame;
+  return stream.paced_frame;
 }
 
 void FrameStreams::trace(Footprint& footprint) const {

@@ -10,6 +10,7 @@
 #include "congestion/controller.h"
 #include "protocol/up.h"
 #include "session/frame_bodies.h"
+#include "session/paced_frame.h"
 
 namespace tw {
 
@@ -48,11 +49,18 @@ class FrameStreams {
   /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
   [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now,
                                                        bool has_room);
-  /// Follows sent(). Once a few large frames have stood alone in vain, the next is settled, and is kept.
-  void keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body, ByteView tail);
-  /// That frame, if it is to go again now in place of the newest. The pieces of one frame add up at the
-  /// client, where those of different frames do not.
-  [[nodiscard]] ByteView repeat(PlayerIndex player, Instant now);
+  /// Follows sent(). Once a few frames of several pieces have gone in vain, the next is settled, and is kept.
+  /// It is then returned, to be paced.
+  [[nodiscard]] ByteView keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body,
+                                          ByteView tail);
+  /// Until that frame is acknowledged the player is sent no other, since only the pieces of one add up. This
+  /// is what goes instead: the frame, for its link to pace, or no bytes if the link should have it by now.
+  [[nodiscard]] std::optional<ByteView> repeat(PlayerIndex player, Instant now);
+  /// Pieces add up only on one link, so the frame follows a client to another only every few rounds.
+  [[nodiscard]] bool may_change_link(PlayerIndex player) const {
+    constexpr int kRoundsPerLink = 4;
+    return streams_[player].rounds % kRoundsPerLink == 0;
+  }
   /// Call it once each frame has begun: every player must be told of them, even if it is not sent that one.
   void note_corrections() {
     for (Stream& stream : streams_)
@@ -81,11 +89,8 @@ class FrameStreams {
   /// Its first frame is large, and the pieces have yet to be given their chance to add up.
   [[nodiscard]] bool is_gathering_first_view(PlayerIndex player) const {
     const Stream& stream = streams_[player];
-    return stream.acked.own == stream.first && stream.vain_tries > 0 && !stream.repeated_in_vain;
-  }
-  /// It needs the repeats of a frame, and their pieces add up only on one link.
-  [[nodiscard]] bool is_adding_up(PlayerIndex player, Instant now) const {
-    return lives_on_repeats(streams_[player], now) && !streams_[player].repeated_in_vain;
+    return stream.acked.own == stream.first && stream.vain_tries > 0 && !stream.repeated_in_vain &&
+           stream.rounds < PacedFrame::kRoundsMax / 2;
   }
   [[nodiscard]] const congestion::Controller& controller(PlayerIndex player) const {
     return streams_[player].controller;
@@ -135,10 +140,11 @@ class FrameStreams {
     Instant alone_at = kLongAgo;  ///< When the last stood alone, or the player last acknowledged any.
     Duration alone_took{};        ///< For the first frame to be acknowledged, once it has been.
     Instant wanted_at = kLongAgo;
-    Bytes alone_frame{};           ///< The baseline as it was sent, while it is being repeated.
+    Bytes paced_frame{};           ///< The baseline as it was sent, while it is being repeated.
     std::uint8_t first_tries = 0;  ///< Frames that stood alone, up to a few.
-    std::uint8_t repeats = 0;
-    std::uint8_t vain_tries = 0;  ///< Large frames that stood alone, since a baseline was proven.
+    std::uint8_t rounds = 0;       ///< That `paced_frame` has begun.
+    std::uint8_t vain_tries = 0;   ///< Large frames that stood alone, since a baseline was proven.
+    bool last_was_large = false;   ///< Its view made it several datagrams.
     bool repeated_in_vain = false;
     bool came_by_repeats = false;      ///< The last frame that it acknowledged had to go more than once.
     Instant overflowed_at = kLongAgo;  ///< When it last reported heavy loss.

@@ -34,10 +34,18 @@ bool tells_the_end(ByteView message) {
   return !message.empty() && (message[0] == kClosed || message[0] == kReckoning);
 }
 
+bool is_frame(ByteView message) {
+  static const auto kFrame = down::Message{down::Frame{}}.index();
+  return !message.empty() && message[0] == kFrame;
+}
+
+std::size_t piece_bytes_for(std::size_t datagram_bytes) {
+  return std::min(Piece::kBytesMax, datagram_bytes - DownHeader::datagram_bytes(Piece::kOverheadBytes));
+}
+
 /// A message that goes again keeps its number, so that its pieces add up. But not for ever: a client ignores
 /// one that it has completed, even if it had no use for it then.
 Link::Split split_for(Link& link, ByteView message, std::size_t piece_bytes) {
-  if (message.size() <= Piece::kAddsUpFromBytes) return {.number = link.split_messages++};
   std::erase_if(link.splits, [&](const Link::Split& split) {
     return link.split_messages - split.number > Assembler::kMessagesMax ||
            split.repeats == Piece::kRepeatsMax;
@@ -120,7 +128,9 @@ void Links::respond(Link& link, std::uint64_t token) {
 }
 
 void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
-  if (!link.proven) return;
+  if (!link.proven || first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
+  if (first.empty() && (second.empty() || is_frame(second))) return keep_pacing(link, second, not_after);
+  if (!paced_.empty() && is_frame(first)) paced_.erase(link.handle);
   const std::size_t bytes = DownHeader::datagram_bytes(first.size() + second.size());
   std::size_t bytes_max = link.datagram_bytes_max;
   // A client learns that its path is narrow only from frames, and after the end there are none. These
@@ -131,10 +141,10 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
   if (bytes <= bytes_max) {
     return send_datagram(link, link.address, first, second, not_after);
   }
-  if (first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
   const ByteView message = encode_into(whole_, Rest{first}, Rest{second});
-  const std::size_t piece_bytes =
-      std::min(Piece::kBytesMax, bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes));
+  const std::size_t piece_bytes = piece_bytes_for(bytes_max);
+  const auto paced = paced_.find(link.handle);
+  if (paced != paced_.end() && paced->second.is_displaced_by(link.split_messages)) ++link.split_messages;
   const Link::Split split = split_for(link, message, piece_bytes);
   // A small buffer drops the end of a burst, so each repeat starts five thirteenths further on.
   for (const bool wrapped : {false, true}) {
@@ -144,6 +154,29 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
     };
     for_each_piece(split.number, message, send_piece, piece_bytes);
   }
+}
+
+void Links::keep_pacing(Link& link, ByteView frame, Instant lease_end) {
+  const std::size_t piece_bytes = piece_bytes_for(link.datagram_bytes_max);
+  auto paced = paced_.find(link.handle);
+  if (!frame.empty() && (paced == paced_.end() || !paced->second.is(frame, piece_bytes))) {
+    paced_.erase(link.handle);
+    paced = paced_.try_emplace(link.handle, link.split_messages++, frame, piece_bytes).first;
+  }
+  if (paced != paced_.end()) paced->second.lease_end = lease_end;
+}
+
+bool Links::pace(Instant now) {
+  const std::uint64_t before = datagrams_sent_;
+  for (auto each = paced_.begin(); each != paced_.end();) {
+    auto& [handle, frame] = *each;
+    if (const Piece* const piece = frame.take_due(now)) {
+      Link& link = *find(handle);
+      send_datagram(link, link.address, encode_into(piece_, down::Message{*piece}), {}, frame.lease_end);
+    }
+    each = frame.is_done() ? paced_.erase(each) : std::next(each);
+  }
+  return datagrams_sent_ != before;
 }
 
 void Links::shrink(Link& link, const up::Shrink& request) {
@@ -176,6 +209,7 @@ Link* Links::next_idle(Instant heard_until) {
 
 void Links::close(Link& link, std::vector<Link*>& siblings) {
   std::erase(siblings, &link);
+  paced_.erase(link.handle);
   free_slots_.push_back(link.handle % kCountMax);
   slots_[free_slots_.back()] = {.handle = link.handle};
 }

@@ -1,6 +1,7 @@
 // The relay's end of players' links (see protocol/link.h).
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "base/token_bucket.h"
 #include "protocol/link.h"
 #include "protocol/up.h"
+#include "session/paced_frame.h"
 
 namespace tw {
 
@@ -116,8 +118,11 @@ class Links {
   /// Its path loses datagrams that are larger than this.
   void shrink(Link& link, const up::Shrink& request);
 
-  /// Sends the message that is `first` followed by `second`.
+  /// Sends the message that is `first` followed by `second`. A frame that is all in `second` is paced
+  /// until another frame is sent. An empty message renews its lease.
   void send(Link& link, ByteView first, ByteView second = {}, Instant not_after = kNever);
+  /// Sends the pieces of paced frames that are due, and says whether there were any.
+  bool pace(Instant now);
 
   /// Looks at a few more links, and returns one that has been silent for too long.
   [[nodiscard]] Link* next_idle(Instant heard_until);
@@ -129,6 +134,7 @@ class Links {
  private:
   Link* open(const Hello& hello, const Secret& player_key, const Address& from, LocalMatch* local,
              Instant now);
+  void keep_pacing(Link& link, ByteView frame, Instant lease_end);
   void send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after);
 
   Random random_;
@@ -136,6 +142,7 @@ class Links {
   std::uint32_t handle_bit_;
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_slots_;
+  std::map<std::uint32_t, PacedFrame> paced_;  ///< By handle.
   std::size_t swept_ = 0;
   Bytes whole_;
   Bytes piece_;

@@ -79,10 +79,9 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
     // The frames' controller is not told of these. It finds the path that much thinner.
     if (events_first) bytes += session.events.send_first(events_for(player), event_sender(path), now);
-    if (const ByteView again = has_room ? streams_.repeat(player, now) : ByteView{}; !again.empty()) {
-      session.detour.reset();
-      downlink_.send(path, again, {}, terms.lease_end);
-      bytes += again.size();
+    if (const std::optional<ByteView> again = has_room ? streams_.repeat(player, now) : std::nullopt) {
+      keep_pacing(player, *again, terms.lease_end);
+      bytes += again->size();
       continue;
     }
     std::optional<FrameBodies::Shape> shape = streams_.plan(player, terms, now, has_room);
@@ -95,10 +94,13 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
       break;
     }
     const ByteView tail = encode_tail(player, *shape, body->size(), now);
-    downlink_.send(path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
-    streams_.keep_for_repeats(player, *shape, *body, tail);
+    if (const ByteView paced = streams_.keep_for_repeats(player, *shape, *body, tail); paced.empty()) {
+      downlink_.send(path, *body, tail, terms.lease_end);
+    } else {
+      downlink_.send(session.paced_path = session.path, {}, paced, terms.lease_end);
+    }
     bytes += size;
     if (owes_events && !events_first) [[unlikely]] {
       const std::size_t apart = session.events.send_apart(events_for(player), event_sender(path), now);
@@ -109,6 +111,19 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
   downlink_.finish(match_);
   if (now >= expected_until_) expected_ = 0;
   return bytes;
+}
+
+/// `round` is the frame if a round begins. It then also goes at once by the way that the client is trying, in
+/// case the other is dead.
+void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end) {
+  Session& session = sessions_[player];
+  const Path tried = std::exchange(session.detour, std::nullopt).value_or(session.path);
+  if (!round.empty()) {
+    if (streams_.may_change_link(player) || !downlink_.is_open(session.paced_path, match_))
+      session.paced_path = session.path;
+    if (tried != session.paced_path) downlink_.send(tried, round, {}, lease_end);
+  }
+  downlink_.send(session.paced_path, {}, round, lease_end);
 }
 
 std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Shape& shape) {

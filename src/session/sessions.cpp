@@ -254,7 +254,6 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
 bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
   const bool open = downlink_.is_open(origin.path, match_);
   if (open != downlink_.is_open(session.path, match_)) return open;
-  if (streams_.is_adding_up(origin.player, origin.arrival)) return false;
   // While no frames are made, as in an election or a stall, it tries every way in, and detours take longer.
   if (origin.arrival > published_at_ + kFrameSilenceMax && session.path.direct() && !origin.path.direct())
     return false;
@@ -265,7 +264,6 @@ bool Sessions::prefers(const Session& session, const Origin& origin, const up::I
 /// then a frame goes back by such a seat, so that the player does not wait for the search.
 void Sessions::consider_detour(Session& session, const Origin& origin, const up::Inputs& message) {
   if (origin.arrival < session.detoured_at + kDetourGap || message.epoch != epoch_ ||
-      streams_.is_adding_up(origin.player, origin.arrival) ||
       !streams_.has_missed_frames(origin.player, message.frame, origin.arrival))
     return;
   session.detour = origin.path;

@@ -98,6 +98,7 @@ class Sessions {
     Path path;
     std::optional<Path> direct;  ///< The last of its links here that was heard.
     std::optional<Path> detour;  ///< For the next frame alone.
+    Path paced_path;             ///< Where the pieces of a paced frame are adding up.
     Instant detoured_at = kLongAgo;
     Instant heard;
     Instant primary_heard = kLongAgo;
@@ -159,6 +160,7 @@ class Sessions {
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
   /// The path must outlive it.
   [[nodiscard]] EventFeed::Send event_sender(const Path& path);
+  void keep_pacing(PlayerIndex player, ByteView round, Instant lease_end);
   [[nodiscard]] Ledger::Tenure held_from(PlayerIndex player) const {
     return referee_.ledger().tenure(player);
   }

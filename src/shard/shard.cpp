@@ -383,6 +383,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   update_company();
   scheduler_.set_flooded(governor_.is_flooded());
   scheduler_.run(heard_until, reading);
+  if (context_.egress.links.pace(moment_.now)) context_.host.flush();
   ingress_.sweep(moment_.heard_until);
   if (context_.draining) ways_in_.review_drain(moment_);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());

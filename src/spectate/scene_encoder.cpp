@@ -96,7 +96,7 @@ bool SceneEncoder::is_far_behind(EventNumber next_event) const {
     const Ledger::Event& one = ledger.events()[number - ledger.oldest_event()];
     if (may_hear(one.audience)) bytes += wire_bytes(one.event);
   }
-  return bytes > Piece::kAddsUpFromBytes;
+  return bytes > 2 * Piece::kBytesMax;
 }
 
 down::Scene SceneEncoder::bare_scene(FrameNumber held, Figures& figures) {

@@ -284,7 +284,7 @@ void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Ins
   const ByteView message = repeats ? channel.repeat_for(spectator.held, spectator.next_event, now, figures_)
                                    : next_scene(link, channel, spectator, now);
   if (message.empty()) return;
-  spectator.owes_large = alone && message.size() > Piece::kAddsUpFromBytes;
+  spectator.owes_large = alone && message.size() > DownHeader::kPayloadBytesMax;
   show(link, message);
   if (DownHeader::datagram_bytes(message.size()) > up::kDatagramSteps.back())
     spectator.starved_since = std::min(spectator.starved_since, now);

@@ -36,6 +36,25 @@ class LinkTable : public testing::Test, Outlet {
   std::array<std::uint8_t, kDatagramBytesMax> sent_{};
 };
 
+TEST_F(LinkTable, APacedFrameGoesOnlyWithinItsLeaseAndUntilTheNext) {
+  Link& link = greet(0, 1);
+  link.proven = true;
+  Instant now = start;
+  const auto pieces_in = [&](Duration span) {
+    const std::uint64_t before = links.datagrams_sent();
+    for (const Instant end = now + span; now < end; now += 1ms) links.pace(now);
+    return links.datagrams_sent() - before;
+  };
+  const Bytes frame(10 * Piece::kBytesMax);
+  links.send(link, {}, frame, now + 50ms);
+  EXPECT_THAT(pieces_in(50ms), testing::AnyOf(4U, 5U));
+  EXPECT_EQ(pieces_in(200ms), 0U);
+  links.send(link, {}, {}, now + 1s);
+  EXPECT_GT(pieces_in(50ms), 0U);
+  links.send(link, ByteView{frame}.first(10));
+  EXPECT_EQ(pieces_in(200ms), 0U);
+}
+
 TEST_F(LinkTable, SilentLinksExpireAndUnprovenOnesSooner) {
   Link& proven = greet(0, 1);
   proven.proven = true;

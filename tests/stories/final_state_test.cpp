@@ -150,7 +150,7 @@ TEST(ThinEnd, AClientWaitsWhileThePiecesOfTheFinalStateArrive) {
 /// The result comes in pieces too, from any relay and for as long as it is asked. Those keep nobody waiting.
 TEST(ThinEnd, TheFinalStateComesOverALineThatBuffersOneDatagram) {
   const bool seen = gets_the_final_state_over({.delay = 25ms, .down_kbit_s = 128}, 4000);
-  KNOWN_BUG("F205") EXPECT_TRUE(seen);
+  EXPECT_TRUE(seen);
 }
 
 /// A lone seat confirms each tick as it steps it.

@@ -1,5 +1,4 @@
 // Inputs, commands, views and states that are large for the narrow, lossy or long path that they must cross.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -114,8 +113,7 @@ TEST(LargeViews, KeepComingThoughTheLineBuffersAFifthOfOne) {
                             Visitor::Line{.access = {.delay = 2ms, .down_kbit_s = 2000, .buffer_kb = 4}});
   stage.run_for(5s);
   const std::int64_t wait_ms = stage.longest_wait_ms(15s);
-  EXPECT_LT(wait_ms, 5000);
-  KNOWN_BUG("K28") EXPECT_LT(wait_ms, 1000);
+  EXPECT_LT(wait_ms, 1000);
 }
 
 TEST(LargeViews, OfTwoDatagramsComeOverALineThatBuffersOne) {
@@ -130,7 +128,24 @@ TEST(LargeViews, OfTwoDatagramsComeOverALineThatBuffersOne) {
   };
   EXPECT_GT(inputs_applied(2400), 0U);
   const std::uint32_t with_a_smaller_view = inputs_applied(1900);
-  KNOWN_BUG("F228") EXPECT_GT(with_a_smaller_view, 0U);
+  EXPECT_GT(with_a_smaller_view, 0U);
+}
+
+TEST(LargeViews, AndTheFinalOneComeWhateverTheirSizeOverAnyLineThatBuffersOneDatagram) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    lab::Dice dice(seed);
+    const auto view_bytes = static_cast<std::uint32_t>(1200 * std::pow(13, dice.unit()));
+    const auto churn_bytes = static_cast<std::uint32_t>(dice.below(view_bytes - 200));
+    Stage stage(prop_region({.tick_rate = dice.chance(0.5) ? 20U : 60U, .view_bytes = view_bytes}, 3), seed);
+    const reply::Created created = stage.create(stage.lobby(1, {.churn_bytes = churn_bytes}));
+    const lab::Link line{
+        .delay = dice.between(2ms, 100ms), .down_kbit_s = 96 * std::pow(20, dice.unit()), .buffer_kb = 1.6};
+    const Guest guest(stage, created.tickets[0], {.access = line});
+    EXPECT_TRUE(stage.run_until([&] { return guest.applied > 0 && guest.states > 1; }, 20s)) << seed;
+    ASSERT_TRUE(stage.saves(0, created.match));
+    stage.run_until([&] { return guest.closed.has_value(); }, 40s);
+    EXPECT_TRUE(guest.saw_final) << seed;
+  }
 }
 
 TEST(LargeViews, TheFinalOneBringsEveryVerdictThoughTheLineWasDarkAcrossTheEnd) {

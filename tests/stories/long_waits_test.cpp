@@ -48,8 +48,7 @@ TEST(LongWait, WhenASuccessorsFirstLargeFramesAreLost) {
   player.to_lose = 20;
   stage.run_for(5s);
   ASSERT_EQ(player.to_lose, 0);
-  EXPECT_LT(player.longest_wait(), 3s);
-  KNOWN_BUG("K21") EXPECT_LE(to_ms(player.longest_wait()), 1000);
+  EXPECT_LE(to_ms(player.longest_wait()), 1000);
 }
 
 // Frames that confirm a tick are the larger, and go to all at once. The buffer drops the last players', who
