@@ -1,6 +1,7 @@
 #include "lab/mock_mesh/cell_bounds.h"
 
 #include "mesh/cells.h"
+#include "mesh/placement.h"
 
 namespace tw::lab {
 namespace {
@@ -53,6 +54,18 @@ double best_spread_around(SiteIndex centre, std::span<const SiteTally> sites, co
   return most;
 }
 
+int regret_of(const MatchSpec& spec, SiteIndex led_at, std::span<const SiteTally> sites,
+              const MeshView& view) {
+  const SiteIndex city = view.mesh->find_site(spec.reference).value();
+  int regret_ms = 0;
+  for (std::size_t site = 0; site < sites.size(); ++site) {
+    if (sites[site].threads > 0)
+      regret_ms =
+          std::max(regret_ms, view.rtt_ms(city, led_at) - view.rtt_ms(city, static_cast<SiteIndex>(site)));
+  }
+  return regret_ms;
+}
+
 }  // namespace
 
 void CellBounds::measure(MockMesh& world) {
@@ -71,10 +84,14 @@ void CellBounds::measure(MockMesh& world) {
   std::map<Peer, std::set<Peer>> known;
   std::map<Peer, double> standbys;
   std::pair<double, double> trips_ms;
+  double regrets_ms = 0;
+  double far_flung = 0;
   for (const auto& [id, match] : world.shards().matches()) {
     const Relay* const authority = mesh.find(match.authority());
     if (authority == nullptr) continue;
     ++sites[authority->site].leading;
+    regrets_ms += regret_of(match.spec, authority->site, sites, *view);
+    far_flung += is_far_flung(*view, match.whereabouts.seats) ? 1 : 0;
     const Peer leader{authority->id, authority->port_for(id)};
     std::vector<int> its_trips_ms;
     for (const RelayId seat : std::span(match.whereabouts.seats).subspan(1)) {
@@ -92,6 +109,8 @@ void CellBounds::measure(MockMesh& world) {
     trips_ms.second += std::ranges::max(its_trips_ms);
   }
   const auto matches = static_cast<double>(world.shards().matches().size());
+  regret_ms = std::max(regret_ms, regrets_ms / matches);
+  far_flung_share = std::max(far_flung_share, far_flung / matches);
   nearest_standby_ms = std::max(nearest_standby_ms, trips_ms.first / matches);
   farthest_standby_ms = std::max(farthest_standby_ms, trips_ms.second / matches);
 

@@ -17,6 +17,9 @@ struct CellBounds {
   /// From the authority, on average over the matches.
   double nearest_standby_ms = 0;
   double farthest_standby_ms = 0;
+  /// From the city that a match's reference names, beyond the nearest site that is up. Also on average.
+  double regret_ms = 0;
+  double far_flung_share = 0;
 };
 
 /// The matches that have no seat on a thread which shares a cell with some relays.

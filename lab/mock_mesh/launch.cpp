@@ -23,7 +23,9 @@ constexpr int kRampSteps = 50;
 class Rehearsal {
  public:
   Rehearsal(const Launch& launch, Geography geography)
-      : launch_(launch), world_(plan_for(launch), launch.seed, std::move(geography)), dice_(launch.seed) {
+      : launch_(launch),
+        world_(plan_for(launch), launch.seed, std::move(geography), static_cast<std::uint8_t>(launch.seats)),
+        dice_(launch.seed) {
     world_.shards().match_cost = 1 / launch.matches_per_thread;
     world_.shards().standby_cost = 0.25 / launch.matches_per_thread;
     for (const Relay& relay : world_.mesh().relays) {
@@ -49,6 +51,7 @@ class Rehearsal {
   };
 
   void start_up();
+  request::Create with_wishes(request::Create lobby);
   void fill();
   void lose_the_hot_site();
   void bring_it_back();
@@ -120,6 +123,17 @@ void Rehearsal::start_up() {
   figures_.idle_cpu_share = idle.cpu_share;
 }
 
+request::Create Rehearsal::with_wishes(request::Create lobby) {
+  if (launch_.pinned_share > 0 && dice_.chance(launch_.pinned_share)) lobby.pin = lobby.reference;
+  if (launch_.confined_share > 0 && dice_.chance(launch_.confined_share)) {
+    lobby.sites.assign(kSites.begin(), kSites.end());
+    std::ranges::stable_sort(lobby.sites, {},
+                             [&](const std::string& site) { return lobby.players[0].rtt_ms[site]; });
+    lobby.sites.resize(launch_.seats + 1);
+  }
+  return lobby;
+}
+
 /// All within five seconds and through every relay, so that most choices are made on stale loads.
 void Rehearsal::fill() {
   std::map<std::string_view, request::Create> lobbies;
@@ -129,12 +143,13 @@ void Rehearsal::fill() {
     std::string_view site = launch_.hot_site;
     const bool hot = dice_.below(kSites.size()) < 5;
     while (!hot && site == launch_.hot_site) site = kSites[dice_.below(kSites.size())];
-    world_.ask(others_[dice_.below(others_.size())], lobbies[site], [&, site](const Reply& reply) {
-      ++answered;
-      const auto* const created = std::get_if<reply::Created>(&reply);
-      figures_.refused += created == nullptr ? 1 : 0;
-      figures_.spilled += created != nullptr && created->seats.front().site != site ? 1 : 0;
-    });
+    world_.ask(others_[dice_.below(others_.size())], with_wishes(lobbies[site]),
+               [&, site](const Reply& reply) {
+                 ++answered;
+                 const auto* const created = std::get_if<reply::Created>(&reply);
+                 figures_.refused += created == nullptr ? 1 : 0;
+                 figures_.spilled += created != nullptr && created->seats.front().site != site ? 1 : 0;
+               });
     if (count % (launch_.matches / kRampSteps + 1) == 0) world_.run_for(100ms);
   }
   wait_for([&] { return answered == launch_.matches; });
@@ -181,6 +196,7 @@ void Rehearsal::lose_the_hot_site() {
         return false;
       },
       8s);
+  figures_.bounds_without.measure(world_);
   figures_.heir_sites = heirs.size();
   figures_.lost = before - matches.size();
   for (auto& [id, handoffs] : hot_handoffs_) handoffs = matches.contains(id) ? matches.at(id).handoffs : 0;

@@ -12,6 +12,9 @@ struct Launch {
   /// The hot site has this many times the relays of another.
   std::size_t hot_site_size = 4;
   unsigned threads = 1;  ///< Of each relay.
+  unsigned seats = 3;
+  double pinned_share = 0;    ///< Of the matches, to their players' city.
+  double confined_share = 0;  ///< With `sites`, to the nearest that make a group and one more.
   /// What one thread could lead, with no standbys.
   double matches_per_thread = 600;
   std::uint64_t seed = 1;
@@ -46,9 +49,10 @@ struct LaunchFigures {
   double demand_peak_on_return = 0;
 
   CellBounds bounds_before;
-  CellBounds bounds_after;  ///< The worst, through the failure and the return.
-  std::size_t moved_elsewhere =
-      0;  ///< Matches that changed hands meanwhile, in cells that it did not strike.
+  CellBounds bounds_without;  ///< Just before the site returns.
+  CellBounds bounds_after;    ///< The worst, through the failure and the return.
+  /// Matches that changed hands meanwhile, in cells that it did not strike.
+  std::size_t moved_elsewhere = 0;
 };
 
 std::vector<MockMesh::SitePlan> plan_for(const Launch& launch);

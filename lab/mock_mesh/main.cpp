@@ -27,12 +27,14 @@ void print(const LaunchFigures& got) {
   fmt::print("busiest  {}\n", got.peak_story);
   fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
              100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
-  for (const auto& [when, bounds] : {std::pair("before", got.bounds_before), {"after", got.bounds_after}}) {
-    fmt::print(
-        "{:8} at most {} peers a thread ({}), and {:.2f} times the best spread of standbys ({}); standbys "
-        "{:.1f} and {:.1f} ms away\n",
-        when, bounds.peers, bounds.most_peers_at, bounds.standbys_ratio, bounds.most_standbys_at,
-        bounds.nearest_standby_ms, bounds.farthest_standby_ms);
+  for (const auto& [when, bounds] : {std::pair("before", got.bounds_before),
+                                     {"without", got.bounds_without},
+                                     {"at worst", got.bounds_after}}) {
+    fmt::print("{:8} at most {} peers a thread ({}), and {:.2f} times the best spread of standbys ({})\n",
+               when, bounds.peers, bounds.most_peers_at, bounds.standbys_ratio, bounds.most_standbys_at);
+    fmt::print("         standbys {:.1f} and {:.1f} ms away, {:.2f}% far-flung; mean regret {:.2f} ms\n",
+               bounds.nearest_standby_ms, bounds.farthest_standby_ms, 100 * bounds.far_flung_share,
+               bounds.regret_ms);
   }
   fmt::print("moved    {} matches outside the cells that were struck\n", got.moved_elsewhere);
 }
@@ -93,12 +95,16 @@ int run(int argc, char** argv) {
   Launch launch;
   CLI::App& rehearsal =
       *app.add_subcommand("launch", "Fill a mock mesh, kill its busiest site, and bring it back");
-  rehearsal.add_option("--relays", launch.relays, "1,000 need about 5 GB")->check(CLI::Range(60, 2000));
+  rehearsal.add_option("--relays", launch.relays, "1,000 need about 16 GB")->check(CLI::Range(60, 2000));
   rehearsal.add_option("--matches", launch.matches)->check(CLI::Range(500, 1'000'000));
   rehearsal.add_option("--hot-site-size", launch.hot_site_size, "Its relays, over another site's")
       ->check(CLI::Range(1, 10));
   rehearsal.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
   rehearsal.add_option("--threads", launch.threads, "Of each relay")->check(CLI::Range(1, 64));
+  rehearsal.add_option("--seats", launch.seats)->check(CLI::IsMember({3, 5}));
+  rehearsal.add_option("--pinned-share", launch.pinned_share)->check(CLI::Range(0.0, 1.0));
+  rehearsal.add_option("--confined-share", launch.confined_share, "Matches that list their sites")
+      ->check(CLI::Range(0.0, 1.0));
   rehearsal.add_option("--seed", launch.seed);
   rehearsal.callback([&] { print(rehearse(launch, geography())); });
 

@@ -85,11 +85,13 @@ class MockMesh::Host : public ControlHost {
   std::vector<store::Job> jobs_;
 };
 
-MockMesh::MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed, Geography geography)
+MockMesh::MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed, Geography geography,
+                   std::uint8_t seats)
     : geography_(std::move(geography)), dice_(seed), games_{adopt_game(brawl::table()).game} {
   // Clocks have been running for a while, as on a real machine.
   timeline_.run_until(Instant{1h});
   timeline_.after({}, [this] { run_shards(); });
+  mesh_ = std::make_shared<Mesh>(Mesh{.seats = seats});
   rewrite_mesh(plan);
 }
 

@@ -55,7 +55,7 @@ class MockMesh {
 
   /// Starts every relay. Their ids count from 1, in the order of the plan.
   explicit MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed = 1,
-                    Geography geography = Geography::modelled());
+                    Geography geography = Geography::modelled(), std::uint8_t seats = 3);
   ~MockMesh();
 
   [[nodiscard]] Instant now() const { return timeline_.now(); }
