@@ -141,6 +141,8 @@ CellPlan Planner::plan(std::span<const CellRun> previous) {
 /// nearest neighbour leaves room in its own.
 CellShape Planner::shape_for(std::size_t region) const {
   if (regions_[region].size() <= group_size_) return {group_size_, regions_[region].size() + 1};
+  // Smaller cells would seldom have a sixth site, and a spare stands by for all the matches of two.
+  if (group_size_ > kSeatsForFailover) return {group_size_ + 1, kPartnersMax + 1};
   const bool lends = std::ranges::any_of(regions_, [&](const Region& other) {
     if (other.size() > group_size_) return false;
     const auto near = sites_near(other);

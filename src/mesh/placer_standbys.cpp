@@ -20,12 +20,12 @@ constexpr double kSpreadWorthAMove = 0.8;
 constexpr double kReach = 100;
 /// A thread's quota of standbys is a little over the candidates' mean. Each match draws one from a range, so
 /// that they do not all turn away at once. Seats that no commit waits for turn away first.
-constexpr double kQuotaRange = 0.05;
+constexpr double kQuotaRange = 0.04;
 /// So few standbys on a thread are not worth a longer takeover, or a longer commit, whatever the others have.
 constexpr double kStandbysFew = 20;
 constexpr double kStandbysWorthACommit = 60;
 /// Standbys leave a thread that has this many times the mean, as after a site's return.
-constexpr double kQuotaPassed = 1.17;
+constexpr double kQuotaPassed = 1.12;
 
 double tolerated(double spread) {
   return std::min(spread * kSpreadTolerance, spread + kSpreadToleranceMaxMs);
