@@ -38,6 +38,8 @@ class Auditor {
     if (!has_published(epoch)) first_vote_.try_emplace(epoch, timeline_.now());
   }
   void replicated(const seat::Append& append) { successions_.overhear(append); }
+  /// The clocks that the match had before it was audited.
+  void kept_time(TrueClocks clocks) { clocks_ = std::move(clocks); }
   /// `steady` if no machine's clock has ever jumped or stood still.
   void keeps_time(const TrueClocks::Reading& reading, bool steady);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);

@@ -213,6 +213,10 @@ void World::reported(const Machine& machine, const Report& report) {
 }
 
 void World::turned(const Machine& machine, const Shard& shard, Instant finished) {
+  for (auto& [match, clocks] : early_clocks_) {
+    if (const auto kept = shard.timekeeping(match))
+      clocks.note({*kept, &machine.clock, finished, timeline.now()});
+  }
   for (const auto& fixture : fixtures) {
     if (const auto kept = fixture->is_created() ? shard.timekeeping(fixture->id()) : std::nullopt)
       fixture->auditor().keeps_time({*kept, &machine.clock, finished, timeline.now()},
@@ -272,12 +276,14 @@ void World::sent_between(Node from, Node to, const between::Message& message) {
   const auto* append = std::get_if<seat::Append>(&to_seat->message);
   if (append == nullptr) return;
   if (fixture != nullptr) return fixture->auditor().replicated(*append);
+  early_clocks_.try_emplace(match);
   std::vector<Bytes>& early = early_appends_[match];
   if (early.size() < kEarlyAppendsMax) early.push_back(encode(*append));
 }
 
 void World::brief(Auditor& auditor, const MatchId& match) {
   for (const auto& [epoch, node] : roll(match).authorities()) auditor.leads(post_of(node), epoch);
+  if (auto early = early_clocks_.extract(match)) auditor.kept_time(std::move(early.mapped()));
   for (const Bytes& bytes : early_appends_[match]) auditor.replicated(decode<seat::Append>(bytes).value());
 }
 

@@ -6,6 +6,7 @@
 #include "lab/sim/failures.h"
 #include "lab/sim/layout.h"
 #include "lab/sim/roll.h"
+#include "lab/sim/true_clocks.h"
 #include "lab/sim/wiretap.h"
 
 namespace tw::sim {
@@ -137,6 +138,7 @@ class World : MachineObserver, Wiretap::Listener {
   std::set<MatchId> led_;
   std::map<MatchId, Stored> stored_;
   std::map<MatchId, std::vector<Bytes>> early_appends_;  ///< From before the backend had the match.
+  std::map<MatchId, TrueClocks> early_clocks_;           ///< Likewise.
   std::map<Node, Instant> lease_trusted_from_;
   std::deque<Fault> faults_;
   std::size_t faults_in_force_ = 0;

@@ -55,6 +55,18 @@ TEST_F(LinkTable, APacedFrameGoesOnlyWithinItsLeaseAndUntilTheNext) {
   EXPECT_EQ(pieces_in(200ms), 0U);
 }
 
+TEST_F(LinkTable, NoOtherMessageTakesThePlaceInWhichAClientGathersAPacedFrame) {
+  Link& link = greet(0, 1);
+  link.proven = true;
+  Bytes message(3 * Piece::kBytesMax);
+  const std::uint32_t paced = link.split_messages;
+  links.send(link, {}, message, kNever);
+  for (message[0] = 1; message[0] < 3 * Assembler::kMessagesMax; ++message[0]) {
+    links.send(link, message);
+    EXPECT_NE((link.split_messages - 1 - paced) % Assembler::kMessagesMax, 0U);
+  }
+}
+
 TEST_F(LinkTable, SilentLinksExpireAndUnprovenOnesSooner) {
   Link& proven = greet(0, 1);
   proven.proven = true;

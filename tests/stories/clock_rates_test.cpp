@@ -43,5 +43,16 @@ TEST_P(ClockRates, AreAllowedForByAnHeirThatHasLongHeardNothing) {
 
 INSTANTIATE_TEST_SUITE_P(, ClockRates, testing::Values(-kSlewPpmMax, kSlewPpmMax));
 
+TEST(TrueClocks, ASlipMakesNoInputThatCameBeforeItLessLate) {
+  const auto reading = [](Instant origin, Instant at) {
+    return TrueClocks::Reading{.kept = {.clock = {origin, 50}}, .at = at};
+  };
+  TrueClocks clocks;
+  clocks.note(reading(Instant{}, Instant{}));
+  clocks.note(reading(Instant{20ms}, Instant{1180ms}));
+  EXPECT_EQ(clocks.lateness({}, Tick{50}, Instant{1167ms}), 167ms);
+  EXPECT_EQ(clocks.lateness({}, Tick{50}, Instant{1190ms}), 170ms);
+}
+
 }  // namespace
 }  // namespace tw::sim
