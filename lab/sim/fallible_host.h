@@ -10,11 +10,13 @@ struct GameProcesses {
   int deaths = 0;             ///< Each loses every state.
   bool are_slow = false;      ///< Meanwhile a job has its reply only if somebody waits for it.
   bool cannot_start = false;  ///< Meanwhile every job is lost.
+  bool may_hang = false;      ///< Meanwhile a thread waits only for what it cannot come back for.
+  int waits = 0;              ///< How often a thread has waited for a job.
 };
 
 class FallibleHost final : public GameHost {
  public:
-  FallibleHost(const GameProcesses& processes, std::function<Instant()> now)
+  FallibleHost(GameProcesses& processes, std::function<Instant()> now)
       : processes_(processes), direct_(std::move(now)) {}
 
   std::unique_ptr<Slot> open(const Game& game, Group /*group*/) override {
@@ -39,7 +41,10 @@ class FallibleHost final : public GameHost {
       host_.waiting_.push_back(this);
     }
 
+    bool may_hang() const override { return host_.processes_.may_hang; }
+
     void await() override {
+      ++host_.processes_.waits;
       start();
       host_.run();
     }
@@ -65,7 +70,7 @@ class FallibleHost final : public GameHost {
     Receiver* receiver_ = nullptr;
   };
 
-  const GameProcesses& processes_;
+  GameProcesses& processes_;
   DirectHost direct_;
   std::vector<FallibleSlot*> waiting_;
 };

@@ -161,7 +161,7 @@ void crowd(World& world, Node relay, Duration span) {
 void kill_games(World& world, Node relay, Duration span) {
   Machine& machine = *world.machines[relay];
   ++machine.game_processes.deaths;
-  machine.game_processes.are_slow = true;
+  machine.game_processes.are_slow = machine.game_processes.may_hang = true;
   world.timeline.note("{} loses its games for {} ms", machine.relay().name, to_ms(span));
   world.timeline.after(span, [&machine] { machine.game_processes.are_slow = false; });
 }

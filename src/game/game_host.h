@@ -58,6 +58,8 @@ class GameHost {
     virtual void queue(ByteView calls, std::size_t answer_bytes_max, Receiver& receiver) = 0;
     /// As run(), but it returns only when this slot's job has had its reply.
     virtual void await() = 0;
+    /// Its build has failed lately, so the thread's other matches should not wait for its jobs.
+    [[nodiscard]] virtual bool may_hang() const { return false; }
     /// Its last answers were wrong, and it was not alone. Its owner goes on as after a loss.
     virtual void distrust() = 0;
   };
@@ -69,6 +71,8 @@ class GameHost {
   /// Runs the queued jobs, each of which gets one reply. It need not wait for one that takes long: that
   /// reply comes during a later run() or await().
   virtual void run() = 0;
+  /// For a job whose owner can come back for the reply.
+  void poll(Slot& slot) { slot.may_hang() ? run() : slot.await(); }
 };
 
 }  // namespace tw

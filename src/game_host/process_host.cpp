@@ -18,7 +18,8 @@ constexpr std::size_t kTenantsMax = 64;
 constexpr Duration kHoldMax = kGameCallTimeMax / 5;
 /// How long a suspect stays alone the first time. It doubles after that.
 constexpr Duration kProbation = 10s;
-/// A build may lose so many shared children in kProbation before everything that they lose goes on alone.
+/// A build may lose so many shared children in kProbation, with no conviction to explain it, before
+/// everything that they lose goes on alone. So does a slot that is lost so many times in a row.
 constexpr int kLossesTolerated = 2;
 
 std::string describe_death(int status) {
@@ -68,7 +69,8 @@ struct ProcessHost::Family {
   Spawner& spawner;
   std::list<Child> children;
   Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
-  Duration held{};         ///< By its children, in this run().
+  Duration failed_at = -kProbation;
+  Duration held{};  ///< By its children, in this run().
 };
 
 class ProcessHost::Tenant final : public Slot {
@@ -92,6 +94,11 @@ class ProcessHost::Tenant final : public Slot {
 
   void await() override { host.await(*this); }
 
+  /// One whose calls are slow, but have returned since, would get no answer in time if nobody waited.
+  bool may_hang() const override {
+    return host.now_ < family.failed_at + kProbation && slow_at <= family.failed_at;
+  }
+
   void distrust() override {
     if (child != nullptr) host.lose(*child, true);
     suspect();
@@ -104,6 +111,10 @@ class ProcessHost::Tenant final : public Slot {
   }
 
   void reply(const Reply& reply) {
+    if (reply.fate == Fate::kDone) {
+      losses = 0;
+      if (reply.took > kHoldMax / 5) slow_at = host.now_;
+    }
     if (receiver != nullptr) std::exchange(receiver, nullptr)->take(reply);
   }
 
@@ -115,8 +126,11 @@ class ProcessHost::Tenant final : public Slot {
   Receiver* receiver = nullptr;  ///< While it has a job.
   bool keeps_memory = false;     ///< It then stays alone for good.
   bool is_suspect = false;
+  bool cost_a_child = false;  ///< A shared one, which counts against its build.
   int offences = 0;
+  int losses = 0;  ///< In a row, by any game's fault.
   Duration alone_until{};
+  Duration slow_at{};
 };
 
 /// While one lives the thread stays on its core, which it lends to its children. Otherwise the kernel would
@@ -206,10 +220,9 @@ void ProcessHost::run() {
   Core core;
   for (Child* const child : busy_) child->family.held = {};
   for (Child* const child : busy_) {
-    // One that is late already has the core no more, and a suspect is likely to hang.
-    const Duration share = child->is_late                        ? Duration{}
-                           : child->tenancy == Tenancy::kSuspect ? kHoldMax / 5
-                                                                 : kHoldMax;
+    // One that is late already has the core no more, and one that delays only itself has less of it.
+    const bool is_doubted = child->tenants.size() == 1 && child->tenants.front()->may_hang();
+    const Duration share = child->is_late ? Duration{} : is_doubted ? kHoldMax / 5 : kHoldMax;
     const Duration began = now_;
     attend(*child, began + std::min(share, kHoldMax - child->family.held), core);
     child->family.held += now_ - began;
@@ -305,12 +318,18 @@ void ProcessHost::examine(Child& child) {
 void ProcessHost::lose(Child& child, bool is_games_fault, Tenant* culprit, const Reply& conviction) {
   ++counters_.lost;
   const bool was_shared = child.tenancy == Tenancy::kShared;
+  if (is_games_fault) child.family.failed_at = now_;
   Duration& forgiven_at = child.family.forgiven_at;
   if (was_shared && is_games_fault)
     forgiven_at = std::clamp(forgiven_at, now_, now_ + kLossesTolerated * kProbation) + kProbation;
-  if (culprit != nullptr) culprit->suspect();
+  if (culprit != nullptr) {
+    culprit->suspect();
+    if (std::exchange(culprit->cost_a_child, was_shared) && !was_shared) forgiven_at -= kProbation;
+  }
   for (Tenant* const tenant : std::exchange(child.tenants, {})) {
     tenant->child = nullptr;
+    if (is_games_fault && ++tenant->losses >= kLossesTolerated)
+      tenant->alone_until = std::max(tenant->alone_until, now_ + kProbation);
     tenant->reply(tenant == culprit && !was_shared ? conviction : Reply{Fate::kLost});
   }
   dismiss(child);

@@ -13,8 +13,8 @@ namespace tw {
 
 /// Slots of one build and group share a child, so that a batch costs one hand-over. Any fault ends that
 /// child, and all its slots are lost. The one that was running goes on alone for a while, and only a slot
-/// that fails alone is convicted. If a build's shared children keep failing, every slot that they lose goes
-/// on alone.
+/// that fails alone is convicted. If a build's shared children keep failing and nobody is convicted, every
+/// slot that they lose goes on alone.
 class ProcessHost final : public GameHost {
  public:
   /// Running totals.
@@ -33,8 +33,6 @@ class ProcessHost final : public GameHost {
   [[nodiscard]] std::unique_ptr<Slot> open(const Game& game, Group group) override;
   void run() override;
 
-  /// Some job has had no reply yet, so run() should be called again soon.
-  [[nodiscard]] bool is_busy() const { return !busy_.empty(); }
   [[nodiscard]] const Counters& counters();
 
  private:

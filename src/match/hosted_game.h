@@ -12,13 +12,6 @@ struct HostedGame {
              GameHost::Group among = GameHost::kOffBeat)
       : game(&rules), host(&place), group(among) {}
 
-  struct Refusal {
-    std::string why;
-    bool by_game = true;  ///< If not, the host could not run it.
-  };
-  /// Replaces `state` with that of tick 0, unless it refuses.
-  [[nodiscard]] std::optional<Refusal> init(const GameSetup& setup, Bytes& state) const;
-
   bool operator==(const HostedGame&) const = default;
 
   const Game* game;

@@ -105,6 +105,7 @@ bool HostedStates::wants_checkpoint() const {
 
 void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
   job_ = {job.first_step, keeps_plan};
+  was_left_asking_ = false;
   if (std::max(job.calls.size(), job.answer_bytes_max) > GameHost::kJobBytesMax)
     return take({GameHost::Fate::kLost});
   if (!slot_) slot_ = hosted_->host->open(game(), hosted_->group);
@@ -118,19 +119,24 @@ void HostedStates::queue_steps(Questions questions) {
   queue(job, false);
 }
 
-void HostedStates::await() {
-  if (is_busy()) slot_->await();
+void HostedStates::await(Wait wait) {
+  if (!is_busy()) return;
+  if (wait == Wait::kAlways) return slot_->await();
+  wait == Wait::kOneBatch || was_left_asking_ ? hosted_->host->run() : hosted_->host->poll(*slot_);
 }
 
-bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answered) {
+bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answered, Wait wait) {
   if (is_answered()) return true;
-  await();
-  for (int tries = 0; tries < GameHost::kLossesMax; ++tries) {
+  await(wait);
+  if (is_answered()) return true;
+  if (!is_busy() && std::exchange(was_left_asking_, false) && last_job_failed_ && failure_) return false;
+  for (int tries = 0; tries < GameHost::kLossesMax && !is_busy(); ++tries) {
     JobWriter job = begin_job(used);
     write(job);
     queue(job, true);
-    await();
-    if (last_job_failed_) return false;
+    await(wait);
+    was_left_asking_ = is_busy();
+    if (!is_busy() && last_job_failed_) return false;
     if (is_answered()) return true;
   }
   fail({Failure::Kind::kUnavailable});
@@ -153,11 +159,13 @@ bool HostedStates::step_in_place() {
   return make_planned(true);
 }
 
-std::optional<ByteView> HostedStates::view(std::size_t at, Viewer viewer) {
+std::optional<ByteView> HostedStates::view(std::size_t at, Viewer viewer, Wait wait) {
   const auto write = [&](JobWriter& job) {
     job.add(call::View{number(at), viewer}, game().table().view_bytes);
   };
-  if (!ask(number(at), write, [&] { return has_view(at, viewer); })) return std::nullopt;
+  if (!ask(
+          number(at), write, [&] { return has_view(at, viewer); }, wait))
+    return std::nullopt;
   return known_view(at, viewer);
 }
 
@@ -173,10 +181,15 @@ std::optional<bool> HostedStates::is_over(std::size_t at) {
   return ask(number(at), write, [&] { return known.has_value(); }) ? known : std::nullopt;
 }
 
-std::optional<std::string> HostedStates::outcome(std::size_t at) {
-  outcome_.reset();
-  const auto write = [&](JobWriter& job) { job.add(call::Outcome{number(at)}, TW_OUTCOME_BYTES_MAX); };
-  if (!ask(number(at), write, [&] { return outcome_.has_value(); })) return std::nullopt;
+std::optional<std::string> HostedStates::outcome(std::size_t at, Wait wait) {
+  const auto write = [&](JobWriter& job) {
+    outcome_.reset();
+    outcome_of_ = number(at);
+    job.add(call::Outcome{number(at)}, TW_OUTCOME_BYTES_MAX);
+  };
+  if (!ask(
+          number(at), write, [&] { return outcome_ && outcome_of_ == number(at); }, wait))
+    return std::nullopt;
   return std::exchange(outcome_, std::nullopt);
 }
 

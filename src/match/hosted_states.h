@@ -15,7 +15,7 @@ class HostedStates final : GameHost::Receiver {
  public:
   struct Failure {
     enum class Kind : std::uint8_t {
-      kUnavailable,  ///< The host keeps losing the states. It may do better later.
+      kUnavailable,  ///< The host keeps losing the states, or has yet to answer. It may do better later.
       kFault,        ///< The game failed, with no other match near it.
       kDiverged,     ///< Made again from the same ticks, a state came out differently.
     };
@@ -28,6 +28,9 @@ class HostedStates final : GameHost::Receiver {
   struct Questions {
     std::uint32_t viewers = 0;  ///< One bit for each.
   };
+
+  /// How long a question waits for its job. If it gives up, a later asking may find the answer.
+  enum class Wait : std::uint8_t { kAlways, kUnlessItMayHang, kOneBatch };
 
   // NOLINTNEXTLINE(google-explicit-constructor)
   HostedStates(Bytes state) : history_(std::move(state)) {}
@@ -59,7 +62,8 @@ class HostedStates final : GameHost::Receiver {
   void queue_steps(Questions questions);
   /// That job has had no reply yet.
   [[nodiscard]] bool is_busy() const { return job_.has_value(); }
-  void await();
+  void await(Wait wait = Wait::kAlways);
+  [[nodiscard]] bool may_hang() const { return slot_ && slot_->may_hang(); }
 
   [[nodiscard]] std::uint32_t hash(std::size_t at) const { return history_.facts(number(at)).hash; }
   [[nodiscard]] std::span<const tw_game_event> emitted(std::size_t at) const {
@@ -67,10 +71,10 @@ class HostedStates final : GameHost::Receiver {
   }
   [[nodiscard]] bool has_view(std::size_t at, Viewer viewer) const { return !known_view(at, viewer).empty(); }
   /// These two are good until the next job.
-  [[nodiscard]] std::optional<ByteView> view(std::size_t at, Viewer viewer);
+  [[nodiscard]] std::optional<ByteView> view(std::size_t at, Viewer viewer, Wait wait = Wait::kAlways);
   [[nodiscard]] std::optional<ByteView> state(std::size_t at = 0);
   [[nodiscard]] std::optional<bool> is_over(std::size_t at);
-  [[nodiscard]] std::optional<std::string> outcome(std::size_t at = 0);
+  [[nodiscard]] std::optional<std::string> outcome(std::size_t at = 0, Wait wait = Wait::kAlways);
 
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
   Failure take_failure() { return std::exchange(failure_, std::nullopt).value_or(Failure{}); }
@@ -107,7 +111,7 @@ class HostedStates final : GameHost::Receiver {
   [[nodiscard]] bool wants_checkpoint() const;
   void queue(const JobWriter& job, bool keeps_plan);
   /// Runs a job that uses that state, and again while it is lost, until `is_answered`.
-  bool ask(StateNumber used, const auto& write, const auto& is_answered);
+  bool ask(StateNumber used, const auto& write, const auto& is_answered, Wait wait = Wait::kAlways);
   bool make_planned(bool in_place);
 
   void take(const GameHost::Reply& reply) override;
@@ -124,10 +128,12 @@ class HostedStates final : GameHost::Receiver {
   bool is_resident_ = false;    ///< The slot is thought to hold the states.
   bool is_distrusted_ = false;  ///< The slot has yet to be told that its last answers were wrong.
   bool last_job_failed_ = false;
+  bool was_left_asking_ = false;  ///< The last job is a question that nobody waited for.
   int losses_ = 0;
   Duration took_{};
   Duration since_saved_{};  ///< What jobs have taken.
   std::optional<Failure> failure_;
+  StateNumber outcome_of_ = 0;
   std::optional<std::string> outcome_;  ///< On its way from a reply to whoever asked.
 };
 

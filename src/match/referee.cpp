@@ -208,10 +208,10 @@ void Referee::prepare(Instant heard_until) {
 }
 
 Referee::Progress Referee::advance(Instant heard_until, const std::function<bool()>& has_time) {
-  const bool waits = is_prepared_ && rollback_.is_delayed();
+  bool waits = is_prepared_ && rollback_.is_delayed();
   if (!is_prepared_) {
     prepare(heard_until);
-    rollback_.await();
+    waits = !rollback_.poll();
   }
   is_prepared_ = false;
   const bool plays = begin_turn(heard_until) && !waits;
@@ -248,7 +248,7 @@ Tick Referee::goal() const {
 }
 
 void Referee::simulate(const std::function<bool()>& has_time) {
-  const Tick last = goal();
+  const Tick last = rollback_.needs_batch() ? std::min(goal(), rollback_.ready_until()) : goal();
   const Tick old_head = ledger_.head();
   Tick head = std::min(last, std::max(rollback_.first_wrong(), rollback_.ready_until()));
   bool stepped = !rollback_.has_failed() && rollback_.replay(ledger_, head);

@@ -19,7 +19,9 @@ Rollback::Rollback(const HostedGame& hosted, Tick tick, const HostedStates& stat
 
 void Rollback::queue_replay(const Ledger& ledger, Tick head) {
   // Steps that came late are taken first, or a game that is always late would never be seen to move.
-  if (states_.is_busy() || has_failed() || ready_until() > right_until_ || head <= right_until_) return;
+  const bool is_late = states_.is_busy() || ready_until() > right_until_;
+  needs_batch_ = is_late && states_.may_hang();
+  if (is_late || has_failed() || head <= right_until_) return;
   states_.drop_after(place(right_until_));
   queued_until_ = std::min(head, right_until_ + kQueuedStepsMax);
   for (Tick tick = first_wrong(); tick <= queued_until_; ++tick) states_.plan(ledger.tick(tick));
@@ -43,7 +45,7 @@ bool Rollback::replay(const Ledger& ledger, Tick head) {
 /// own adds little.
 std::optional<ByteView> Rollback::view(Tick tick, Viewer viewer) const {
   if (states_.has_view(place(tick), viewer)) return states_.view(place(tick), viewer);
-  const std::optional<ByteView> made = states_.view(place(tick), viewer);
+  const std::optional<ByteView> made = states_.view(place(tick), viewer, Wait::kUnlessItMayHang);
   viewers_ &= ~(1U << viewer);
   if (made && states_.last_job_took() < call::Yield::kAfter / 8 && std::popcount(viewers_) < viewers_max_)
     viewers_ |= 1U << viewer;

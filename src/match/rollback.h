@@ -32,7 +32,13 @@ class Rollback {
   [[nodiscard]] bool is_lost() const { return !states_.is_busy() && states_.losses() > 0; }
   /// The host has lost one job after another.
   [[nodiscard]] bool is_unavailable() const { return states_.losses() >= GameHost::kLossesMax; }
-  void await() { states_.await(); }
+  /// Waits for the host, unless its job may hang. Says whether that is over.
+  [[nodiscard]] bool poll() {
+    states_.await(Wait::kUnlessItMayHang);
+    return !states_.is_busy();
+  }
+  /// Steps came late, and the next may hang. So they are left for a batch, which nobody waits for.
+  [[nodiscard]] bool needs_batch() const { return needs_batch_; }
   /// The states up to this tick reflect every entry, though replay() may not have taken them yet.
   [[nodiscard]] Tick ready_until() const { return std::max(right_until_, std::min(queued_until_, newest())); }
   /// Takes the steps that were queued and are still right, and makes the others at once. If it fails, there
@@ -52,7 +58,9 @@ class Rollback {
   [[nodiscard]] std::optional<ByteView> view(Tick tick, Viewer viewer) const;
   [[nodiscard]] std::optional<ByteView> state(Tick tick) const { return states_.state(place(tick)); }
   [[nodiscard]] std::optional<bool> is_over(Tick tick) const { return states_.is_over(place(tick)); }
-  [[nodiscard]] std::optional<std::string> outcome(Tick tick) const { return states_.outcome(place(tick)); }
+  [[nodiscard]] std::optional<std::string> outcome(Tick tick) const {
+    return states_.outcome(place(tick), Wait::kOneBatch);
+  }
   [[nodiscard]] HostedStates copy_of(Tick tick) const;
 
   struct Failure {
@@ -71,12 +79,15 @@ class Rollback {
   void trace(Footprint& footprint) const { states_.trace(footprint); }
 
  private:
+  using Wait = HostedStates::Wait;
+
   [[nodiscard]] std::size_t place(Tick tick) const { return static_cast<std::size_t>(tick - oldest_); }
   [[nodiscard]] Tick newest() const { return oldest_ + static_cast<std::int64_t>(states_.newest()); }
 
   Tick oldest_;
   Tick right_until_;   ///< States up to this tick reflect every entry.
   Tick queued_until_;  ///< The queued steps up to this tick were given every entry.
+  bool needs_batch_ = false;
   int viewers_max_;
   /// Asking a question changes only what is at hand, and what the next job will fetch.
   mutable std::uint32_t viewers_ = 0;

@@ -90,7 +90,7 @@ void CommittedState::testify() {
   if (is_verified() && fit()) {
     if (!outcome_hash_) {
       replica_.state.run_in(hosted_game());
-      const std::optional<std::string> outcome = replica_.state.outcome();
+      const std::optional<std::string> outcome = replica_.state.outcome(0, HostedStates::Wait::kOneBatch);
       if (!outcome && replica_.state.take_failure().kind == HostedStates::Failure::Kind::kUnavailable) return;
       // If the game fails here and not at the authority, that is a difference like any other.
       outcome_hash_ = hash_of_outcome(outcome.value_or("failed"));
@@ -265,6 +265,7 @@ void CommittedState::written(const Referee& referee, LogIndex index) {
 
 void CommittedState::take_commits() {
   if (draft_index_ == LogIndex{} || draft_index_ > log().committed()) return;
+  replica_.state.await();  // As a standby it may have asked for the outcome.
   std::swap(replica_, draft_);
   index_ = std::exchange(draft_index_, LogIndex{});
 }

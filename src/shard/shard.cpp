@@ -1,5 +1,8 @@
 #include "shard/shard.h"
 
+#include <list>
+
+#include "match/first_state.h"
 #include "shard/brief_forms.h"
 #include "shard/governor.h"
 #include "shard/ingress.h"
@@ -85,7 +88,18 @@ class Shard::Parts {
     LocalMatch* local = nullptr;  ///< Only a hint.
   };
 
+  /// A new match, until its game has made its first state.
+  struct Birth {
+    Birth(order::Found its_order, std::shared_ptr<const Game> its_game, GameHost& host)
+        : order(std::move(its_order)), game(std::move(its_game)), first({*game, host}, order.spec.setup) {}
+
+    order::Found order;
+    std::shared_ptr<const Game> game;
+    FirstState first;
+  };
+
   void found(order::Found order);
+  void finish(Birth& birth);
   void receive_trunk(ByteSpan datagram, Instant arrival);
   void handle(PeerHealth& sender, const Letter& letter, Instant arrival);
   void take_carried(Peer hop, const between::Carried& carried, Instant arrival);
@@ -107,6 +121,7 @@ class Shard::Parts {
   ShardSpectators spectators_;
   Company company_;
   std::vector<Letter> letters_;
+  std::list<Birth> births_;
   Instant turn_ended_ = kNever;
 };
 
@@ -170,20 +185,30 @@ void Shard::Parts::describe(const order::Describe& question) {
 }
 
 void Shard::Parts::found(order::Found order) {
+  std::shared_ptr<const Game> game = context_.game(order.spec.game);
+  if (!game) {
+    return context_.host.report(
+        report::Stillborn{order.match, "the relay does not have this version of the game", false});
+  }
+  Birth& birth = births_.emplace_back(std::move(order), std::move(game), context_.host.game_host());
+  if (!birth.first.poll()) return;
+  finish(birth);
+  births_.pop_back();
+}
+
+void Shard::Parts::finish(Birth& birth) {
+  order::Found& order = birth.order;
   const auto refuse = [&](std::string why, bool by_game = false) {
     context_.host.report(report::Stillborn{order.match, std::move(why), by_game});
   };
-  std::shared_ptr<const Game> game = context_.game(order.spec.game);
-  if (!game) return refuse("the relay does not have this version of the game");
-  Bytes state;
-  if (auto refusal = HostedGame(*game, context_.host.game_host()).init(order.spec.setup, state))
-    return refuse(std::move(refusal->why), refusal->by_game);
+  if (auto& refusal = birth.first.refusal) return refuse(std::move(refusal->why), refusal->by_game);
+  std::shared_ptr<const Game> game = birth.game;
   LocalMatch* const local = matches_.find_or_add_for_seat(order.match, *game, context_.mesh());
   if (local == nullptr || local->seat) return refuse("the relay has no room for the match");
 
   const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
   matches_.add_seat(*local, context_, std::move(game), random_, moment_.now)
-      .found(std::move(order.spec), std::move(state), clock, moment_);
+      .found(std::move(order.spec), std::move(birth.first.state), clock, moment_);
   scheduler_.tend(*local);
 }
 
@@ -381,6 +406,11 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
   review_peers(heard_until);
   update_company();
+  births_.remove_if([this](Birth& birth) {
+    if (!birth.first.poll()) return false;
+    finish(birth);
+    return true;
+  });
   scheduler_.set_flooded(governor_.is_flooded());
   scheduler_.run(heard_until, reading);
   if (context_.egress.links.pace(moment_.now)) context_.host.flush();

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <thread>
+
 #include "game_host/build.h"
 #include "game_host/process_host.h"
+#include "match/first_state.h"
 #include "match/hosted_states.h"
 
 namespace tw {
@@ -10,10 +13,10 @@ namespace tw {
 inline std::string first_failure(const Game& game, std::uint32_t tick = 1, std::string_view setup = "") {
   thread_local ProcessHost host;
   const HostedGame hosted(game, host);
-  Bytes first;
-  if (const auto refusal = hosted.init({.blob = {setup.begin(), setup.end()}, .players = {{}}}, first))
-    return refusal->why;
-  HostedStates states(first);
+  FirstState first(hosted, {.blob = {setup.begin(), setup.end()}, .players = {{}}});
+  while (!first.poll()) std::this_thread::sleep_for(100us);
+  if (first.refusal) return first.refusal->why;
+  HostedStates states(first.state);
   states.run_in(hosted);
   states.plan({.number = tick});
   if (states.step() && states.view(1, 0) && states.is_over(1).has_value() && states.outcome(1)) return "";

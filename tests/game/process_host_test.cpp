@@ -34,9 +34,10 @@ class Batch {
   explicit Batch(GameHost& host) : host_(host) {}
 
   Match& add(const Game& game, std::uint64_t seed, std::string_view setup = "") {
-    Bytes first;
-    EXPECT_FALSE(HostedGame(game, host_).init({seed, {setup.begin(), setup.end()}, {{}}}, first));
-    Match& match = matches.emplace_back(Match{first});
+    FirstState first({game, host_}, {seed, {setup.begin(), setup.end()}, {{}}});
+    while (!first.poll()) std::this_thread::sleep_for(100us);
+    EXPECT_FALSE(first.refusal);
+    Match& match = matches.emplace_back(Match{first.state});
     match.states.run_in({game, host_, 0});
     return match;
   }
@@ -172,12 +173,18 @@ TEST_F(Neighbourhood, WhatOneMatchLeavesInItsProcessReachesNoOther) {
     use(VANDAL_MODULE, size);
     for (const char* const setup : {"global 5", "local 5", "kept-pointer 5"}) EXPECT_EQ(play(setup), "");
 #ifndef TW_SANITIZED  // They have a heap of their own, and their own idea of the stack.
-    for (const char* const setup : {"asset 5", "heap 5", "unset-pointer 5"}) EXPECT_EQ(play(setup), "");
+    for (const char* const setup : {"asset 5", "mapped 5", "heap 5", "unset-pointer 5"})
+      EXPECT_EQ(play(setup), "");
 #endif
   }
 }
 
 #ifndef TW_SANITIZED
+TEST_F(Neighbourhood, AssetsThatAThreadLoadedAreAsSafe) {
+  use(VANDAL_MODULE, "1000 thread");
+  EXPECT_EQ(play("asset 5"), "");
+}
+
 TEST_F(Neighbourhood, RandomWildWritesChangeNoInnocentMatch) {
   for (const char* const size : kSizes) {
     use(VANDAL_MODULE, size);
@@ -276,6 +283,70 @@ TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
   while (convicted() < 8) batch.advance(~0U);
   for (const Batch::Match& match : batch.matches)
     EXPECT_THAT(match.fault.value_or("sound"), HasSubstr(&match == &sound ? "sound" : "did not return"));
+}
+
+TEST(ProcessHost, NeighboursGoOnSharingWhileEachFaultFindsItsCulprit) {
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint64_t seed = 0; seed < 20; ++seed) batch.add(*game, seed);
+  constexpr std::uint32_t kFaults = 6;
+  for (std::uint32_t tick = 1; tick <= kFaults; ++tick)
+    batch.add(*game, tick, fmt::format("crash {}", 2 * tick));
+  for (std::uint32_t tick = 1; tick <= 2 * kFaults; ++tick) batch.play_until(tick);
+  EXPECT_EQ(host.counters().started, 2 + 2 * kFaults);
+}
+
+TEST(ProcessHost, NoMatchIsGivenUpWhenManyNeighboursFailAtOnce) {
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint64_t seed = 0; seed < 20; ++seed) batch.add(*game, seed, "crash 2");
+  const Batch::Match& sound = batch.add(*game, 1);
+  while (batch.advance(3)) {
+    for (Batch::Match& match : batch.matches) match.states.await();
+  }
+  EXPECT_EQ(sound.fault, std::nullopt);
+}
+
+TEST(ProcessHost, NobodyWaitsForAVerdictOnInitAViewOrAnOutcome) {
+  constexpr auto kWait = HostedStates::Wait::kUnlessItMayHang;
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  const auto count_turns = [](const auto& is_over) {
+    int turns = 1;
+    for (; !is_over(); ++turns) std::this_thread::sleep_for(100us);
+    return turns;
+  };
+  ProcessHost host;
+  constexpr std::string_view kSetup = "sleep-init 1";
+  FirstState first({*game, host}, {1, {kSetup.begin(), kSetup.end()}, {{}}});
+  EXPECT_GT(count_turns([&] { return first.poll(); }), 3);
+  EXPECT_THAT(first.refusal.value().why, StartsWith("init did not return"));
+
+  Batch batch(host);
+  for (const std::string call : {"view", "result"}) {
+    HostedStates& states = batch.add(*game, 1, "sleep-" + call + " 1").states;
+    std::string cause;
+    const auto is_convicted = [&] {
+      EXPECT_FALSE(call == "view" ? states.view(0, 0, kWait).has_value()
+                                  : states.outcome(0, kWait).has_value());
+      cause = states.take_failure().cause;
+      return !cause.empty();
+    };
+    EXPECT_GT(count_turns(is_convicted), 3);
+    EXPECT_THAT(cause, StartsWith(call + " did not return"));
+  }
+}
+
+TEST(ProcessHost, AMatchWhoseSlowCallsReturnIsWaitedForAgain) {
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  ProcessHost host;
+  Batch batch(host);
+  batch.add(*game, 1, "crash 1");
+  const HostedStates& slow = batch.add(*game, 2, "slow 2").states;
+  batch.play_until(3);
+  EXPECT_FALSE(slow.may_hang());
+  EXPECT_TRUE(host.open(*game, 0)->may_hang());
 }
 
 TEST(ProcessHost, TellsOfAWaitThatDragsOn) {

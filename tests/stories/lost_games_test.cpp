@@ -52,6 +52,39 @@ TEST(LostGames, ThatAreSlowToStartAgainHoldBackNoInputFromItsTick) {
   expect_an_ordinary_end(story, match);
 }
 
+/// The step that it waited for might hang.
+TEST(LostGames, AreRestoredAndCaughtUpWithoutTheThreadWaiting) {
+  Story story;
+  Fixture& match = story.play(with_rewinds());
+  GameProcesses& processes = story.machines[match.authority()]->game_processes;
+  processes.waits = 0;
+  fault::kill_games(story, match.authority(), 100ms);
+  story.run_for(300ms);
+  processes.are_slow = true;
+  story.run_for(100ms);
+  processes.are_slow = false;
+  story.run_for(500ms);
+  EXPECT_LE(processes.waits, 1) << "One a second fetches the state for snapshots.";
+  story.expect_smooth_play(*match.players[0]);
+  expect_an_ordinary_end(story, match);
+}
+
+TEST(LostGames, DelayButDoNotSpoilABirthAFirstViewOrAnOutcome) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(region(), seed);
+    for (Duration at{}; at < 8s; at += story.dice.between(100ms, 140ms)) {
+      story.timeline.after(at, [&story] {
+        for (const auto& machine : story.machines) fault::kill_games(story, machine->node(), 60ms);
+      });
+    }
+    Fixture& match = story.play(with_rewinds());
+    expect_an_ordinary_end(story, match);
+    EXPECT_TRUE(match.result().value().checked);
+    for (const auto& player : match.players) EXPECT_TRUE(player->experience().saw_final);
+  }
+}
+
 TEST(LostGames, ThatCannotStartAgainSendTheMatchToAnotherRelay) {
   Story story;
   Fixture& match = story.play(with_rewinds());

@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <memory>
 
 #include "base/check.h"
 #include "game/child/call_heap.h"
@@ -51,6 +52,25 @@ std::vector<dl_phdr_info> loaded_libraries() {
   return all;
 }
 
+/// In order, but for the main thread's stack and heap.
+std::vector<ByteSpan> writable_mappings() {
+  std::vector<ByteSpan> all;
+  std::ifstream maps("/proc/self/maps");
+  std::uintptr_t from = 0;
+  std::uintptr_t until = 0;
+  for (std::string rest; std::getline((maps >> std::hex >> from).ignore() >> until, rest);) {
+    if (rest.starts_with(" rw-") && !rest.ends_with("[stack]") && !rest.ends_with("[heap]"))
+      all.push_back(pages(from, until));
+  }
+  return all;
+}
+
+bool covers(const std::vector<ByteSpan>& parts, std::uintptr_t address) {
+  return std::ranges::any_of(parts, [&](ByteSpan part) {
+    return address - reinterpret_cast<std::uintptr_t>(part.data()) < part.size();
+  });
+}
+
 }  // namespace
 
 GameMemory::GameMemory() {
@@ -58,9 +78,26 @@ GameMemory::GameMemory() {
   mallopt(M_ARENA_MAX, 8);  // NOLINT(concurrency-mt-unsafe): whatever the environment says, not just one.
   for (const dl_phdr_info& library : loaded_libraries()) programs_own_.insert(library.dlpi_addr);
   heap_start_ = reinterpret_cast<std::uintptr_t>(sbrk(0)) - mallinfo2().arena;
+  programs_mappings_ = writable_mappings();
+}
+
+void GameMemory::note_loaded() {
+  if (kSanitized) return;
+  for (ByteSpan rest : writable_mappings()) {
+    // The kernel joins mappings that touch.
+    for (const ByteSpan own : programs_mappings_) {
+      if (own.end() <= rest.begin() || own.begin() >= rest.end()) continue;
+      if (own.begin() > rest.begin()) sealed_.emplace_back(rest.begin(), own.begin());
+      rest = {std::min(own.end(), rest.end()), rest.end()};
+    }
+    if (!rest.empty()) sealed_.push_back(rest);
+  }
 }
 
 void GameMemory::survey() {
+  // This thread has taken over the heap of one that the module ran as it loaded.
+  shares_heap_ = covers(sealed_, reinterpret_cast<std::uintptr_t>(std::make_unique<char>().get()));
+  if (shares_heap_) sealed_.clear();
   if (!kSanitized) sealed_.push_back(pages(heap_start_, reinterpret_cast<std::uintptr_t>(sbrk(0))));
   for (const dl_phdr_info& library : loaded_libraries()) {
     // The loader also makes notes at a thread's first use of such data, which it could not once they are
@@ -72,7 +109,7 @@ void GameMemory::survey() {
     if (programs_own_.contains(library.dlpi_addr)) continue;
     for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
       const std::uintptr_t from = library.dlpi_addr + segment.p_vaddr;
-      if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_W | PF_X)) == PF_W)
+      if (kSanitized && segment.p_type == PT_LOAD && (segment.p_flags & (PF_W | PF_X)) == PF_W)
         sealed_.push_back(pages(from, from + segment.p_memsz));
       if (segment.p_type == PT_TLS && local != nullptr)
         locals_.push_back({{local, segment.p_memsz}, Bytes(local, local + segment.p_memsz)});
@@ -80,10 +117,10 @@ void GameMemory::survey() {
   }
 }
 
-bool GameMemory::is_quick_to_wipe() const {
+bool GameMemory::can_be_shared() const {
   std::size_t bytes = stack_top_ - stack_open_from_;
   for (const Local& local : locals_) bytes += local.bytes.size();
-  return bytes <= kWipedBytesMax;
+  return !shares_heap_ && bytes <= kWipedBytesMax;
 }
 
 void GameMemory::protect(int access) const {
@@ -99,9 +136,7 @@ void GameMemory::unseal() const {
 }
 
 bool GameMemory::is_sealed(std::uintptr_t address) const {
-  return std::ranges::any_of(sealed_, [&](ByteSpan part) {
-    return address - reinterpret_cast<std::uintptr_t>(part.data()) < part.size();
-  });
+  return covers(sealed_, address);
 }
 
 void GameMemory::set_stack_apart(bool followed) {

@@ -11,16 +11,18 @@ namespace tw::child {
 /// The worker keeps so much of its stack for itself, above a fence.
 inline constexpr std::size_t kWorkerStackBytes = 128 * 1024;
 
-/// The data of the module and of the libraries that came with it, and what it allocated as it loaded, are
-/// made read-only. Its thread-local data and the stack are put back between jobs.
+/// The data of the module and of the libraries that came with it, and what it allocated or mapped as it
+/// loaded, are made read-only. Its thread-local data and the stack are put back between jobs.
 class GameMemory {
  public:
   /// Before the module loads, on the main thread.
   GameMemory();
+  /// Once it has, on the same thread.
+  void note_loaded();
 
   /// After that, on the thread that will make the calls. It must be another, so as to have a heap of its own.
   void survey();
-  [[nodiscard]] bool is_quick_to_wipe() const;
+  [[nodiscard]] bool can_be_shared() const;
 
   void seal() const;
   void unseal() const;
@@ -44,7 +46,9 @@ class GameMemory {
 
   std::set<std::uintptr_t> programs_own_;  ///< Libraries, by where they are loaded.
   std::uintptr_t heap_start_;
+  std::vector<ByteSpan> programs_mappings_;
   std::vector<ByteSpan> sealed_;
+  bool shares_heap_ = false;
   std::vector<Local> locals_;
   std::uintptr_t stack_bottom_ = 0;
   std::uintptr_t stack_open_from_ = 0;

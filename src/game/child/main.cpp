@@ -101,6 +101,7 @@ class Spawner {
     const tw_game& table = load().table();
     dup2(errors, STDERR_FILENO);
     close(errors);
+    memory_.note_loaded();
     const bool has_threads = count_threads() > own_threads;
     greeting_ = {.name = table.name,
                  .abi = table.abi,
@@ -132,7 +133,7 @@ class Spawner {
       if (game_) {
         memory_.survey();
         loaded_bytes_ = own_bytes("VmData");
-        greeting_.can_share = memory_.is_quick_to_wipe();
+        greeting_.can_share = memory_.can_be_shared();
         send(greeting_);
       }
       for (;;) {

@@ -152,7 +152,7 @@ void Worker::end_call() {
 bool Worker::admit(std::uintptr_t address) {
   if (memory_ == nullptr) return false;
   if (memory_->extend_stack(address)) {
-    if (!memory_->is_quick_to_wipe()) keep_memory();
+    if (!memory_->can_be_shared()) keep_memory();
     return true;
   }
   if (!memory_->is_sealed(address)) return false;

@@ -1,7 +1,7 @@
 /* A game in which a match's setup, "DEED TICK", names harm that it does to its process. Every match uses a
  * global table, an asset on the heap, thread-local data and a few short-lived blocks, so damage to any of
  * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
- * writes. */
+ * writes, or "thread" if it is to load its assets on one. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -30,6 +30,7 @@ typedef struct {
 static tw_game table;
 static uint64_t global_asset[kWords];
 static uint64_t* heap_asset;
+static uint64_t* mapped_asset;
 static _Thread_local uint64_t local_asset = 5;
 static _Thread_local State* last_state;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
@@ -95,6 +96,8 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
   if (is(state, "crash") || is(state, "locked-crash")) __builtin_trap();
   for (volatile int spins = is(state, "hang") || is(state, "locked-hang"); spins;) continue;
   if (is(state, "sleep")) sleep(100);
+  if (is(state, "slow")) usleep(5000);
+  if (is(state, "mapped")) memset(mapped_asset, 1, sizeof global_asset);
   if (is(state, "exit")) exit(3);
   if (is(state, "global")) memset(global_asset, 1, sizeof global_asset);
   if (is(state, "asset")) memset(heap_asset, 1, sizeof global_asset);
@@ -120,14 +123,16 @@ static const char* init(void* memory, const tw_setup* setup) {
   if (setup->blob.size > 0 && setup->blob.size < sizeof text)
     memcpy(text, setup->blob.data, setup->blob.size);
   state->dice = setup->seed;
-  return sscanf(text, "%15s %u", state->deed, &state->at) == 1 ? "a deed needs a tick" : NULL;
+  if (sscanf(text, "%15s %u", state->deed, &state->at) == 1) return "a deed needs a tick";
+  if (is(state, "sleep-init")) sleep(100);
+  return NULL;
 }
 
 static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   State* const state = memory;
   volatile uint64_t* const one = malloc(200);
   volatile uint64_t* const other = malloc(200);
-  *one = roll(&state->dice) + local_asset;
+  *one = roll(&state->dice) + local_asset + *mapped_asset;
   *other = tick->input_count > 0 ? tick->inputs[0].seq : 0;
   for (int word = 0; word < kWords; ++word)
     state->words[word] = state->words[word] * 3 + global_asset[word] + heap_asset[word] + *one - *other;
@@ -149,18 +154,31 @@ static uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* ev
 
 static void view(const void* state, tw_audience audience, void* out) {
   (void)audience;
+  if (is(state, "sleep-view")) sleep(100);
   memcpy(out, state, sizeof(State));
 }
 
 static int result(const void* state, char* outcome, uint32_t* size) {
+  if (outcome != NULL && is(state, "sleep-result")) sleep(100);
   if (outcome != NULL) *size = (uint32_t)sprintf(outcome, "%u", ((const State*)state)->tick);
   return 0;
 }
 
-const tw_game* tw_game_entry(const char* options) {
+static void* load_assets(void* unused) {
   uint64_t dice = 1;
   heap_asset = malloc(sizeof global_asset);
+  mapped_asset = mmap(NULL, sizeof global_asset, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   for (int word = 0; word < kWords; ++word) heap_asset[word] = global_asset[word] = roll(&dice);
+  return unused;
+}
+
+const tw_game* tw_game_entry(const char* options) {
+  pthread_t loader;
+  if (strstr(options, "thread") != NULL && pthread_create(&loader, NULL, load_assets, NULL) == 0) {
+    pthread_join(loader, NULL);
+  } else {
+    load_assets(NULL);
+  }
   table = (tw_game){.abi = TW_GAME_ABI,
                     .struct_bytes = sizeof table,
                     .name = "vandal",
