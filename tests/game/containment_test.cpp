@@ -205,7 +205,11 @@ TEST(Containment, AFaultOnAThreadOfTheGamesEndsItsMatch) {
 
 TEST(Containment, ARuntimeThatStartsAsTheModuleLoadsServesItsCalls) {
   EXPECT_EQ(wreck("runtime"), "");
+#ifdef TW_SANITIZED  // ThreadSanitizer holds back the signal that tells the waiting call.
+  EXPECT_THAT(wreck("runtime-trap"), testing::ContainsRegex("hit a trap|did not return"));
+#else
   EXPECT_THAT(wreck("runtime-trap"), StartsWith("a thread of the game's hit a trap"));
+#endif
   EXPECT_GT(load_build(WRECKER_MODULE, "runtime").game->process_bytes(), 0U);
 }
 

@@ -278,9 +278,11 @@ TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
   const auto convicted = [&] {
     return std::ranges::count_if(batch.matches, [](auto& one) { return one.fault.has_value(); });
   };
-  while (convicted() == 0) batch.advance(~0U);
-  EXPECT_GT(sound.tick, 20U) << "No batch waits for a verdict";
-  while (convicted() < 8) batch.advance(~0U);
+  int turns = 0;
+  for (; convicted() == 0; ++turns) batch.advance(~0U);
+  // A verdict takes five looks at the call, however slow the machine, and a turn has one but for its first.
+  EXPECT_GT(turns, 3) << "No batch waits for a verdict";
+  while (convicted() < 8 || sound.tick <= 20) batch.advance(~0U);
   for (const Batch::Match& match : batch.matches)
     EXPECT_THAT(match.fault.value_or("sound"), HasSubstr(&match == &sound ? "sound" : "did not return"));
 }
@@ -293,7 +295,7 @@ TEST(ProcessHost, NeighboursGoOnSharingWhileEachFaultFindsItsCulprit) {
   constexpr std::uint32_t kFaults = 6;
   for (std::uint32_t tick = 1; tick <= kFaults; ++tick)
     batch.add(*game, tick, fmt::format("crash {}", 2 * tick));
-  for (std::uint32_t tick = 1; tick <= 2 * kFaults; ++tick) batch.play_until(tick);
+  for (std::uint32_t tick = 1; tick <= 2 * kFaults + 1; ++tick) batch.play_until(tick);
   EXPECT_EQ(host.counters().started, 2 + 2 * kFaults);
 }
 

@@ -159,7 +159,9 @@ class Spawner {
       } catch (const std::system_error& error) {
         _exit(error.code().value());
       }
-      syscall(SYS_exit, 0);
+      // The filter lets no process exit, and a sanitizer's thread would outlive this one.
+      std::signal(SIGALRM, SIG_DFL);
+      raise(SIGALRM);
     }
     int status = 0;
     const int error = trial < 0 || waitpid(trial, &status, 0) < 0 ? errno : WEXITSTATUS(status);
@@ -231,6 +233,14 @@ class Spawner {
 
 }  // namespace
 }  // namespace tw::child
+
+#ifdef TW_SANITIZED
+// The spawner's other thread holds nothing when it forks, so a child may start threads.
+// NOLINTNEXTLINE: the sanitizer's name.
+extern "C" [[gnu::visibility("default")]] const char* __tsan_default_options() {
+  return "die_after_fork=0";
+}
+#endif
 
 int main(int argc, char** argv) {
   using namespace tw::child;
