@@ -12,6 +12,8 @@ namespace {
 
 /// A cell borrows from this much further than it must, to keep every thread to kPartnersMax.
 constexpr int kLendersReachMs = 30;
+/// Times the mean of the other sites of its region.
+constexpr double kLargeSite = 3.5;
 
 Region sites_in(const Cell& cell) {
   Region sites;
@@ -69,6 +71,7 @@ class Planner {
     std::size_t new_pairs = 0;
   };
 
+  [[nodiscard]] bool has_large_site(const Region& region) const;
   [[nodiscard]] CellShape shape_for(std::size_t region) const;
   /// The other sites with seats whose distance from these is known, the nearest on average first.
   [[nodiscard]] std::vector<std::pair<int, SiteIndex>> sites_near(const Region& sites) const;
@@ -137,12 +140,25 @@ CellPlan Planner::plan(std::span<const CellRun> previous) {
   return plan;
 }
 
+bool Planner::has_large_site(const Region& region) const {
+  double all = 0;
+  double most = 0;
+  for (const SiteIndex site : region) {
+    const auto threads = static_cast<double>(threads_of(site_relays_[site]));
+    all += threads;
+    most = std::max(most, threads);
+  }
+  return region.size() > 1 && most >= kLargeSite * (all - most) / static_cast<double>(region.size() - 1);
+}
+
 /// A spare gains most of a cell as partners. So a region with no site to spare has small cells, and its
 /// nearest neighbour leaves room in its own.
 CellShape Planner::shape_for(std::size_t region) const {
   if (regions_[region].size() <= group_size_) return {group_size_, regions_[region].size() + 1};
   // Smaller cells would seldom have a sixth site, and a spare stands by for all the matches of two.
   if (group_size_ > kSeatsForFailover) return {group_size_ + 1, kPartnersMax + 1};
+  // Its threads would leave small cells too few others to hold their standbys, and to inherit from them.
+  if (has_large_site(regions_[region])) return {group_size_ + 1, kPartnersBesideLargeSiteMax - 1};
   const bool lends = std::ranges::any_of(regions_, [&](const Region& other) {
     if (other.size() > group_size_) return false;
     const auto near = sites_near(other);
@@ -186,11 +202,13 @@ const Relay* Planner::find_lender(const Cell& cell, Need need) const {
     if (need == Need::kChoice && region_of_[site] != region_of_[cell.relays.front()->site]) continue;
     const bool far = rtt_ms > near.front().first + kLendersReachMs;
     if (far && best != nullptr && std::get<0>(least) == kPartnersBesideLargeSiteMax) break;
+    const std::size_t usual =
+        has_large_site(regions_[region_of_[site]]) ? kPartnersBesideLargeSiteMax : kPartnersMax;
     for (const Relay* const relay : site_relays_[site]) {
       const auto [most, new_pairs] = need == Need::kSpare ? as_spare(cell, *relay) : as_member(cell, *relay);
       if (need == Need::kChoice && most >= shapes_[region_of_[site]].threads_max) continue;
       const std::tuple drawbacks(
-          std::max(most, kPartnersBesideLargeSiteMax), far, std::max(most, kPartnersMax), rtt_ms,
+          std::max(most, kPartnersBesideLargeSiteMax), far, most > usual ? most : 0, rtt_ms,
           threads_.in_lane(*relay, cell.lane).cells, new_pairs,
           scatter(static_cast<std::uint64_t>(relay->id), cell.number / relay->threads));
       if (best == nullptr || drawbacks < least) std::tie(best, least) = std::pair(relay, drawbacks);

@@ -12,8 +12,9 @@
 
 namespace tw {
 
-/// The threads of other sites that share a cell with one thread. It gets more than the first only if cells
-/// would otherwise lack near sites, and more than the second only if they would lack sites altogether.
+/// The threads of other sites that share a cell with one thread. It gets more than the first only beside a
+/// very large site or if cells would otherwise lack near sites, and more than the second only if they would
+/// lack sites altogether.
 inline constexpr std::size_t kPartnersMax = 8;
 inline constexpr std::size_t kPartnersBesideLargeSiteMax = 12;
 

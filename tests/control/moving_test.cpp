@@ -138,6 +138,8 @@ TEST(Launch, LosingTheBusiestSiteTopplesNoNeighbour) {
   EXPECT_EQ(got.lost, 0);
   EXPECT_LT(got.demand_peak, 1);
   EXPECT_GE(got.share_back, 0.95);
+  EXPECT_LE(got.bounds_after.peers, 12);
+  EXPECT_EQ(got.moved_elsewhere, 0);
 }
 
 }  // namespace

@@ -172,6 +172,16 @@ TEST(Cells, DoSoBesideASiteOfFiveTimesTheMean) {
   });
 }
 
+TEST(Cells, BesideALargeSiteHaveEverySiteToShareItsStandbys) {
+  Fleet fleet;
+  for (int site = 0; site < 8; ++site) fleet.add_site(site, 0, site == 0 ? 16 : 4, 1);
+  const auto cells = fleet.plan();
+  for (const Peer thread : fleet.threads()) {
+    ASSERT_EQ(cells->of(thread).size(), 1);
+    for (SiteIndex site = 0; site < 8; ++site) ASSERT_TRUE(cells->of(thread).front()->has_site(site));
+  }
+}
+
 TEST(Cells, AmongEqualSitesHaveOneThreadOfEachAndStayOnTheirContinent) {
   Fleet fleet;
   for (int site = 0; site < 8; ++site) fleet.add_site(site / 4 * 70, site, 3, 4);
