@@ -4,6 +4,7 @@
 
 #include "control/admission/entries.h"
 #include "lab/sim/lines.h"
+#include "lab/sim/storm.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -17,6 +18,22 @@ Layout two_regions(std::uint8_t entries) {
   for (const Layout::Site& near : std::vector(layout.sites))
     layout.sites.push_back({{near.place.x + 80, near.place.y}, 2, 2});
   return layout;
+}
+
+/// Tells of each datagram from one shard to another.
+void watch_shards(World& world, std::function<void(Peer from, Peer to)> note) {
+  const auto shard_at = [&world](const Address& address) -> std::optional<Peer> {
+    if (node_of(address) >= world.machines.size()) return std::nullopt;
+    const Relay& relay = world.mesh->relays[node_of(address)];
+    const auto port = static_cast<PortIndex>(address.port - relay.address.port);
+    return port != kControlPort ? std::optional(Peer{relay.id, port}) : std::nullopt;
+  };
+  world.network.on_send = [shard_at, tell = std::move(note),
+                           tap = world.network.on_send](const Datagram& datagram) {
+    tap(datagram);
+    const std::optional<Peer> from = shard_at(datagram.from);
+    if (const std::optional<Peer> to = shard_at(datagram.to); from && to) tell(*from, *to);
+  };
 }
 
 /// Matches of one player, four to a site, all in the first region.
@@ -35,11 +52,7 @@ class WatchedTrunks : public Stage {
       matches.push_back(created.match);
     }
     run_for(1s);
-    network.on_send = [this, tap = network.on_send](const Datagram& datagram) {
-      tap(datagram);
-      const std::optional<Peer> from = shard_at(datagram.from);
-      if (const std::optional<Peer> to = shard_at(datagram.to); from && to) peers_[*from].insert(*to);
-    };
+    watch_shards(*this, [this](Peer from, Peer to) { peers_[from].insert(to); });
     on_report = [this](Node /*relay*/, const Report& report) {
       const auto* const leading = std::get_if<report::Leading>(&report);
       if (leading == nullptr) return;
@@ -78,13 +91,6 @@ class WatchedTrunks : public Stage {
   std::vector<MatchId> matches;
 
  private:
-  [[nodiscard]] std::optional<Peer> shard_at(const Address& address) const {
-    if (node_of(address) >= machines.size()) return std::nullopt;
-    const Relay& relay = mesh->relays[node_of(address)];
-    const auto port = static_cast<PortIndex>(address.port - relay.address.port);
-    return port != kControlPort ? std::optional(Peer{relay.id, port}) : std::nullopt;
-  }
-
   std::map<Peer, std::set<Peer>> peers_;
   std::map<Peer, std::set<RelayId>> seated_with_;
 };
@@ -153,6 +159,51 @@ INSTANTIATE_TEST_SUITE_P(, AFaultInACell, testing::Combine(testing::ValuesIn(kCe
                            return std::string(std::get<0>(each.param).name) +
                                   (std::get<1>(each.param) ? "BehindEntries" : "");
                          });
+
+/// Six audited matches, on relays of one to three threads.
+class UnequalCells : public Story {
+ public:
+  explicit UnequalCells(std::uint64_t seed) : Story(draw_threads(lab::Dice(seed)), seed) {
+    run_for(1s);
+    for (std::size_t count = 0; count < 6; ++count) host({.entrants = {{layout.sites[count % 4].place}}});
+    run_for(1s);
+  }
+
+ private:
+  static Layout draw_threads(lab::Dice draws) {
+    Layout drawn = two_regions(0);
+    drawn.game = nullptr;
+    for (Layout::Site& site : drawn.sites) site.threads = static_cast<std::uint8_t>(1 + draws.below(3));
+    return drawn;
+  }
+};
+
+TEST(AmongUnequalCells, NoLoneFaultTakesAThreadPastItsBound) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    std::map<Peer, std::set<Peer>> peers;
+    UnequalCells story(seed);
+    watch_shards(story, [&](Peer from, Peer to) { peers[from].insert(to); });
+    Storm storm(story);
+    storm.strike_once();
+    story.run_for(3s);
+    for (const auto& [thread, its] : peers) EXPECT_LE(its.size(), kPartnersMax);
+    story.conclude();
+  }
+}
+
+// With most of a cell out at once, groups go to whoever is left, and the bound does not hold.
+TEST(AmongUnequalCells, AStormBreaksNoPromise) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    UnequalCells story(seed);
+    Storm storm(story);
+    storm.rage_until(story.timeline.now() + 3s);
+    story.run_for(4s);
+    story.conclude();
+    EXPECT_GT(story.tally.saved, 0);
+  }
+}
 
 }  // namespace
 }  // namespace tw::sim
