@@ -237,6 +237,7 @@ std::vector<MockMesh::SitePlan> plan_for(const Launch& launch) {
     plan.push_back({std::string(site), launch.relays / shares * (hot ? launch.hot_site_size : 1) + extra,
                     static_cast<std::uint8_t>(launch.threads)});
   }
+  for (MockMesh::SitePlan& site : plan) site.joined = launch.joined ? std::exchange(site.relays, 1) - 1 : 0;
   return plan;
 }
 

@@ -18,6 +18,7 @@ struct Launch {
   /// What one thread could lead, with no standbys.
   double matches_per_thread = 600;
   std::uint64_t seed = 1;
+  bool joined = false;  ///< Each site lists one relay, and the rest join.
 };
 
 struct LaunchFigures {

@@ -105,6 +105,7 @@ int run(int argc, char** argv) {
   rehearsal.add_option("--pinned-share", launch.pinned_share)->check(CLI::Range(0.0, 1.0));
   rehearsal.add_option("--confined-share", launch.confined_share, "Matches that list their sites")
       ->check(CLI::Range(0.0, 1.0));
+  rehearsal.add_flag("--joined", launch.joined, "List one relay of each site, and have the rest join");
   rehearsal.add_option("--seed", launch.seed);
   rehearsal.callback([&] { print(rehearse(launch, geography())); });
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "control/joining/applicant.h"
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
 
@@ -105,16 +106,19 @@ void MockMesh::rewrite_mesh(const std::vector<SitePlan>& plan) {
   for (const SitePlan& site : plan) {
     const std::optional<City> city = geography_.find(site.city);
     TW_CHECK(city.has_value());
-    for (std::size_t nth = 0; nth < site.relays + site.entries; ++nth) {
+    for (std::size_t nth = 0; nth < site.relays + site.entries + site.joined; ++nth) {
       const std::string name = fmt::format("{}-{}", site.city, nth);
-      const auto [entry, fresh] = ids_.try_emplace(name, static_cast<RelayId>(ids_.size() + 1));
+      const bool joins = nth >= site.relays + site.entries;
+      const RelayId number{ids_.size() + 1};
+      const auto [entry, fresh] =
+          ids_.try_emplace(name, joins ? joined_id(number, scatter(ids_.size())) : number);
       const RelayId id = entry->second;
-      const Address address = Address::from_v4({10, 0, 0, 1}, static_cast<std::uint16_t>(id));
+      const Address address = Address::from_v4({10, 0, 0, 1}, static_cast<std::uint16_t>(number_of(id)));
       mesh->relays.push_back(
           {id, name, static_cast<SiteIndex>(mesh->sites.size()), site.threads, address, address});
-      mesh->relays.back().entry = nth >= site.relays;
+      mesh->relays.back().entry = nth >= site.relays && !joins;
       if (!fresh) continue;
-      hosts_[id] = std::make_unique<Host>(*this, id, *city);
+      hosts_[number_of(id)] = std::make_unique<Host>(*this, id, *city);
       machine(id).games = games_;
       added.push_back(id);
     }
@@ -126,7 +130,7 @@ void MockMesh::rewrite_mesh(const std::vector<SitePlan>& plan) {
 }
 
 MockMesh::Machine& MockMesh::machine(RelayId id) {
-  return hosts_.at(id)->machine;
+  return hosts_.at(number_of(id))->machine;
 }
 
 RelayId MockMesh::relay_at(std::string_view city, std::size_t nth) const {
@@ -141,19 +145,19 @@ bool MockMesh::in_touch(RelayId a, RelayId b) {
 }
 
 void MockMesh::kill(RelayId id) {
-  hosts_.at(id)->crash();
+  hosts_.at(number_of(id))->crash();
   shards_.crash(id);
 }
 
 void MockMesh::start(RelayId id) {
-  Host& host = *hosts_.at(id);
+  Host& host = *hosts_.at(number_of(id));
   Machine& its = host.machine;
   TW_CHECK(!its.plane);
   its.mesh = mesh_;
   const ControlPlane::Settings settings{id, derive({}, "mock", dice_.next()), its.disk.lineage};
   // Each on a beat of its own.
-  its.plane =
-      std::make_unique<ControlPlane>(settings, mesh_, its.games, host, now() - dice_.between(0ms, 25ms));
+  its.plane = std::make_unique<ControlPlane>(settings, joining::first_mesh_of(id, mesh_), its.games, host,
+                                             now() - dice_.between(0ms, 25ms));
   shards_.obey(id, 1, order::UseView{its.plane->view()});
   visit(host, now(), [](ControlPlane&) {});
 }
@@ -214,7 +218,7 @@ void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
   from.machine.bytes_sent += datagram.size();
   Host& host = *hosts_.at(static_cast<RelayId>(to.port));
   if (from.machine.cut_off || from.machine.mute || host.machine.cut_off || dice_.chance(loss)) return;
-  if (from.machine.out_of_reach.contains(static_cast<RelayId>(to.port))) return;
+  if (from.machine.out_of_reach.contains(host.id)) return;
   const Instant arrival =
       now() + geography_.round_trip(from.city, host.city) / 2 + dice_.between(0ms, jitter);
   visit(host, arrival, [this, arrival, datagram = std::move(datagram)](ControlPlane& plane) mutable {
@@ -223,7 +227,7 @@ void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
 }
 
 void MockMesh::report(RelayId id, PortIndex port, Report report) {
-  visit(*hosts_.at(id), now(),
+  visit(*hosts_.at(number_of(id)), now(),
         [this, port, report = std::move(report)](ControlPlane& plane) { plane.hear(port, report, now()); });
 }
 
@@ -243,7 +247,7 @@ std::optional<Duration> MockMesh::run_until(const std::function<bool()>& done, D
 void MockMesh::ask(RelayId via, Request request, std::function<void(Reply)> then) {
   const RequestId id = next_request_++;
   waiting_[id] = std::move(then);
-  visit(*hosts_.at(via), now(),
+  visit(*hosts_.at(number_of(via)), now(),
         [this, id, request = std::move(request)](ControlPlane& plane) { plane.ask(id, request, now()); });
 }
 

@@ -31,6 +31,7 @@ class MockMesh {
     std::size_t relays = 1;
     std::uint8_t threads = 1;
     std::size_t entries = 0;  ///< Relays that hold no seats, after the others.
+    std::size_t joined = 0;   ///< After those. They are in mesh(), but in no relay's file.
   };
 
   /// One machine. Tests set its fields to inject faults.
@@ -113,7 +114,7 @@ class MockMesh {
   std::shared_ptr<const Mesh> mesh_;
   GameList games_;
   std::map<std::string, RelayId> ids_;
-  std::map<RelayId, std::unique_ptr<Host>> hosts_;
+  std::map<RelayId, std::unique_ptr<Host>> hosts_;  ///< By number, which is also the port.
   std::map<RequestId, std::function<void(Reply)>> waiting_;
   RequestId next_request_ = 1;
   MockShards shards_{*this};

@@ -126,13 +126,23 @@ void plan_deaths_of_games(World& world, Dice dice, Duration length) {
   }
 }
 
+/// Any crash or drain of such a relay is for good.
+void plan_joins(World& world, Dice& dice) {
+  for (const Relay& relay : world.mesh->joined()) {
+    world.timeline.after(dice.chance(0.6) ? 0s : dice.between({}, 6s),
+                         [&machine = *world.machines[node_of(relay.id)]] { machine.start(); });
+  }
+}
+
 }  // namespace
 
-RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
+RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool joined) {
   Dice dice(seed);
   Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
   for (Layout::Site& site : std::span(layout.sites).first(entries ? 2 : 0)) site.relays += site.entries = 1;
+  for (Layout::Site& site : layout.sites) site.joined = joined ? one_of<std::uint8_t>(dice, {0, 1, 2, 2}) : 0;
   World world(layout, dice.next(), trace);
+  plan_joins(world, dice);
   world.timeline.note(
       "seed {}: {} relays on {} sites, groups of {}, {} Hz, trunks losing {:.1f}%, {} + {} bytes", seed,
       world.machines.size(), layout.sites.size(), layout.seats, layout.rules.tick_rate,

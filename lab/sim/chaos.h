@@ -11,6 +11,7 @@ struct RunOutcome {
   std::uint64_t fingerprint = 0;
 };
 
-RunOutcome run_seed(std::uint64_t seed, std::ostream* trace = nullptr, bool entries = false);
+RunOutcome run_seed(std::uint64_t seed, std::ostream* trace = nullptr, bool entries = false,
+                    bool joined = false);
 
 }  // namespace tw::sim

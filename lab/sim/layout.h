@@ -30,6 +30,7 @@ struct Layout {
     std::uint8_t relays = 1;
     std::uint8_t threads = 1;
     std::uint8_t entries = 0;  ///< So many of its relays, the last, are entry relays.
+    std::uint8_t joined = 0;   ///< Further ones. Each runs once, from when it is started.
   };
 
   std::vector<Site> sites;  ///< Named "a", "b" and so on. Their relays are "a1", "a2"...

@@ -157,7 +157,10 @@ Service Service::during(World& world, Duration span) {
 std::optional<Service> Service::usual(World& world) {
   const bool settled =
       world.tally.faults == 0 && std::ranges::all_of(players_of(world), &Player::has_found_match);
-  return settled ? std::optional(during(world, 2 * kWindow)) : std::nullopt;
+  // A relay that has yet to join would add to the traffic.
+  return settled && std::ranges::all_of(world.machines, &Machine::is_running)
+             ? std::optional(during(world, 2 * kWindow))
+             : std::nullopt;
 }
 
 double Service::all_bytes_per_s() const {

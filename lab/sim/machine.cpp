@@ -1,6 +1,7 @@
 #include "lab/sim/machine.h"
 
 #include "base/check.h"
+#include "control/joining/applicant.h"
 #include "game/guard.h"
 #include "group/timing.h"
 #include "lab/sim/witness/witness.h"
@@ -128,8 +129,9 @@ class Machine::ControlThread : public Thread, public ControlHost {
  public:
   ControlThread(Machine& machine, Process& process)
       : Thread(machine, process, kControlPort),
-        plane_({machine.relay().id, draw_secret(machine.dice_), machine.disk.lineage}, machine.file_,
-               machine.around_.games, *this, machine.now()) {}
+        plane_({machine.relay().id, draw_secret(machine.dice_), machine.disk.lineage},
+               joining::first_mesh_of(machine.relay().id, machine.file_), machine.around_.games, *this,
+               machine.now()) {}
 
   [[nodiscard]] std::shared_ptr<const MeshView> view() const { return plane_.view(); }
 
@@ -377,7 +379,7 @@ Machine::Machine(Surroundings surroundings, Node node, std::uint64_t seed)
 Machine::~Machine() = default;
 
 void Machine::start() {
-  if (is_running()) return;
+  if (is_running() || (is_joined(relay().id) && !processes_.empty())) return;
   around_.timeline.note("{} starts", relay().name);
   started_at_ = around_.timeline.now();
   process_ = processes_.emplace_back(std::make_unique<Process>()).get();

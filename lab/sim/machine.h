@@ -64,7 +64,7 @@ class Machine : public Host {
   Machine(Surroundings surroundings, Node node, std::uint64_t seed);
   ~Machine() override;
 
-  /// Does nothing if the process is running.
+  /// Does nothing if the process is running, or is a joined relay's and has run.
   void start();
   /// Writes that were not yet reported durable may or may not be.
   void crash();

@@ -8,7 +8,7 @@ namespace {
 std::string describe(const report::Leading& leading) {
   const Whereabouts& at = leading.whereabouts;
   std::vector<int> seats;
-  for (const RelayId relay : at.seats) seats.push_back(static_cast<int>(relay));
+  for (const RelayId relay : at.seats) seats.push_back(static_cast<int>(number_of(relay)));
   return fmt::format("leads {:02x}: epoch {} revision {} seats {} head {}{}{}", at.match.bytes[0], at.epoch,
                      at.revision, fmt::join(seats, ","), at.head, at.whole ? " whole" : "",
                      at.ending ? " ending" : "");
@@ -20,7 +20,7 @@ std::string describe(const report::Activity& activity) {
   const auto kind = static_cast<std::size_t>(activity.kind);
   if (kind >= kKinds.size()) return "";
   return fmt::format("{:02x}: {}, epoch {}, other {}", activity.match.bytes[0], kKinds[kind], activity.epoch,
-                     static_cast<int>(activity.other));
+                     static_cast<int>(number_of(activity.other)));
 }
 
 std::string describe(const report::Finished& finished) {
@@ -108,7 +108,7 @@ std::string describe(const seat::Bequest& bequest) {
 
 std::string describe(const seat::Resign& resign) {
   return fmt::format("releases epoch {} at head {}, for relay {}", resign.release.epoch, resign.release.head,
-                     static_cast<int>(resign.heir.relay));
+                     static_cast<int>(number_of(resign.heir.relay)));
 }
 
 std::string describe(const Pulse& pulse) {

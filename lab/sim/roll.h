@@ -15,7 +15,7 @@ using Machines = std::vector<std::unique_ptr<Machine>>;
 using NodeSet = std::uint32_t;
 
 inline Node node_of(RelayId relay) {
-  return static_cast<Node>(static_cast<int>(relay) - 1);
+  return static_cast<Node>(static_cast<int>(number_of(relay)) - 1);
 }
 
 class Roll {

@@ -12,6 +12,7 @@ struct Sweep {
   unsigned workers = 0;  ///< 0 for one on each core.
   bool trace = false;    ///< Tell each run in full, one after the other.
   bool entries = false;  ///< Every player comes in by entry relays.
+  bool joined = false;   ///< Over half of the relays join, and may vanish.
   bool stop_at_failure = false;
 };
 

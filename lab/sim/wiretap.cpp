@@ -149,6 +149,10 @@ void Wiretap::pass_down(Link& link, ByteView payload) {
     message = decode<down::Message>(*whole);
   }
   if (!message) return listener_.misbehaved("a relay sent a player a malformed message");
+  const auto* const route = std::get_if<down::Route>(&*message);
+  if (route != nullptr && (is_joined(route->authority) ||
+                           std::ranges::any_of(route->seats, is_joined, &down::SeatAddress::relay)))
+    listener_.misbehaved("a relay sent a player an id of over 16 bits");
   listener_.sent_down(node_of(link.relay), link.hello, *message);
 }
 

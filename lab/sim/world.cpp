@@ -32,6 +32,15 @@ std::shared_ptr<const Mesh> mesh_of(const Layout& layout, const Secret& secret) 
     }
     mesh.sites.push_back({name, site.relays > site.entries});
   }
+  for (const Layout::Site& site : layout.sites) {
+    const auto index = static_cast<SiteIndex>(&site - layout.sites.data());
+    for (int i = 1; i <= site.joined; ++i) {
+      const auto node = static_cast<Node>(mesh.relays.size());
+      mesh.relays.push_back({joined_id(RelayId{node + 1U}, scatter(node)),
+                             mesh.sites[index].name + std::to_string(site.relays + i), index, site.threads,
+                             address_of(node, 0, kBasePort), address_of(node, 1, kBasePort)});
+    }
+  }
   return std::make_shared<const Mesh>(std::move(mesh));
 }
 
@@ -63,7 +72,8 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
     machine->clock.drift_ppm =
         static_cast<std::int64_t>(dice.below(2 * layout.drift_ppm_max + 1)) - layout.drift_ppm_max;
     network.attach(*machine, links_from(place_of(node), layout.backbone));
-    machines.emplace_back(std::move(machine))->start();
+    machines.push_back(std::move(machine));
+    if (!is_joined(mesh->relays[node].id)) machines.back()->start();
   }
 }
 

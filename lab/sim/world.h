@@ -36,7 +36,7 @@ struct Tally {
 
 class World : MachineObserver, Wiretap::Listener {
  public:
-  /// Starts every relay.
+  /// Starts every listed relay.
   World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace = nullptr);
   ~World() override;
 

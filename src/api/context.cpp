@@ -11,7 +11,37 @@ Secret digest_of(std::string_view token) {
   return keyed_hash(Secret{}, bytes_of(token));
 }
 
+struct SharedSettings {
+  struct SitePlace {
+    std::string site;
+    std::array<std::uint64_t, 2> bits{};
+
+    void fields(auto& io) { io(site, bits); }
+  };
+
+  Keyring keyring;
+  std::string mesh_file;
+  std::vector<SitePlace> places{};
+
+  void fields(auto& io) { io(keyring, mesh_file, places); }
+};
+
 }  // namespace
+
+Bytes Context::shared_settings() const {
+  SharedSettings shared{keyring, mesh_file};
+  for (const auto& [site, place] : places)
+    shared.places.push_back({site, std::bit_cast<std::array<std::uint64_t, 2>>(place)});
+  return encode(shared);
+}
+
+void Context::take_shared_settings(ByteView settings) {
+  const SharedSettings shared = decode<SharedSettings>(settings).value_or(SharedSettings{});
+  keyring = shared.keyring;
+  mesh_file = shared.mesh_file;
+  places.clear();
+  for (const auto& [site, bits] : shared.places) places[site] = std::bit_cast<Place>(bits);
+}
 
 Keyring::Keyring(const MeshFile& file) : keys_{{digest_of(file.token), Scope::kOperate}} {
   for (const ScopedToken& token : file.tokens) keys_.push_back({digest_of(token.token), token.scope});

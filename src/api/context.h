@@ -18,15 +18,23 @@ namespace tw::api {
 /// The mesh file's tokens.
 class Keyring {
  public:
+  Keyring() = default;
   explicit Keyring(const MeshFile& file);
 
   /// The scope of the token in an Authorization header. Its time tells nothing about any of ours.
   [[nodiscard]] std::optional<Scope> scope_of(std::string_view authorization) const;
 
+  void fields(auto& io) { io(keys_); }
+
  private:
   struct Key {
     Secret digest{};  ///< Digests all have one length, so comparing them does not reveal a token's.
     Scope scope = Scope::kRead;
+
+    void fields(auto& io) {
+      io(digest, scope);
+      io.require(scope <= Scope::kOperate);
+    }
   };
 
   std::vector<Key> keys_;
@@ -61,6 +69,11 @@ struct Context {
   std::function<std::shared_ptr<const MeshView>()> view{};
   std::function<gateway::Figures()> gateway = [] { return gateway::Figures{}; };
   std::shared_ptr<const Certificate> gateway_certificate{};
+
+  /// For Mesh::api_settings: the digests of the tokens, the places and the fingerprint.
+  [[nodiscard]] Bytes shared_settings() const;
+  /// If they are malformed, no token is accepted.
+  void take_shared_settings(ByteView settings);
 };
 
 }  // namespace tw::api

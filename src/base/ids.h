@@ -38,9 +38,26 @@ using EventNumber = Ordinal<struct EventNumberTag>;  ///< Per match, from 0.
 /// A player's position in its match's roster.
 using PlayerIndex = std::uint8_t;
 
-/// A relay's number in the mesh file. Never 0, and never reused for another relay.
-enum class RelayId : std::uint16_t {};
+/// Never 0, and never reused for another relay. A listed relay's is its number in the mesh file. A joined
+/// relay draws one at each start, of 53 bits, which any JSON reader keeps exactly.
+enum class RelayId : std::uint64_t {};
 inline constexpr RelayId kNoRelay{};
+/// A joined relay's id is its number, and then so many more bits.
+inline constexpr int kJoinedIdLowBits = 37;
+
+constexpr bool is_joined(RelayId id) {
+  return id > RelayId{UINT16_MAX};
+}
+
+/// The 16 bits that clients see. Two relays may have the same, so nothing but a choice of path rests on it.
+constexpr RelayId number_of(RelayId id) {
+  return is_joined(id) ? RelayId{static_cast<std::uint64_t>(id) >> kJoinedIdLowBits} : id;
+}
+
+constexpr RelayId joined_id(RelayId number, std::uint64_t low_bits) {
+  return RelayId{static_cast<std::uint64_t>(number) << kJoinedIdLowBits |
+                 low_bits % (std::uint64_t{1} << kJoinedIdLowBits)};
+}
 
 /// 128 random bits, minted by the first authority.
 struct MatchId {

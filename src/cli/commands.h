@@ -8,11 +8,13 @@
 #include <vector>
 
 #include "cli/target.h"
+#include "config/join_options.h"
 
 namespace tw::cli {
 
 /// Returns once the relay has drained.
 void run_relay(const std::filesystem::path& mesh, const std::string& name);
+void run_joined_relay(const JoinOptions& options);
 
 struct NewMesh {
   std::filesystem::path path;

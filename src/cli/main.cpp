@@ -26,6 +26,7 @@ struct Arguments {
   std::filesystem::path file;
   OrderArguments order;
   EndingsArguments endings;
+  toml::table join;
   std::string operand;
   bool flag = false;
 };
@@ -57,14 +58,74 @@ CLI::App& add_call(CLI::App& parent, const std::string& name, const std::string&
   return command;
 }
 
+/// Each lands in `options` under the key that it has in a mesh file.
+void add_join_options(CLI::App& relay, toml::table& options) {
+  const auto key_of = [](std::string name) {
+    std::ranges::replace(name, '-', '_');
+    return name.substr(2);
+  };
+  CLI::Option* join = nullptr;
+  const auto file_under_join = [&](CLI::Option* option) {
+    return (join != nullptr ? option->needs(join) : option)
+        ->group("To join a mesh, with no mesh file and no disk");
+  };
+  const auto add = [&]<class Value>(const std::string& name, const Value& /*type*/, const std::string& help) {
+    const auto keep = [&options, key = key_of(name)](const Value& value) {
+      if constexpr (std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>) {
+        options.insert(key, value);
+      } else {
+        toml::array values;
+        values.insert(values.cend(), value.begin(), value.end());
+        options.insert(key, std::move(values));
+      }
+    };
+    return file_under_join(relay.add_option_function<Value>(name, keep, help));
+  };
+  const auto add_flag = [&](const std::string& name, const std::string& help) {
+    file_under_join(relay.add_flag_callback(
+        name, [&options, key = key_of(name)] { options.insert(key, true); }, help));
+  };
+  const std::string text;
+  join = add("--join", std::vector<std::string>{}, "The trunk addresses of one or more listed relays")
+             ->delimiter(',');
+  add("--secret-file", text, "A file with the mesh's secret");
+  add("--site", text, "One of the mesh file's");
+  add("--address", text, "Where players reach it. It uses threads + 1 ports");
+  add("--trunk-address", text, "Where other relays do [its address]");
+  add("--bind", text, "Where it listens [its address]");
+  add("--trunk-bind", text, "Where it listens for other relays [as for players]");
+  add("--threads", std::int64_t{}, "[1]");
+  add("--cpus", std::vector<std::int64_t>{}, "One for each thread")->delimiter(',');
+  add_flag("--entry", "Be only a way in for players");
+  add("--api", text, "Where its API listens [nowhere]");
+  add_flag("--api-plain-http", "Allow an API without TLS beyond loopback");
+  add("--tls-certificate", text, "For the API. SIGHUP reads it again");
+  add("--tls-key", text, "Likewise");
+  add("--egress-mbit-s", double{}, "What its link can carry");
+  add("--io", text, "sockets or xdp [sockets]");
+  add("--interface", text, "For xdp");
+}
+
 void add_relay_commands(CLI::App& app, Arguments& args) {
   CLI::App& relay =
       *app.add_subcommand("relay", "Run a relay. SIGHUP reloads its mesh file, and SIGTERM drains it");
   add_mesh_option(relay, args.target);
-  relay.add_option("--name", args.operand, "Which relay of the mesh file this is")
-      ->envname("TIDEWATER_RELAY")
-      ->required();
-  relay.callback([&] { run_relay(args.target.mesh, args.operand); });
+  relay
+      .add_option("--name", args.operand,
+                  "Which relay of the mesh file this is, or any name for a joined one")
+      ->envname("TIDEWATER_RELAY");
+  add_join_options(relay, args.join);
+  relay.callback([&] {
+    if (args.join.empty()) {
+      if (args.operand.empty()) throw CLI::RequiredError("--name");
+      return run_relay(args.target.mesh, args.operand);
+    }
+    // An image may set TIDEWATER_MESH for the other commands.
+    if (std::ranges::count(relay.parse_order(), relay.get_option("--mesh")) != 0)
+      throw CLI::ExcludesError("--join", "--mesh");
+    if (!args.operand.empty()) args.join.insert("name", args.operand);
+    run_joined_relay(read_join_options(TomlTable::of_options(args.join)));
+  });
 
   CLI::App& status = add_call(app, "status", "Show a relay, and the mesh as it sees it", args.target);
   status.add_flag("--json", args.flag, "Print the API's reply");

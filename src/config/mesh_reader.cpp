@@ -9,6 +9,7 @@
 
 #include "config/address_reader.h"
 #include "config/discretion.h"
+#include "config/join_options.h"
 #include "config/mesh_file.h"
 #include "config/secret_reader.h"
 #include "config/toml_reader.h"
@@ -204,6 +205,18 @@ void read_addresses(const TomlTable& table, RelayEntry& relay) {
     table.fail("trunk_bind", "overlaps bind; give each an IP address of its own, or other ports");
 }
 
+/// What listed and joined relays both have.
+RelayEntry read_machine(const TomlTable& table) {
+  RelayEntry relay{.site = read_name(table, "site"),
+                   .threads = static_cast<std::uint8_t>(table.integer("threads", 1, kRelayThreadsMax, 1))};
+  relay.cpus = read_cpus(table, relay.threads);
+  relay.entry = table.flag("entry", false);
+  read_addresses(table, relay);
+  relay.egress_mbit_s = table.number("egress_mbit_s", 0, 1e6, 0);
+  relay.xdp_interface = read_xdp_interface(table);
+  return relay;
+}
+
 RelayEntry read_relay(const TomlTable& table) {
   table.allow_only({"id",
                     "name",
@@ -228,20 +241,16 @@ RelayEntry read_relay(const TomlTable& table) {
                     "gateway_bind",
                     "gateway_certificate",
                     "gateway_key"});
-  RelayEntry relay{.id = static_cast<RelayId>(table.integer("id", 1, 65535)),
-                   .name = read_name(table, "name"),
-                   .site = read_name(table, "site"),
-                   .threads = static_cast<std::uint8_t>(table.integer("threads", 1, kRelayThreadsMax, 1))};
-  relay.cpus = read_cpus(table, relay.threads);
-  relay.entry = table.flag("entry", false);
-  read_addresses(table, relay);
+  const auto id = static_cast<RelayId>(table.integer("id", 1, 65535));
+  std::string name = read_name(table, "name");
+  RelayEntry relay = read_machine(table);
+  relay.id = id;
+  relay.name = std::move(name);
   read_api(table, relay);
   relay.gateway = read_gateway(table, relay);
   relay.data = table.path("data", "data/" + relay.name).lexically_normal();
   relay.recordings_mib = static_cast<std::uint32_t>(
       table.integer("recordings_mib", 0, kRecordingsMibMax, kRecordingsMibDefault));
-  relay.egress_mbit_s = table.number("egress_mbit_s", 0, 1e6, 0);
-  relay.xdp_interface = read_xdp_interface(table);
   return relay;
 }
 
@@ -339,6 +348,18 @@ MeshFile read_mesh(const TomlTable& top) {
 }
 
 }  // namespace
+
+JoinOptions read_join_options(const TomlTable& options) {
+  if (!options.has("secret_file"))
+    options.fail("secret_file", "is missing; it names a file with the mesh's secret");
+  JoinOptions join{SecretSource(options, "secret").as_secret(), read_machine(options)};
+  if (options.has("name")) join.relay.name = read_name(options, "name");
+  if (options.has("api") || options.has("tls_certificate") || options.has("tls_key"))
+    read_api(options, join.relay);
+  for (const std::string& text : options.texts("join"))
+    join.listed.push_back(read_destination(TomlTable::of_options(toml::table{{"join", text}}), "join", 1));
+  return join;
+}
 
 MeshFile read_mesh_file(const std::filesystem::path& path) {
   return read_mesh(TomlTable::read(path));

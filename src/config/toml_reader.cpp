@@ -42,6 +42,7 @@ struct TomlTable::File {
   std::filesystem::path path;
   toml::table root;
   toml::table empty;
+  bool is_command_line = false;
 };
 
 TomlTable::TomlTable(std::shared_ptr<const File> file, const toml::table& table, unsigned line,
@@ -69,6 +70,11 @@ TomlTable TomlTable::parse(std::string_view text, const std::filesystem::path& p
     throw ConfigError(fmt::format("{}:{}: not valid TOML in UTF-8: {}", path.string(),
                                   error.source().begin.line, without_secrets(error.description())));
   }
+}
+
+TomlTable TomlTable::of_options(toml::table options) {
+  const auto file = std::make_shared<const File>(File{"./", std::move(options), {}, true});
+  return {file, file->root, 1, ""};
 }
 
 void TomlTable::allow_only(std::initializer_list<std::string_view> known) const {
@@ -177,6 +183,14 @@ std::vector<TomlTable> TomlTable::tables(std::string_view key) const {
 }
 
 void TomlTable::fail(std::string_view key, std::string_view complaint) const {
+  if (file_->is_command_line) {
+    std::string message = fmt::format("--{} {}", key, complaint);
+    const auto is_letter = [&](std::size_t at) { return message[at] >= 'a' && message[at] <= 'z'; };
+    for (std::size_t at = 1; at + 1 < message.size(); ++at) {
+      if (message[at] == '_' && is_letter(at - 1) && is_letter(at + 1)) message[at] = '-';
+    }
+    throw ConfigError(message);
+  }
   throw ConfigError(fmt::format("{}:{}: {}{} {}", file_->path.string(), line(key), prefix_,
                                 without_secrets(key), complaint));
 }

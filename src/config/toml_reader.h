@@ -32,6 +32,8 @@ class TomlTable {
   static TomlTable read(const std::filesystem::path& path);
   /// `path` is for messages, and is where relative paths start from.
   static TomlTable parse(std::string_view text, const std::filesystem::path& path);
+  /// For a command line, whose `--some-key` is `some_key`. Messages name it so.
+  static TomlTable of_options(toml::table options);
 
   /// Call this first, so that a misspelt key is reported as that and not as a missing one.
   void allow_only(std::initializer_list<std::string_view> known) const;

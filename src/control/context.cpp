@@ -77,7 +77,7 @@ void Context::note_write(const store::Answer& answer) {
 
 std::string Context::name_of(RelayId id) const {
   const Relay* const relay = mesh->find(id);
-  return relay != nullptr ? relay->name : fmt::format("#{}", static_cast<unsigned>(id));
+  return relay != nullptr ? relay->name : fmt::format("#{}", static_cast<std::uint64_t>(id));
 }
 
 std::vector<reply::Seat> Context::seats_of(std::span<const RelayId> ids) const {

@@ -7,6 +7,7 @@
 
 #include "base/token_bucket.h"
 #include "control/control_plane.h"
+#include "control/joining/envelope.h"
 #include "control/messages.h"
 #include "control/results/homes.h"
 #include "trunk/trunks.h"
@@ -32,6 +33,10 @@ class Context {
 
   /// One for ourselves waits in `to_self`.
   void send(RelayId to, const Message& message);
+  /// Outside the trunks.
+  void post(const Address& to, joining::Message message, Question question = 0) {
+    joining::post({question, mesh->secret, std::move(message)}, to, random, host);
+  }
   /// `then` gets the answer later, or at once if the disk is too far behind.
   void on_disk(store::Task task, Then then);
   void finish(store::Outcome outcome);
@@ -40,6 +45,7 @@ class Context {
 
   [[nodiscard]] Question new_question() { return next_question_++; }
   [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
+  [[nodiscard]] joining::Member as_member() const { return {me(), mesh->sites[me().site].name}; }
   [[nodiscard]] std::string name_of(RelayId id) const;
   [[nodiscard]] std::vector<reply::Seat> seats_of(std::span<const RelayId> ids) const;
   [[nodiscard]] const std::string& store_trouble() const { return store_trouble_; }

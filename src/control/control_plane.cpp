@@ -23,8 +23,9 @@ std::shared_ptr<const MeshView> ControlPlane::view() const {
   return parts_->watch.view();
 }
 
-void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
+void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now, const Address& from) {
   Parts& parts = at(now);
+  if (joining::is_envelope(datagram)) return parts.directory.receive(datagram, from);
   const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram, arrival);
   if (!delivery || delivery->from.port != kControlPort) {
     parts.foreign_versions.examine(datagram);
@@ -103,6 +104,10 @@ void ControlPlane::set_cores(double cores) {
 
 void ControlPlane::set_memory(const Memory& memory) {
   parts_->set_memory(memory);
+}
+
+void ControlPlane::set_join_addresses(std::vector<Address> addresses) {
+  parts_->directory.set_join_addresses(std::move(addresses));
 }
 
 void ControlPlane::drain(Instant now) {

@@ -74,8 +74,8 @@ class ControlPlane {
   /// To construct the shards with. Later views reach them as orders.
   [[nodiscard]] std::shared_ptr<const MeshView> view() const;
 
-  /// Takes any bytes from anyone, and may overwrite them.
-  void receive(ByteSpan datagram, Instant arrival, Instant now);
+  /// Takes any bytes from anyone, and may overwrite them. `from` is only to refuse a relay that cannot join.
+  void receive(ByteSpan datagram, Instant arrival, Instant now, const Address& from = {});
   void hear(PortIndex shard, Report report, Instant now);
   void stored(store::Outcome outcome, Instant now);
   void task_done(recording::TaskDone task_done, Instant now);
@@ -90,6 +90,9 @@ class ControlPlane {
   /// So it does if expired results could come back, but then the longer retention applies meanwhile.
   [[nodiscard]] std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
                                               bool given_up = false);
+
+  /// For a joined relay: where to look for listed relays while none that it knows of answers.
+  void set_join_addresses(std::vector<Address> addresses);
 
   /// How many cores the process can use. Until it is told, it assumes one for each thread.
   void set_cores(double cores);

@@ -25,14 +25,27 @@ Instant Parts::run() {
   return beat_at_;
 }
 
+void Parts::follow_directory() {
+  directory.beat();
+  drained |= !directory.dismissal().empty();
+  if (std::shared_ptr<const Mesh> mesh = directory.take_mesh()) return reload(std::move(mesh), context.games);
+  if (!directory.has_news()) return;
+  context.mesh = directory.with_members(context.mesh);
+  context.trunks.set_mesh(context.mesh);
+  watch.relays_changed();
+  publish();
+  capacity_.mesh_changed();
+}
+
 void Parts::beat() {
+  follow_directory();
   watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys());
   watch.beat();
   if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
   const bool relays_changed = watch.view_is_outdated();
   if (relays_changed || context.now >= published_at_ + kViewPeriod) publish();
   if (relays_changed) leads_.remind_stand_ins();
-  if (!ready && watch.has_tried_everyone()) {
+  if (!ready && watch.has_tried_everyone() && builds.has_those_of_the_mesh()) {
     const std::vector<RelayCondition>& relays = watch.view()->relays;
     ready = relays.size() == 1 || std::ranges::count(relays, true, &RelayCondition::up) > 1;
   }
@@ -77,7 +90,7 @@ void Parts::order_all(const Order& order) {
 
 void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   const std::uint64_t old_layout = context.homes.layout();
-  context.mesh = watch.as_run(std::move(mesh));
+  context.mesh = watch.as_run(directory.with_members(std::move(mesh)));
   context.games = builds.with_needed(std::move(games));
   context.homes = Homes(*context.mesh);
   context.custody.take_up(*context.mesh);
@@ -129,6 +142,7 @@ void Parts::review_drain() {
   const bool failed = !recorder.figures.drain_debt.empty();
   if (!hand_over_.may_exit(failed ? kDrainGrace : recording::HandOver::kPatience)) return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
+  if (drained) directory.say_farewell();
 }
 
 reply::Status Parts::status() const {
@@ -148,6 +162,7 @@ reply::Status Parts::status() const {
   status.seat_memory_bytes = capacity_.seat_memory().value_or(0);
   status.recordings = recorder.figures;
   status.drain_debt = recorder.figures.drain_debt.empty() ? hand_over_.debt() : recorder.figures.drain_debt;
+  status.dismissal = directory.dismissal();
   upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();

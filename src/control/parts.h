@@ -6,6 +6,7 @@
 #include "control/builds/builds.h"
 #include "control/endings/endings_feed.h"
 #include "control/endings/feed_readers.h"
+#include "control/joining/directory.h"
 #include "control/link_prober.h"
 #include "control/peers/activity_log.h"
 #include "control/peers/foreign_versions.h"
@@ -47,6 +48,7 @@ class Parts {
   Context context;
   Watch watch{context};
   ForeignVersions foreign_versions{context, watch};
+  Directory directory{context, watch};
   Recorder recorder{context, watch};
   Builds builds{context, watch};
   bool drained = false;
@@ -57,6 +59,7 @@ class Parts {
   void hear_beacon(RelayId from, const Beacon& beacon, Instant arrival);
   void welcome_returned();
   void beat();
+  void follow_directory();
   void publish();
   void order_all(const Order& order);
   void review_drain();

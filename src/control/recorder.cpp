@@ -35,7 +35,7 @@ void Recorder::beat() {
   if (context_.draining) {
     outbox.hurry();
     mender.stand_down();
-  } else {
+  } else if (!is_joined(context_.self)) {
     mender.beat();
   }
   outbox.beat();

@@ -232,7 +232,9 @@ struct Status {
   bool draining = false;
   bool drained = false;
   std::string drain_debt{};  ///< What only its disk has, once its seats are gone. If `drained`, it gave up.
-  bool caught_up = false;    ///< It has every result that the other relays held for it.
+  std::string
+      dismissal{};         ///< Why a joined relay has stopped, if the mesh file has no place for it any more.
+  bool caught_up = false;  ///< It has every result that the other relays held for it.
   std::vector<std::string> awaited;  ///< Relays that are down, if they are all that it has to catch up with.
   std::vector<std::string> keepers;  ///< Of the feed of endings.
   std::uint64_t results_stored = 0;

@@ -74,6 +74,7 @@ void Parts::hear_beacon(RelayId from, const Beacon& beacon, Instant arrival) {
 
 void Parts::welcome_returned() {
   for (const RelayId peer : watch.take_returned()) {
+    if (is_joined(peer)) continue;
     saver_.distrust(peer);
     leads_.remind(peer);
     recorder.mender.doubt(peer);
@@ -98,7 +99,9 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Stillborn& stillborn) { births_.on(stillborn); },
                  [&](report::Seeding& seeding) { births_.on(seeding); },
                  [&](report::Finished& finished) { saver_.save(finished.result); },
-                 [&](report::Unsaved& unsaved) { seat_copies_.on(unsaved); },
+                 [&](report::Unsaved& unsaved) {
+                   is_joined(context.self) ? saver_.save(unsaved.result) : seat_copies_.on(unsaved);
+                 },
                  [&](report::Orphaned& orphaned) { home_.on(orphaned); },
                  [&](report::Seeking& seeking) { player_searches_.start(seeking.match, shard); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },

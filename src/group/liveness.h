@@ -16,12 +16,12 @@ class Liveness {
 
   /// A pair stays at its address for good, since a term that was forgotten could be pledged twice.
   [[nodiscard]] PeerHealth* find(Peer peer) {
-    const auto found = by_peer_.find(key_of(peer));
+    const auto found = by_peer_.find(peer.key());
     return found != by_peer_.end() ? &found->second : nullptr;
   }
   /// `distance` is a guess, for use until the round trip has been measured.
   PeerHealth& add(Peer peer, Duration distance) {
-    return *pairs_.emplace_back(&by_peer_.try_emplace(key_of(peer), peer, run_, distance).first->second);
+    return *pairs_.emplace_back(&by_peer_.try_emplace(peer.key(), peer, run_, distance).first->second);
   }
 
   /// At the start of each turn, once its datagrams are read. Says whether any pair's seats should look again.
@@ -45,10 +45,9 @@ class Liveness {
 
  private:
   void weigh_starvation(Duration gap);
-  static std::uint32_t key_of(Peer peer) { return static_cast<std::uint32_t>(peer.relay) << 8 | peer.port; }
 
   std::uint32_t run_;
-  absl::node_hash_map<std::uint32_t, PeerHealth> by_peer_;
+  absl::node_hash_map<std::uint64_t, PeerHealth> by_peer_;
   std::vector<PeerHealth*> pairs_;  ///< In the order that they were added, so that a simulation repeats.
   std::vector<Peer> active_;
   Instant reviewed_at_ = kNever;

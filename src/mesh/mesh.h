@@ -5,6 +5,7 @@
 #include <bitset>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ enum class Life : std::uint32_t {};
 struct Site {
   std::string name;
   bool holds_seats = true;  ///< False if it has only entry relays.
+
+  void fields(auto& io) { io(name, holds_seats); }
 };
 
 struct Relay {
@@ -50,7 +53,16 @@ struct Relay {
   [[nodiscard]] PortIndex port_for_lane(std::size_t lane) const {
     return static_cast<PortIndex>(1 + lane % threads);
   }
+
+  void fields(auto& io) {
+    io(id, name, site, threads, address, trunk_address, entry, is_private, by_name, gateway);
+    io.require(threads > 0 && number_of(id) != kNoRelay && !is_joined(number_of(id)));
+  }
 };
+
+/// A joined relay that has been silent for this long is no longer waited for. That does not show it to be
+/// dead.
+inline constexpr Duration kJoinedForgottenAfter = 1min;
 
 /// The fewest seats that outlive the death of one.
 inline constexpr std::size_t kSeatsForFailover = 3;
@@ -65,13 +77,26 @@ struct Mesh {
   Secret secret{};
   std::uint8_t seats = 3;  ///< In a whole group: 3 or 5, and fewer if there are fewer sites.
   std::vector<Site> sites;
-  std::vector<Relay> relays;  ///< In rising order of id.
+  std::vector<Relay> relays;  ///< In rising order of id, and so the joined ones last.
   /// While the secret is being rotated, the next or the last one. It is accepted, and never sent with.
   std::optional<Secret> other_secret;
   std::uint32_t retention_s = 0;  ///< How long results are kept. 0 is for ever.
   std::int64_t expired_through_s =
-      0;  ///< Results up to this date expired under an earlier, shorter retention.
+      0;                             ///< Results up to this date expired under an earlier, shorter retention.
+  std::vector<GameVersion> games{};  ///< Those of the file, in its order.
+  Bytes api_settings{};  ///< The rest that joined relays take from the file. Only the API reads it.
 
+  /// Those of the mesh file. No other stores anything.
+  [[nodiscard]] std::span<const Relay> listed() const {
+    return {relays.begin(), std::ranges::partition_point(relays, std::not_fn(is_joined), &Relay::id)};
+  }
+  [[nodiscard]] std::span<const Relay> joined() const { return std::span(relays).subspan(listed().size()); }
+  /// The relay that a client most likely means by a number. Any other id stays as it is.
+  [[nodiscard]] RelayId id_for(RelayId number) const {
+    if (is_joined(number) || find(number) != nullptr) return number;
+    const auto next = std::ranges::lower_bound(relays, joined_id(number, 0), {}, &Relay::id);
+    return next != relays.end() && number_of(next->id) == number ? next->id : number;
+  }
   [[nodiscard]] bool accepts(const Secret& candidate) const {
     return candidate == secret || candidate == other_secret;
   }
@@ -97,6 +122,7 @@ struct Peer {
   PortIndex port = 0;
 
   auto operator<=>(const Peer&) const = default;
+  [[nodiscard]] std::uint64_t key() const { return static_cast<std::uint64_t>(relay) << 8 | port; }
 };
 
 struct RelayCondition {

@@ -183,6 +183,13 @@ struct Route {
   RelayId authority{};  ///< kNoRelay during an election. After a handoff, the heir.
   std::vector<SeatAddress> seats;
 
+  /// As a client is told it. Between relays it has their whole ids.
+  [[nodiscard]] Route with_numbers() && {
+    authority = number_of(authority);
+    for (SeatAddress& seat : seats) seat.relay = number_of(seat.relay);
+    return std::move(*this);
+  }
+
   void fields(auto& io) { io(epoch, revision, authority, seats); }
 };
 

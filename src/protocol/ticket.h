@@ -32,7 +32,8 @@ struct TicketRelay {
 
   [[nodiscard]] bool is_entry() const { return site == kEntry; }
 
-  void fields(auto& io) { io(relay, site, address); }
+  void fields(Reader& io) { io(relay, site, address); }
+  void fields(Writer& io) const { io(number_of(relay), site, address); }
 };
 
 /// Where a player without UDP can open a tunnel.
@@ -54,8 +55,8 @@ struct Ticket {
   std::uint16_t view_bytes = 0;
   /// The first `seat_count` held the match's seats when it was made, the authority first. Then come
   /// `detour_count` that may be a better way in for this player, and then others nearby. Any of
-  /// them can say where the match is now. A ticket that leads through entry relays has only its ways in, in
-  /// the places of the seats.
+  /// them can say where the match is now. A ticket that leads through entry relays has its ways in in
+  /// the places of the seats, and then only listed relays to come back by if those are joined ones.
   std::uint8_t seat_count = 0;
   std::uint8_t detour_count = 0;
   std::vector<TicketRelay> relays;

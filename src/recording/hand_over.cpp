@@ -13,7 +13,7 @@ constexpr int kCopyingSweepsMax = 32;
 
 /// A relay that fell silent without draining may only be cut off from us.
 bool HandOver::is_last_to_leave() const {
-  return std::ranges::all_of(host_.mesh().relays,
+  return std::ranges::all_of(host_.mesh().listed(),
                              [&](const Relay& relay) { return relay.entry || host_.is_leaving(relay.id); });
 }
 
@@ -49,6 +49,7 @@ void HandOver::beat() {
 }
 
 void HandOver::sweep_on() {
+  if (is_joined(host_.self())) return void(swept_clean_ = true);
   if (pieces_short_ != figures_.pieces_short) swept_clean_ = false;
   if (!sweep && !swept_clean_ && host_.now() >= sweep_at_) {
     pieces_short_ = figures_.pieces_short;

@@ -49,7 +49,7 @@ void Mender::confess() {
   if (confessions_owed_ == 0 || host_.now() < confess_at_) return;
   --confessions_owed_;
   confess_at_ = host_.now() + kRepeatPeriod;
-  for (const Relay& relay : host_.mesh().relays) {
+  for (const Relay& relay : host_.mesh().listed()) {
     if (relay.id != host_.self() && !host_.is_lost(relay.id)) host_.send(relay.id, {confession_});
   }
 }
@@ -58,7 +58,7 @@ void Mender::count_absences() {
   count_at_ = host_.now() + kCountPeriod;
   std::erase_if(lost_since_, [&](const auto& entry) { return !host_.is_lost(entry.first); });
   std::erase_if(gone_, [&](RelayId relay) { return !lost_since_.contains(relay); });
-  for (const Relay& relay : host_.mesh().relays) {
+  for (const Relay& relay : host_.mesh().listed()) {
     if (relay.entry || !host_.is_lost(relay.id)) continue;
     const Instant since = lost_since_.try_emplace(relay.id, host_.now()).first->second;
     if (host_.now() >= since + kGoneAfter && gone_.insert(relay.id).second) doubt(relay.id);

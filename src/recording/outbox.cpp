@@ -172,7 +172,7 @@ void Outbox::pursue(Parcels::iterator entry) {
     if (open < missing && (open == 0 || !unanchored || host_.stays(home))) try_home(home);
   }
   // A sweep takes it on from our own disk.
-  if (open == 0 && copies == 0 && !parcel.errand) try_home(host_.self());
+  if (open == 0 && copies == 0 && !parcel.errand && !is_joined(host_.self())) try_home(host_.self());
   if (!hope || now - parcel.since > (copies > 0 ? kLifeWithOneCopy : kLife)) return close(entry, false);
   if (open == 0) {
     for (auto& [home, attempt] : parcel.attempts) attempt.unanswered = 0;

@@ -74,8 +74,8 @@ void Searches::beat() {
 std::vector<RelayId> Searches::asked_in(const Search& search) const {
   const std::span<const RelayId> homes = host_.homes(search.match);
   if (!search.wide) return {homes.begin(), homes.end()};
-  std::vector<RelayId> all(host_.mesh().relays.size());
-  std::ranges::transform(host_.mesh().relays, all.begin(), &Relay::id);
+  std::vector<RelayId> all(host_.mesh().listed().size());
+  std::ranges::transform(host_.mesh().listed(), all.begin(), &Relay::id);
   return all;
 }
 
@@ -121,8 +121,8 @@ void Searches::judge(Open::iterator entry) {
     if (std::ranges::any_of(host_.homes(search.match), is_silent)) return finish(entry, out_of_reach);
     return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
   }
-  if (!search.wide && asked.size() < host_.mesh().relays.size()) {
-    if (!wide_questions_.take(kWideRate, now, static_cast<std::int64_t>(host_.mesh().relays.size())))
+  if (!search.wide && asked.size() < host_.mesh().listed().size()) {
+    if (!wide_questions_.take(kWideRate, now, static_cast<std::int64_t>(host_.mesh().listed().size())))
       return finish(entry, Missing{Why::kUnavailable, "this relay is searching for too many recordings"});
     search.wide = true;
     search.deadline = now + kSearchTimeMax;
@@ -131,7 +131,7 @@ void Searches::judge(Open::iterator entry) {
   }
   // Any relay may be a former home, whose pieces have yet to move, or have taken what the homes evicted.
   const auto may_hold_some = [&](const Relay& relay) { return !relay.entry && is_silent(relay.id); };
-  if (std::ranges::any_of(host_.mesh().relays, may_hold_some)) return finish(entry, out_of_reach);
+  if (std::ranges::any_of(host_.mesh().listed(), may_hold_some)) return finish(entry, out_of_reach);
   if (!host_.knows_every_relay())
     return finish(entry, Missing{Why::kUnavailable, "the relays do not all have the same mesh file"});
   const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};

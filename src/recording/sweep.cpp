@@ -65,7 +65,7 @@ bool shows_age(const Holdings& theirs, const Holdings& ours) {
 
 /// Adds other relays that stay, until there are `count`. Each match starts at a relay of its own.
 void add_stand_ins(const Host& host, const MatchId& match, std::vector<RelayId>& keepers, std::size_t count) {
-  const std::vector<Relay>& relays = host.mesh().relays;
+  const std::span<const Relay> relays = host.mesh().listed();
   for (std::size_t step = 0; step < relays.size() && keepers.size() < count; ++step) {
     const Relay& relay = relays[(match.bytes.back() + step) % relays.size()];
     if (!relay.entry && host.stays(relay.id) && std::ranges::count(keepers, relay.id) == 0)
@@ -213,7 +213,7 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, bool old) const {
 
 /// With none down, leaving or short of disk, so that no wait could bring room.
 bool Sweep::are_all_others_full(const Check& check) const {
-  return std::ranges::all_of(host_.mesh().relays, [&](const Relay& relay) {
+  return std::ranges::all_of(host_.mesh().listed(), [&](const Relay& relay) {
     const auto heard = check.heard.find(relay.id);
     return relay.entry || relay.id == host_.self() ||
            (heard != check.heard.end() && !heard->second.leaving &&
@@ -241,7 +241,7 @@ bool Sweep::conclude(const Check& check) {
     // Any other relay may have room, or a copy from an earlier sweep.
     std::vector<RelayId>& keepers = checks_.at(ours.question).keepers;
     const std::size_t asked = keepers.size();
-    add_stand_ins(host_, check.match, keepers, host_.mesh().relays.size());
+    add_stand_ins(host_, check.match, keepers, host_.mesh().listed().size());
     for (const RelayId relay : std::span(keepers).subspan(asked)) seek(relay, ours.question, check.match);
   }
   const auto is_excused = [&](RelayId relay) { return is_leaving() && !takers.empty() && is_overdue(relay); };

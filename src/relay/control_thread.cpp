@@ -34,11 +34,14 @@ ControlThread::ControlThread(Setup setup)
     : port_(std::move(setup.control_port)),
       plane_({setup.self, fresh_secret(), setup.lineage}, setup.mesh, setup.games, *this, net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
-      recording_store_(std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)),
+      recording_store_(setup.recording_store
+                           ? std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)
+                           : nullptr),
       layout_(std::move(setup.layout)),
       cpus_(std::move(setup.cpus)),
       real_time_(setup.real_time),
-      port_counters_(setup.shard_ports.size()) {
+      port_counters_(setup.shard_ports.size()),
+      games_(setup.games) {
   const std::uint64_t threads = setup.shard_ports.size();
   for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
     const Shard::Settings settings{.port = static_cast<PortIndex>(shards_.size() + 1),
@@ -80,6 +83,12 @@ void ControlThread::drain() {
   });
 }
 
+void ControlThread::set_join_addresses(std::vector<Address> addresses) {
+  post([this, addresses = std::move(addresses)](bool running) {
+    if (running) plane_.set_join_addresses(addresses);
+  });
+}
+
 void ControlThread::stop() {
   thread_.request_stop();
   doorbell_.ring();
@@ -97,6 +106,11 @@ std::vector<net::PortCounters> ControlThread::port_counters() const {
 std::shared_ptr<const MeshView> ControlThread::view() const {
   const std::scoped_lock lock(mutex_);
   return view_;
+}
+
+GameList ControlThread::games() const {
+  const std::scoped_lock lock(mutex_);
+  return games_;
 }
 
 void ControlThread::post(Task task) {
@@ -126,14 +140,14 @@ void ControlThread::run(const std::stop_token& stop) {
 void ControlThread::turn() {
   std::size_t heard = 0;
   const net::Port::Turn received = port_->receive_turn([&](const net::Datagram& datagram) {
-    plane_.receive(datagram.bytes, datagram.arrival, net::now());
+    plane_.receive(datagram.bytes, datagram.arrival, net::now(), datagram.from);
     ++heard;
   });
   hear_shards(net::now());
   meter_sleep(net::now());
   count_resources(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
-  if (auto task_done = recording_store_->take_task_done())
+  if (auto task_done = recording_store_ ? recording_store_->take_task_done() : std::nullopt)
     plane_.task_done(std::move(*task_done), net::now());
   if (loading_.valid() && loading_.wait_for(0s) == std::future_status::ready)
     plane_.loaded(loading_.get(), net::now());
@@ -225,6 +239,9 @@ void ControlThread::order(PortIndex shard, Order order) {
   if (const auto* const use = std::get_if<order::UseView>(&order)) {
     const std::scoped_lock lock(mutex_);
     view_ = use->view;
+  } else if (const auto* const hosted = std::get_if<order::UseGames>(&order)) {
+    const std::scoped_lock lock(mutex_);
+    games_ = hosted->games;
   }
   shards_.at(shard - 1U)->orders().send(std::move(order));
 }

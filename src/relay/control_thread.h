@@ -27,7 +27,7 @@ class ControlThread final : private ControlHost {
     std::vector<int> cpus;
     bool real_time = false;  ///< Its shards may take precedence.
     std::unique_ptr<Store> store;
-    std::unique_ptr<LayoutWriter> layout;
+    std::unique_ptr<LayoutWriter> layout;  ///< Null for a joined relay, as is `recording_store`.
     Lineage lineage;
     std::unique_ptr<RecordingStore> recording_store;
     std::unique_ptr<net::Port> control_port;
@@ -41,10 +41,12 @@ class ControlThread final : private ControlHost {
   void ask(Request request, std::function<void(Reply)> done);
   std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, bool given_up = false);
   void drain();
+  void set_join_addresses(std::vector<Address> addresses);
   void stop();
   bool wait_for(Duration patience) const;
   std::vector<net::PortCounters> port_counters() const;
   std::shared_ptr<const MeshView> view() const;
+  GameList games() const;
 
  private:
   /// Runs on the thread. False if the relay stopped first: the plane is then not to be used.
@@ -54,12 +56,16 @@ class ControlThread final : private ControlHost {
   void flush() override;
   void order(PortIndex shard, Order order) override;
   void store(store::Job job) override;
-  void start_task(recording::Task task) override { recording_store_->submit(std::move(task)); }
+  void start_task(recording::Task task) override {
+    if (recording_store_) recording_store_->submit(std::move(task));
+  }
   void set_calendar_offset(std::optional<std::int64_t> offset_us) override {
-    recording_store_->set_calendar_offset(offset_us);
+    if (recording_store_) recording_store_->set_calendar_offset(offset_us);
   }
   void load(control::FetchedBuild build) override;
-  void remember(Lineage lineage) override { layout_->submit(std::move(lineage)); }
+  void remember(Lineage lineage) override {
+    if (layout_) layout_->submit(std::move(lineage));
+  }
   void reply(RequestId id, Reply reply) override;
   void log(Severity severity, std::string_view line) override;
 
@@ -95,6 +101,7 @@ class ControlThread final : private ControlHost {
   bool running_ = true;
   std::vector<net::PortCounters> port_counters_;
   std::shared_ptr<const MeshView> view_ = plane_.view();
+  GameList games_;
 
   std::promise<void> finishing_;
   std::shared_future<void> finished_ = finishing_.get_future();

@@ -67,6 +67,8 @@ std::optional<Lineage> read_format_2(std::istream& words) {
                   .stranded = disk == "stranded"};
   if (words >> word && word == "expired") words >> lineage.expiry.through_s >> word;
   if (word == "retention") words >> lineage.expiry.retention_s >> word;
+  lineage.joined = word == "joined";
+  if (lineage.joined) words >> word;
   for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
     words >> lineage.first_runs[RelayId{id}];
   for (std::uint16_t id = 0; word == "absence" && words >> id; words >> word)
@@ -126,6 +128,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
                                                      : "whole");
   if (lineage.expiry.through_s != 0) text += fmt::format("expired {}\n", lineage.expiry.through_s);
   if (lineage.expiry.retention_s != 0) text += fmt::format("retention {}\n", lineage.expiry.retention_s);
+  if (lineage.joined) text += "joined\n";
   for (const auto& [id, run] : lineage.first_runs)
     text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
   for (const auto& [id, count] : lineage.absences.counts)

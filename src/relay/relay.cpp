@@ -10,6 +10,7 @@
 #include "relay/control_thread.h"
 #include "relay/layout_record.h"
 #include "relay/shard_ports.h"
+#include "store/memory_store.h"
 #include "store/sqlite_store.h"
 
 namespace tw {
@@ -20,6 +21,35 @@ std::unique_ptr<Store> open_store(const DataFolder& folder) {
   if (const std::string* const why = std::get_if<std::string>(&opened)) throw std::runtime_error(*why);
   return std::get<std::unique_ptr<Store>>(std::move(opened));
 }
+
+void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& setup) {
+  const DataFolder data(settings.data);
+  LayoutRecord layout(data);
+  if (const auto folder = layout.folder_before_renaming(*setup.mesh, settings.self)) {
+    throw std::runtime_error(LayoutRecord(*folder).refusal_for(
+        fmt::format("the relay has been renamed, and its results are still in {}. Move that folder to {}",
+                    folder->string(), settings.data.string())));
+  }
+  const bool up_to_date = layout.note_lost_results(*setup.mesh);
+  setup.store = open_store(data);
+  setup.layout = std::make_unique<LayoutWriter>(layout);
+  setup.lineage = layout.read(*setup.mesh);
+  setup.lineage.refilling |= !up_to_date;
+  if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
+    throw std::runtime_error(layout.refusal_to_start(*objection));
+  if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, std::time(nullptr)))
+    throw std::runtime_error(layout.refusal_for_expiry(*objection));
+  setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
+}
+
+/// A joined relay is no home, so it is given no result. This tells it the date.
+class DisklessStore final : public MemoryStore {
+ public:
+  std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) override {
+    set_time(std::time(nullptr));
+    return MemoryStore::execute(jobs);
+  }
+};
 
 }  // namespace
 
@@ -56,23 +86,11 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
     }
   }
   setup.watcher = settings.watcher;
-  const DataFolder data(settings.data);
-  LayoutRecord layout(data);
-  if (const auto folder = layout.folder_before_renaming(*setup.mesh, settings.self)) {
-    throw std::runtime_error(LayoutRecord(*folder).refusal_for(
-        fmt::format("the relay has been renamed, and its results are still in {}. Move that folder to {}",
-                    folder->string(), settings.data.string())));
+  if (is_joined(settings.self)) {
+    setup.store = std::make_unique<DisklessStore>();
+  } else {
+    open_disk(settings, setup);
   }
-  const bool up_to_date = layout.note_lost_results(*setup.mesh);
-  setup.store = open_store(data);
-  setup.layout = std::make_unique<LayoutWriter>(layout);
-  setup.lineage = layout.read(*setup.mesh);
-  setup.lineage.refilling |= !up_to_date;
-  if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
-    throw std::runtime_error(layout.refusal_to_start(*objection));
-  if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, std::time(nullptr)))
-    throw std::runtime_error(layout.refusal_for_expiry(*objection));
-  setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
   // This record is only read, and has no share in the lock, which ends with the threads that write.
@@ -114,6 +132,14 @@ void RelayProcess::drain() {
 
 std::shared_ptr<const MeshView> RelayProcess::view() const {
   return parts_->control.view();
+}
+
+GameList RelayProcess::games() const {
+  return parts_->control.games();
+}
+
+void RelayProcess::set_join_addresses(std::vector<Address> addresses) {
+  parts_->control.set_join_addresses(std::move(addresses));
 }
 
 void RelayProcess::stop() {

@@ -22,8 +22,8 @@ class RelayProcess {
     RelayId self{};  ///< In the mesh.
     Address bind;    ///< Of the control plane. The shards take the ports above it.
     std::optional<Address>
-        trunk_bind;  ///< If so, the same for other relays, and `bind` is for players alone.
-    std::filesystem::path data;
+        trunk_bind;              ///< If so, the same for other relays, and `bind` is for players alone.
+    std::filesystem::path data;  ///< A joined relay has none.
     std::uint64_t egress_bytes_per_s = 0;  ///< For the whole relay; 0 for no budget.
     std::string xdp_interface;             ///< Empty for sockets.
     std::vector<int> cpus;                 ///< A core for each shard, or none to leave that to the kernel.
@@ -57,6 +57,10 @@ class RelayProcess {
   void drain();
   /// The newest that the control plane has given its shards.
   [[nodiscard]] std::shared_ptr<const MeshView> view() const;
+  /// Likewise, with those that it has fetched.
+  [[nodiscard]] GameList games() const;
+  /// As in ControlPlane.
+  void set_join_addresses(std::vector<Address> addresses);
   /// Stops without handing anything over, which the mesh treats as a crash. Returns at once.
   void stop();
   /// True once the relay has stopped, by either call or by request::Drain. False after `patience`.

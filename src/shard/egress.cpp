@@ -70,8 +70,10 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
   lookahead.sip();
   if (path.direct()) {
     Link* const link = links.find(path.handle);
-    if (link != nullptr && link->ticket == path.ticket) links.send(*link, shared, own, not_after);
-    return;
+    if (link == nullptr || link->ticket != path.ticket) return;
+    if (!is_route(shared)) return links.send(*link, shared, own, not_after);
+    const down::Message told = std::get<down::Route>(decode<down::Message>(shared).value()).with_numbers();
+    return links.send(*link, encode(told), own, not_after);
   }
   const auto takes_it = [&](const Bundle& bundle) {
     if (!is_same_way(bundle.way, path)) return false;

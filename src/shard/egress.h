@@ -13,6 +13,10 @@
 
 namespace tw {
 
+inline bool is_route(ByteView message) {
+  return !message.empty() && message[0] == down::Message{down::Route{}}.index();
+}
+
 class Egress final : public Downlink {
  public:
   Egress(const MeshView& view, PortIndex port, const Secret& seed, ShardHost& host);

@@ -62,10 +62,6 @@ bool is_copy(const up::Message& message) {
   return inputs != nullptr && !inputs->primary;
 }
 
-bool is_route(ByteView message) {
-  return !message.empty() && message[0] == down::Message{down::Route{}}.index();
-}
-
 }  // namespace
 
 Ingress::Ingress(ShardContext& context, MatchTable& matches, WaysIn& ways_in, const Moment& moment,
@@ -313,7 +309,7 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
   LocalMatch& local = *link.local;
   if (where.epoch >= link.claimed_epoch && where.authority != kNoRelay) {
     link.claimed_epoch = where.epoch;
-    link.claimed_authority = where.authority;
+    link.claimed_authority = context_.mesh().id_for(where.authority);
   }
   if (local.seat && !local.seat->adrift(now))
     return tell(link, context_.readdressed ? renewed_route(local, now) : local.seat->route());
@@ -433,6 +429,8 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
   if (local == nullptr) return;
   if (const auto* const found = std::get_if<Whereabouts>(&sighting.answer)) {
     if (found->seats.empty()) return;
+    // We may be about to hear of it, and the client would not take the same Route again with its address.
+    if (is_joined(found->seats.front()) && context_.mesh().find(found->seats.front()) == nullptr) return;
     const down::Route route =
         context_.route(local->match, found->epoch, found->revision, found->seats.front(), found->seats);
     local->forwarding.take_route(route, kNoRelay, moment_.now);
@@ -469,7 +467,7 @@ void Ingress::tell_route(LocalMatch& local) {
 /// itself.
 void Ingress::tell(Link& link, const down::Route& route) {
   const auto send = [&](down::Route told) {
-    context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told)}));
+    context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told).with_numbers()}));
   };
   if (!context_.view->me().entry) return send(route);
   // A client that goes direct may have this relay in its ticket from before it was an entry relay. It would

@@ -195,10 +195,11 @@ struct Present {
   SeatToken seat{};  ///< Zero if it holds none.
   Position end{};    ///< Of that seat's log.
   std::optional<Seating> seating{};
-  std::uint64_t roll = 0;  ///< A digest of the relays that can hold a seat, by the sender's mesh file.
+  std::uint64_t roll = 0;         ///< A digest of the relays that can hold a seat, by the sender's mesh file.
+  std::uint64_t joined_roll = 0;  ///< And of the joined ones that it knows of.
 
   void fields(auto& io) {
-    io(Fixed<kSeatTokenBytes>(to), called_ms, Fixed<kSeatTokenBytes>(seat), end, seating, roll);
+    io(Fixed<kSeatTokenBytes>(to), called_ms, Fixed<kSeatTokenBytes>(seat), end, seating, roll, joined_roll);
   }
 };
 

@@ -14,9 +14,9 @@ std::int64_t stamp_of(Instant time) {
   return to_ms(time.time_since_epoch());
 }
 
-std::uint64_t roll_of(const Mesh& mesh) {
+std::uint64_t roll_of(std::span<const Relay> relays) {
   std::uint64_t digest = 0;
-  for (const Relay& relay : mesh.relays) {
+  for (const Relay& relay : relays) {
     if (!relay.entry) digest = scatter(digest, static_cast<std::uint64_t>(relay.id));
   }
   return digest;
@@ -25,7 +25,10 @@ std::uint64_t roll_of(const Mesh& mesh) {
 }  // namespace
 
 between::Present RollCall::answer(const between::Call& call, const Mesh& mesh, const Group* group) {
-  between::Present present{.to = call.from, .called_ms = call.called_ms, .roll = roll_of(mesh)};
+  between::Present present{.to = call.from,
+                           .called_ms = call.called_ms,
+                           .roll = roll_of(mesh.listed()),
+                           .joined_roll = roll_of(mesh.joined())};
   if (group == nullptr) return present;
   present.seat = group->self().token;
   present.end = group->log().end();
@@ -38,10 +41,11 @@ void RollCall::hear(RelayId from, const between::Present& present) {
   if (present.called_ms > known.called_ms) known = present;
 }
 
-bool RollCall::could_win_with_us(const between::Present& candidate) const {
+bool RollCall::could_win_with_us(const between::Present& candidate, bool awaits_joined) const {
   const auto could_vote = [&](SeatId seat) {
     const auto found = answers_.find(seat.relay);
-    if (found == answers_.end()) return context_.mesh().find(seat.relay) != nullptr;
+    if (found == answers_.end())
+      return context_.mesh().find(seat.relay) != nullptr || (awaits_joined && is_joined(seat.relay));
     return found->second.seat == seat.token && found->second.end <= candidate.end;
   };
   return candidate.seating && candidate.seating->has(group_.self()) &&
@@ -55,20 +59,23 @@ void RollCall::review(Instant now) {
   const between::Present& own = answers_[group_.self().relay] =
       answer({.called_ms = stamp_of(now)}, context_.mesh(), &group_);
 
+  const bool awaits_joined = now < std::max(began_at_, context_.awake_since) + kJoinedForgottenAfter;
   std::set<RelayId> to_call;
   for (const auto& [relay, present] : answers_) {
-    if (!could_win_with_us(present)) continue;
+    if (!could_win_with_us(present, awaits_joined)) continue;
     for (const SeatId seat : present.seating->members()) to_call.insert(seat.relay);
   }
   // The whole mesh is troubled only when that could settle the matter.
   if (to_call.empty()) {
-    for (const Relay& relay : context_.mesh().relays) {
+    for (const Relay& relay : awaits_joined ? std::span(context_.mesh().relays) : context_.mesh().listed()) {
       if (relay.entry || answers_.contains(relay.id)) continue;
       if (!context_.view->of(relay).up) return;
       to_call.insert(relay.id);
     }
-    spare_ = to_call.empty() &&
-             std::ranges::all_of(answers_, [&](const auto& entry) { return entry.second.roll == own.roll; });
+    spare_ = to_call.empty() && std::ranges::all_of(answers_, [&](const auto& entry) {
+               return entry.second.roll == own.roll &&
+                      (!awaits_joined || entry.second.joined_roll == own.joined_roll);
+             });
   }
   for (const RelayId relay : to_call) call(relay, now);
 }

@@ -4,6 +4,9 @@
 // taken their places, and count on it. Nor does any silence. It is spare only when every relay that can hold
 // a seat has just said what it holds, and none of those seats could be elected in a seating that has it.
 // They must also agree on which relays those are: one that our mesh file lacks may be new, and not gone.
+//
+// Joined relays may vanish for good, and in a large mesh some always have. So they are called only until
+// kJoinedForgottenAfter has passed, in which time any that needed this seat and could reach it would have.
 #pragma once
 
 #include <map>
@@ -14,8 +17,8 @@ namespace tw {
 
 class RollCall {
  public:
-  RollCall(ShardContext& context, const MatchId& match, const Group& group)
-      : context_(context), match_(match), group_(group) {}
+  RollCall(ShardContext& context, const MatchId& match, const Group& group, Instant now)
+      : context_(context), match_(match), group_(group), began_at_(now) {}
 
   /// What a shard answers. `group` is that of its seat in the match, or null.
   [[nodiscard]] static between::Present answer(const between::Call& call, const Mesh& mesh,
@@ -29,12 +32,13 @@ class RollCall {
 
  private:
   /// A seat whose relay has not answered counts as alive.
-  [[nodiscard]] bool could_win_with_us(const between::Present& candidate) const;
+  [[nodiscard]] bool could_win_with_us(const between::Present& candidate, bool awaits_joined) const;
   void call(RelayId relay, Instant now);
 
   ShardContext& context_;
   const MatchId& match_;
   const Group& group_;
+  Instant began_at_;
   std::map<RelayId, between::Present> answers_;  ///< Ours too.
   bool spare_ = false;
 };

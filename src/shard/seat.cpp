@@ -164,7 +164,7 @@ void Seat::poll(const Moment& moment) {
 
 /// Players who are told at once are there for its first frame.
 void Seat::announce_candidacy() {
-  const Bytes message = encode(down::Message{route()});
+  const Bytes message = encode(down::Message{route().with_numbers()});
   for (Link* const link : links_) {
     if (link->proven && pass(link->hello.player).admits(link->ticket))
       context_.egress.links.send(*link, message);

@@ -75,7 +75,7 @@ void Seat::review_stay() {
   if (silence(now_) <= kOrphanedAfter) {
     roll_call_.reset();
   } else if (!roll_call_) {
-    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_);
+    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_, now_);
     if (!copies_) context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
   }
   if (roll_call_) roll_call_->review(now_);

@@ -170,6 +170,7 @@ down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
   }
   programme.sources = std::move(outlook.sources);
   intake.add_former_sources(programme.sources);
+  for (RelayId& source : programme.sources) source = number_of(source);
   return programme;
 }
 

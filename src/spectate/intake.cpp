@@ -23,7 +23,8 @@ constexpr std::size_t kEarlyReelsMax = 32;
 
 void Intake::learn(std::span<const RelayId> relays, bool from_spectator, Instant now) {
   const Instant named = from_spectator ? now - kSourceSilenceMax / 2 : now;
-  for (const RelayId relay : relays) {
+  for (const RelayId given : relays) {
+    const RelayId relay = host_.view().mesh->id_for(given);
     if (host_.view().mesh->find(relay) == nullptr) continue;
     if (const auto known = std::ranges::find(sources_, relay, &Source::relay); known != sources_.end()) {
       known->named = std::max(known->named, named);

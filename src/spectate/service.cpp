@@ -193,7 +193,7 @@ void Service::offer_relays(Link& link, Instant now) {
     const Relay& relay = relays[(first + step) % relays.size()];
     if (relay.id != view.self && view.of(relay).well()) add(relay);
   }
-  tell(link, offer);
+  tell(link, std::move(offer).with_numbers());
 }
 
 Stand* Service::admit(const Showing& showing, Audience audience, Instant now) {

@@ -1,5 +1,7 @@
 #include "spectate/tickets.h"
 
+#include "mesh/ways_back.h"
+
 namespace tw::spectate {
 namespace {
 
@@ -12,8 +14,7 @@ Ticket issue_ticket(const Mesh& mesh, const MatchId& match, watch::Grant grant,
   Ticket ticket{.match = match,
                 .player = kSpectatorPlayer,
                 .key = watch::spectator_key(mesh.secret, match, grant.pass()),
-                .pass = grant.pass(),
-                .sources = {seats.begin(), seats.end()}};
+                .pass = grant.pass()};
   const auto add = [&](const Relay* relay) {
     if (relay == nullptr || relay->is_private ||
         std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0)
@@ -21,7 +22,10 @@ Ticket issue_ticket(const Mesh& mesh, const MatchId& match, watch::Grant grant,
     // A client has no use for the site's name.
     ticket.relays.push_back({relay->id, {}, relay->address.plus_ports(relay->port_for(match))});
   };
-  for (const RelayId seat : seats) add(mesh.find(seat));
+  for (const RelayId seat : seats) {
+    ticket.sources.push_back(number_of(seat));
+    add(mesh.find(seat));
+  }
 
   std::vector<std::vector<const Relay*>> by_site(mesh.sites.size());
   for (const Relay& relay : mesh.relays) {
@@ -33,6 +37,7 @@ Ticket issue_ticket(const Mesh& mesh, const MatchId& match, watch::Grant grant,
         add(relays[(grant.serial + choice) % relays.size()]);
     }
   }
+  for (const Relay* const relay : ways_back(mesh, ticket)) add(relay);
   return ticket;
 }
 

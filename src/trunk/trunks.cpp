@@ -29,17 +29,23 @@ constexpr Duration kReceiptWaitMax = 20ms;
 constexpr Duration kQueueToPadMax = 12ms;
 
 constexpr std::size_t kHeaderBytes = 17;
-constexpr int kFlagBits = 5;
+/// A joined relay's header is longer, by the rest of its id.
+constexpr std::size_t kLowIdBytes = (kJoinedIdLowBits + 7) / 8;
+constexpr int kFlagBits = 6;
 constexpr std::uint64_t kDatagramsPerRunMax = std::uint64_t{1} << (40 - kFlagBits);
 constexpr std::size_t kPayloadBytesMax =
     kDatagramBytesMax - kHeaderBytes - TrunkReceipt::kBytesMax - kTagBytes;
 constexpr std::size_t kLengthBytesMax = 2;
 static_assert(Piece::kBytesMax + 10 + sizeof(Life) <= kPayloadBytesMax + TrunkReceipt::kBytesMax,
               "A piece carries no receipt");
-static_assert(Trunks::kMessageBytesMax <= Piece::kBytesMax * Piece::kCountMax);
+static_assert(Trunks::kMessageBytesMax <= (Piece::kBytesMax - kLowIdBytes) * Piece::kCountMax);
 
-std::uint32_t key_of(Peer peer) {
-  return static_cast<std::uint32_t>(peer.relay) << 8 | peer.port;
+std::size_t extra_header_bytes(Peer from) {
+  return is_joined(from.relay) ? kLowIdBytes : 0;
+}
+
+std::size_t payload_bytes_max(Peer from) {
+  return kPayloadBytesMax - extra_header_bytes(from);
 }
 
 Secret channel_key(const Secret& secret, Peer from, Peer to, std::uint64_t run) {
@@ -60,15 +66,20 @@ struct Trunks::Header {
   void fields(auto& io) {
     const auto bit = [](bool flag, int place) { return flag ? kDatagramsPerRunMax << place : 0; };
     std::uint64_t packed = number | bit(flags.asks, 0) | bit(flags.answers, 1) | bit(flags.padding, 2) |
-                           bit(flags.greets, 3) | bit(flags.names_life, 4);
-    io(type, Fixed<2>(from.relay), from.port, Fixed<8>(run), Fixed<5>(packed));
+                           bit(flags.greets, 3) | bit(flags.names_life, 4) | bit(is_joined(from.relay), 5);
+    const auto is_set = [&](int place) { return (packed & bit(true, place)) != 0; };
+    RelayId sender = number_of(from.relay);
+    auto low_bits = static_cast<std::uint64_t>(from.relay);
+    io(type, Fixed<2>(sender), from.port, Fixed<8>(run), Fixed<5>(packed));
+    if (is_set(5)) io(Fixed<kLowIdBytes>(low_bits));
     io.require(type == DatagramType::kTrunk);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       number = packed % kDatagramsPerRunMax;
-      const auto is_set = [&](int place) { return (packed & bit(true, place)) != 0; };
+      from.relay = is_set(5) ? joined_id(sender, low_bits) : sender;
       flags = {is_set(0), is_set(1), is_set(2), is_set(3), is_set(4)};
     }
   }
+  [[nodiscard]] std::size_t bytes() const { return kHeaderBytes + extra_header_bytes(from); }
 };
 
 struct Trunks::Greeting {
@@ -125,6 +136,7 @@ void Trunks::set_mesh(std::shared_ptr<const Mesh> mesh) {
   };
   std::erase_if(outbound_, [&](const auto& entry) { return rekeyed || gone(entry); });
   std::erase_if(inbound_, gone);
+  std::erase_if(lives_, [&](const auto& entry) { return mesh_->find(entry.first) == nullptr; });
   for (auto& [peer, runs] : inbound_) {
     std::erase_if(runs.open, [&](const auto& channel) { return !mesh_->accepts(channel->secret); });
   }
@@ -135,12 +147,12 @@ void Trunks::introduce_all(const MeshView& view) {
 }
 
 Trunks::Outbound* Trunks::outbound(Peer to) {
-  if (const auto found = outbound_.find(key_of(to)); found != outbound_.end()) return found->second.get();
+  if (const auto found = outbound_.find(to.key()); found != outbound_.end()) return found->second.get();
   if (mesh_->find(to.relay) == nullptr) return nullptr;
   const std::uint64_t run = random_();
   auto channel = std::make_unique<Outbound>(
       Outbound{to, run, Sealer(channel_key(mesh_->secret, self_, to, run)), lives_[to.relay]});
-  return outbound_.emplace(key_of(to), std::move(channel)).first->second.get();
+  return outbound_.emplace(to.key(), std::move(channel)).first->second.get();
 }
 
 void Trunks::reopen(Outbound& channel, Life life) {
@@ -162,7 +174,7 @@ bool Trunks::admits_overdue_frames(Peer to) {
 }
 
 TrunkFigures Trunks::figures(Peer to) const {
-  const auto found = outbound_.find(key_of(to));
+  const auto found = outbound_.find(to.key());
   return found != outbound_.end() ? found->second->flow.figures() : TrunkFigures{};
 }
 
@@ -172,15 +184,17 @@ void Trunks::send(Peer to, ByteView message, Instant not_after) {
   if (channel == nullptr) return;
   list(*channel);
   Batch& batch = not_after == kNever ? channel->lasting : channel->perishable;
-  const std::size_t room = kPayloadBytesMax - kLengthBytesMax;
+  const std::size_t room = payload_bytes_max(self_) - kLengthBytesMax;
   if (!batch.payload.empty() && batch.payload.size() + message.size() > room) emit(*channel, batch, {});
 
   if (message.size() > room) {
-    for_each_piece(channel->split_messages++, message, [&](const Piece& piece) {
+    const auto send_piece = [&](const Piece& piece) {
       encode_into(batch.payload, ByteView{}, piece);
       batch.not_after = not_after;
       emit(*channel, batch, {});
-    });
+    };
+    for_each_piece(channel->split_messages++, message, send_piece,
+                   Piece::kBytesMax - extra_header_bytes(self_));
     return;
   }
   append_with_length(batch.payload, message);
@@ -234,7 +248,8 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   if (channel.sealer.next_number() == kDatagramsPerRunMax) reopen(channel, channel.life);
   flags.names_life = !channel.accepted;
   // The life takes room that is otherwise kept for a receipt, which can wait for another datagram.
-  if (flags.names_life && batch.payload.size() + sizeof(Life) > kPayloadBytesMax) flags.answers = false;
+  if (flags.names_life && batch.payload.size() + sizeof(Life) > payload_bytes_max(self_))
+    flags.answers = false;
   const Header header{
       .from = self_, .run = channel.run, .number = channel.sealer.next_number(), .flags = flags};
   encode_into(header_, header);
@@ -247,7 +262,7 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   const ByteSpan datagram = outlet_.datagram(to, header_.size() + batch.payload.size() + kTagBytes,
                                              std::exchange(batch.not_after, kNever));
   copy_bytes(batch.payload, copy_bytes(header_, datagram.data()));
-  channel.sealer.seal(datagram, kHeaderBytes);
+  channel.sealer.seal(datagram, header.bytes());
   batch.payload.clear();
   bytes_sent_ += datagram.size();
   ++datagrams_sent_;
@@ -283,16 +298,16 @@ std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
 }
 
 void Trunks::pad(std::size_t bytes) {
-  for (std::size_t refusals = 0; bytes >= kPayloadBytesMax && refusals < witnesses_.size();) {
+  for (std::size_t refusals = 0; bytes >= payload_bytes_max(self_) && refusals < witnesses_.size();) {
     Outbound& channel = *witnesses_[padded_++ % witnesses_.size()];
     if (channel.flow.figures().queueing > kQueueToPadMax) {
       ++refusals;
       continue;
     }
     refusals = 0;
-    padding_.payload.resize(kPayloadBytesMax);
+    padding_.payload.resize(payload_bytes_max(self_));
     emit(channel, padding_, {.padding = true});
-    bytes -= kPayloadBytesMax;
+    bytes -= payload_bytes_max(self_);
   }
 }
 
@@ -307,11 +322,11 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   std::int64_t missing = 0;
   if (channel != nullptr) {
     missing = std::max<std::int64_t>(static_cast<std::int64_t>(header.number - channel->opener.end()), -1);
-    payload = channel->opener.open(header.number, datagram, kHeaderBytes);
+    payload = channel->opener.open(header.number, datagram, header.bytes());
   } else {
     // Nothing is remembered of a run until one of its datagrams is authenticated.
     fresh = new_run(header, datagram);
-    payload = fresh->opener.open(header.number, datagram, kHeaderBytes);
+    payload = fresh->opener.open(header.number, datagram, header.bytes());
   }
   if (!payload) return std::nullopt;
   Reader contents(*payload);
@@ -354,7 +369,7 @@ std::optional<Trunks::Delivery> Trunks::overhear(ByteSpan datagram) {
   const auto header = reader.read<Header>();
   if (!reader.ok() || mesh_->find(header.from.relay) != nullptr) return std::nullopt;
   const std::optional<ByteView> payload =
-      new_run(header, datagram)->opener.open(header.number, datagram, kHeaderBytes);
+      new_run(header, datagram)->opener.open(header.number, datagram, header.bytes());
   // We have never answered it, so it has no receipt or greeting for us, and still names our life.
   if (!payload || !header.flags.names_life) return std::nullopt;
   Reader contents(*payload);
@@ -373,7 +388,7 @@ std::unique_ptr<Trunks::Inbound> Trunks::new_run(const Header& header, ByteView 
     // On a copy, since a wrong key ruins what it decrypts.
     std::array<std::uint8_t, kDatagramBytesMax> copy{};
     std::ranges::copy(datagram, copy.begin());
-    if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, kHeaderBytes)) {
+    if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, header.bytes())) {
       secret = *mesh_->other_secret;
     }
   }
@@ -381,7 +396,7 @@ std::unique_ptr<Trunks::Inbound> Trunks::new_run(const Header& header, ByteView 
 }
 
 Trunks::Inbound* Trunks::known_run(Peer from, std::uint64_t run) {
-  const auto runs = inbound_.find(key_of(from));
+  const auto runs = inbound_.find(from.key());
   if (runs == inbound_.end()) return nullptr;
   const auto& open = runs->second.open;
   const auto found = std::ranges::find(open, run, [](const auto& channel) { return channel->run; });
@@ -390,11 +405,11 @@ Trunks::Inbound* Trunks::known_run(Peer from, std::uint64_t run) {
 
 bool Trunks::is_stale(const Header& header, Life named) {
   if (life_ == Life{}) return false;
-  return named != life_ || std::ranges::count(inbound_[key_of(header.from)].retired, header.run) != 0;
+  return named != life_ || std::ranges::count(inbound_[header.from.key()].retired, header.run) != 0;
 }
 
 Trunks::Inbound* Trunks::remember(Peer from, std::unique_ptr<Inbound> channel) {
-  Runs& runs = inbound_[key_of(from)];
+  Runs& runs = inbound_[from.key()];
   if (runs.open.size() == kRunsRemembered) {
     if (runs.retired.size() == kRunsRetiredMax) runs.retired.pop_front();
     runs.retired.push_back(runs.open.back()->run);

@@ -127,8 +127,8 @@ class Trunks {
   Life life_;
   Random random_;
   Outlet& outlet_;
-  std::unordered_map<std::uint32_t, std::unique_ptr<Outbound>> outbound_;
-  std::unordered_map<std::uint32_t, Runs> inbound_;
+  std::unordered_map<std::uint64_t, std::unique_ptr<Outbound>> outbound_;
+  std::unordered_map<std::uint64_t, Runs> inbound_;
   std::unordered_map<RelayId, Life> lives_;  ///< As introduced. Channels point into it.
   std::vector<Outbound*> waiting_;           ///< Those with a message queued, or a receipt owed.
   std::vector<Outbound*> witnesses_;

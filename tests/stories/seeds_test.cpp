@@ -19,6 +19,11 @@ TEST(Seeds, KeepEveryPromise) {
   EXPECT_GT(sum.recordings, 10);
 }
 
+TEST(Seeds, KeepEveryPromiseWhileRelaysJoinAndVanish) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed)
+    EXPECT_THAT(run_seed(seed, nullptr, seed % 4 == 0, true).failures, testing::IsEmpty()) << "seed " << seed;
+}
+
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream trace;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/admission/lobby.h"
+#include "mesh/ways_back.h"
 
 namespace tw::control {
 namespace {
@@ -86,6 +87,7 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
   }
   ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
   ticket.detour_count = 0;
+  for (const Relay* const relay : ways_back(mesh, ticket)) list(relay);
 }
 
 std::string first_entry_site(const EntryWish& wish, const MeshView& view) {

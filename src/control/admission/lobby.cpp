@@ -6,6 +6,7 @@
 
 #include "control/admission/entries.h"
 #include "mesh/placement.h"
+#include "mesh/ways_back.h"
 
 namespace tw::control {
 namespace {
@@ -157,12 +158,15 @@ void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh) {
 
 void list_fallbacks(Ticket& ticket, const MeshView& view) {
   if (ticket.relays.empty()) return;
-  const Cell* const cell = view.cells->cell_of(ticket.match, ticket.relays.front().relay);
-  if (cell == nullptr) return;
-  for (const auto* const relays : {&cell->relays, &cell->outsiders}) {
-    for (const Relay* const relay : *relays) {
-      if (!relay->entry && !relay->is_private) list_in(ticket, relay, *view.mesh);
+  if (const Cell* const cell = view.cells->cell_of(ticket.match, ticket.relays.front().relay)) {
+    for (const auto* const relays : {&cell->relays, &cell->outsiders}) {
+      for (const Relay* const relay : *relays) {
+        if (!relay->entry && !relay->is_private) list_in(ticket, relay, *view.mesh);
+      }
     }
+  }
+  for (const Relay* const relay : ways_back(*view.mesh, ticket)) {
+    list_in(ticket, relay, *view.mesh);
   }
 }
 

@@ -80,8 +80,9 @@ std::optional<GameList> Builds::loaded(const LoadedGame& outcome) {
                     fmt::format("build_fetched game={} version={} from={}", outcome.game->table().name,
                                 to_hex(version), context_.name_of(source_)));
   GameList games = context_.games;
-  const auto idle = std::ranges::find_if(
-      fetched_, [&](const auto& each) { return !context_.games_in_play.contains(each); });
+  const auto idle = std::ranges::find_if(fetched_, [&](const auto& each) {
+    return !context_.games_in_play.contains(each) && std::ranges::count(context_.mesh->games, each) == 0;
+  });
   if (fetched_.size() >= kFetchedMax && idle != fetched_.end()) {
     std::erase_if(games, [&](const auto& game) { return game->version() == *idle; });
     fetched_.erase(idle);
@@ -135,7 +136,13 @@ void Builds::begin_next() {
   }
 }
 
+bool Builds::has_those_of_the_mesh() const {
+  return std::ranges::all_of(context_.mesh->games,
+                             [&](const GameVersion& version) { return find(version) != nullptr; });
+}
+
 void Builds::beat() {
+  for (const GameVersion& version : context_.mesh->games) want(version);
   if (!fetch_ && !loading_ && !context_.draining) begin_next();
   if (fetch_) read_on();
 }

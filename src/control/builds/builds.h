@@ -29,6 +29,9 @@ class Builds {
   /// The games of a new mesh file, and then those that we have fetched or have seats of.
   [[nodiscard]] GameList with_needed(GameList games) const;
 
+  /// Whether we have every one of Mesh::games. A joined relay has to fetch them.
+  [[nodiscard]] bool has_those_of_the_mesh() const;
+
   void beat();
 
  private:

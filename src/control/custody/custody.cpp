@@ -37,7 +37,9 @@ std::optional<std::string> Custody::objection_to(const Mesh& next) const {
 }
 
 void Custody::give_up_for(const Mesh& next) {
+  const bool joined = lineage_.joined;
   lineage_ = given_up_for(next, lineage_);
+  lineage_.joined = joined;
   formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
   homes_ = Homes(next);
   stranded_without_.clear();
@@ -115,9 +117,17 @@ void Custody::set_refilling(bool refilling) {
 }
 
 Custody::Standing Custody::standing() const {
-  return {stint_, is_thorough() ? digest_ : 0,
-          lineage_.past == Past::kUnknown && lineage_.current.includes(self_), lineage_.stranded,
-          lineage_.absences.count_of(self_)};
+  return {stint_,
+          is_thorough() ? digest_ : 0,
+          lineage_.past == Past::kUnknown && lineage_.current.includes(self_),
+          lineage_.stranded,
+          lineage_.absences.count_of(self_),
+          lineage_.joined};
+}
+
+bool Custody::has_had_joined() const {
+  return lineage_.joined ||
+         std::ranges::any_of(holders_, [](const auto& holder) { return holder.second.standing.joined; });
 }
 
 bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing) {

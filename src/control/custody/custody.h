@@ -20,7 +20,7 @@ namespace tw::control {
 inline constexpr std::size_t kStragglersPerHundred = 5;
 
 bool are_few(const Mesh& mesh, const std::ranges::sized_range auto& silent) {
-  return silent.size() * 100 <= mesh.relays.size() * kStragglersPerHundred ||
+  return silent.size() * 100 <= mesh.listed().size() * kStragglersPerHundred ||
          std::ranges::all_of(
              silent, [&](RelayId id) { return mesh.find(id)->site == mesh.find(*silent.begin())->site; });
 }
@@ -36,8 +36,9 @@ class Custody {
     bool newcomer = false;       ///< It holds results, and has yet to learn the mesh's past.
     bool stranded = false;       ///< As in its Lineage.
     Absences::Count absence = 0;
+    bool joined = false;  ///< As in its Lineage.
 
-    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded, absence); }
+    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded, absence, joined); }
   };
 
   /// What a relay tells one that compares with it.
@@ -89,6 +90,11 @@ class Custody {
   [[nodiscard]] bool has_seen_absences() const { return seen_absences_; }
   [[nodiscard]] bool may_have_stand_ins(Slot slot) const;
   [[nodiscard]] std::vector<RelayId> homes_away_from(Slot slot) const;
+
+  /// Sets Lineage::joined.
+  void note_joined(bool lately) { unwritten_ |= std::exchange(lineage_.joined, lately) != lately; }
+  /// By our lineage, or that of any relay that holds results.
+  [[nodiscard]] bool has_had_joined() const;
 
   /// As Expiry::advance().
   void note_expiry(std::int64_t date_s, std::uint32_t retention_s) {

@@ -30,6 +30,8 @@ struct Lineage {
   /// Our disk may have lost copies whose others are only on relays that have left since a former roster.
   bool stranded = false;
   Absences absences{};
+  /// Relays have joined the mesh so lately that a match may still be running on some that we have forgotten.
+  bool joined = false;
 
   bool operator==(const Lineage&) const = default;
 };

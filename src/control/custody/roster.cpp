@@ -6,7 +6,7 @@ namespace tw {
 
 Roster Roster::of(const Mesh& mesh) {
   Roster roster;
-  for (const Relay& relay : mesh.relays) {
+  for (const Relay& relay : mesh.listed()) {
     if (!relay.entry) roster.add(mesh.sites[relay.site].name, {relay.id, relay.name});
   }
   if (roster.members().size() < 2) roster.copies = 1;

@@ -52,7 +52,7 @@ struct Roster {
 /// Whether the relay is in the file, and may be a home.
 inline bool holds_results(const Mesh& mesh, RelayId id) {
   const Relay* const relay = mesh.find(id);
-  return relay != nullptr && !relay->entry;
+  return relay != nullptr && !relay->entry && !is_joined(id);
 }
 
 }  // namespace tw

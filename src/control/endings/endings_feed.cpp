@@ -22,7 +22,7 @@ constexpr std::size_t kEndingsUnderWay = kPullsMax * kPageMin;
 std::uint16_t page_size(const Context& context, RelayId source) {
   if (std::ranges::count(keepers_of(context.homes), source) != 0) return kPageMax;
   return static_cast<std::uint16_t>(
-      std::clamp(kEndingsUnderWay / context.mesh->relays.size(), kPageMin, kPageMax));
+      std::clamp(kEndingsUnderWay / context.mesh->listed().size(), kPageMin, kPageMax));
 }
 
 bool lags(const Context& context, RelayId keeper) {
@@ -59,7 +59,7 @@ std::uint64_t EndingsFeed::pulled_from(RelayId source) const {
 }
 
 bool EndingsFeed::is_whole() const {
-  return is_keeper(context_.self) && std::ranges::all_of(context_.mesh->relays, [&](const Relay& relay) {
+  return is_keeper(context_.self) && std::ranges::all_of(context_.mesh->listed(), [&](const Relay& relay) {
            return relay.id == context_.self || relay.entry || read_through_.contains(relay.id) ||
                   watch_.is_lost(relay.id);
          });
@@ -132,7 +132,7 @@ void EndingsFeed::beat() {
     return read_through_.clear();
   if (is_refilling()) return;
 
-  const std::vector<Relay>& relays = context_.mesh->relays;
+  const std::span<const Relay> relays = context_.mesh->listed();
   if (turn_ >= relays.size()) {
     if (context_.now < round_at_ + kRoundPeriodMin) return;
     round_at_ = context_.now;

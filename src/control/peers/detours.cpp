@@ -57,7 +57,9 @@ std::optional<Message> Detours::on(RelayId sender, const Detour& detour, Instant
   if (detour.from == context_.self || context_.mesh->find(detour.from) == nullptr) return std::nullopt;
   std::optional<Message> message = decode<Message>(detour.message);
   if (!message || !(is_question(*message) || is_answer(*message))) return std::nullopt;
-  if (is_question(*message)) ways_back_[detour.from] = {sender, context_.now + kWayBackLife};
+  if (!is_question(*message)) return message;
+  if (ways_back_.insert_or_assign(detour.from, WayBack{sender, context_.now + kWayBackLife}).second)
+    std::erase_if(ways_back_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   return message;
 }
 

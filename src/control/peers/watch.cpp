@@ -72,7 +72,7 @@ Watch::Watch(Context& context)
   publish({});
 }
 
-void Watch::mesh_changed() {
+void Watch::relays_changed() {
   const Mesh& mesh = *context_.mesh;
   const auto gone = [&](RelayId id) { return mesh.find(id) == nullptr; };
   records_.erase_if(gone);
@@ -80,12 +80,22 @@ void Watch::mesh_changed() {
   std::erase_if(rumours_, [&](const Rumour& rumour) { return gone(rumour.relay); });
   std::erase_if(to_check_, gone);
   for (const Relay& relay : mesh.relays) {
-    if (relay.id != context_.self) records_.try_emplace(relay.id);
+    if (relay.id == context_.self || records_.contains(relay.id)) continue;
+    records_.try_emplace(relay.id);
+    to_check_.insert(relay.id);
+    ++checks_left_;
   }
   undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
-  round_trips_.set_mesh(context_.mesh);
   agreement_.mesh_changed();
-  site_answered_at_.assign(mesh.sites.size(), kLongAgo);
+  neighbours_.clear();
+  neighbours_chosen_at_ = kLongAgo;
+  outdated_ = true;
+}
+
+void Watch::mesh_changed() {
+  relays_changed();
+  round_trips_.set_mesh(context_.mesh);
+  site_answered_at_.assign(context_.mesh->sites.size(), kLongAgo);
 
   std::vector<GameVersion> games;
   for (const auto& game : context_.games) games.push_back(game->version());
@@ -93,8 +103,6 @@ void Watch::mesh_changed() {
   own_.rtt = Duration{};
   own_.life = life_of(context_.run);
   mesh_outdated_ = false;
-  neighbours_.clear();
-  neighbours_chosen_at_ = kLongAgo;
   tell_all();
 }
 
@@ -163,6 +171,9 @@ Beacon Watch::beacon() {
 
 void Watch::probe(RelayId id, Record& record, bool routine) {
   record.probed_at = context_.now;
+  // It may not know of us, and then cannot read what we send.
+  if (is_joined(context_.self) && (!record.condition.up || unanswered_.contains(id)))
+    context_.post(context_.mesh->find(id)->trunk_address, joining::Introduction{context_.as_member()});
   const SiteIndex site = context_.mesh->find(id)->site;
   context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now),
                           routine ? std::optional(agreement_.map().version) : std::nullopt});

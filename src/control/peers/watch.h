@@ -24,6 +24,8 @@ class Watch {
   explicit Watch(Context& context);
 
   void mesh_changed();
+  /// Only its joined relays have, which is no news of ours.
+  void relays_changed();
   /// The mesh, with each relay's threads as it last told them: a change of them waits for its restart, and
   /// its restart for nobody's reload. The same object if nothing differs.
   [[nodiscard]] std::shared_ptr<const Mesh> as_run(std::shared_ptr<const Mesh> mesh) const;

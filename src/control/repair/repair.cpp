@@ -61,7 +61,7 @@ void Repair::start_over() {
     const std::span<const RelayId> homes = context_.homes.of(slot);
     if (context_.homes.includes(slot, context_.self)) fellow_homes_.insert(homes.begin(), homes.end());
   }
-  for (const Relay& relay : context_.mesh->relays) {
+  for (const Relay& relay : context_.mesh->listed()) {
     if (relay.id == context_.self) continue;
     behind_.insert(relay.id);
     hurry(relay.id);
@@ -124,7 +124,7 @@ bool Repair::is_caught_up() const {
 std::vector<RelayId> Repair::awaited() const {
   std::vector<RelayId> relays;
   if (!has_done_what_it_can()) return relays;
-  for (const Relay& peer : context_.mesh->relays) {
+  for (const Relay& peer : context_.mesh->listed()) {
     const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id) ||
                                                       (context_.custody.has_seen_absences() && !peer.entry));
     if (needed || (!context_.custody.is_settled() && !peer.entry && watch_.is_lost(peer.id)))
@@ -404,7 +404,9 @@ void Repair::end_pass(RelayId peer, bool complete) {
     left = left.subspan(page.size());
   }
   const Duration wait = complete ? routine_period(peer) : kRepairRetryPeriod;
-  schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
+  // A joined relay compares only to learn the mesh's past, and has no writes to lose.
+  if (!complete || !is_joined(context_.self))
+    schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
   if (complete && behind_.erase(peer) != 0) count_stragglers();
   if (complete && !context_.custody.compared(peer, pass.stint)) hurry(peer);
   Taken& taken = takes_[peer];

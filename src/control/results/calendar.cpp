@@ -86,7 +86,7 @@ Calendar::Poll Calendar::poll(const MeshView& view) const {
   Poll poll{{*own_}};
   for (const std::vector<const Relay*>& relays : view.site_relays) {
     for (const Relay* const relay : relays) {
-      if (!lone && relay->site == view.me().site) break;
+      if (is_joined(relay->id) || (!lone && relay->site == view.me().site)) break;
       if (lone ? relay->id != view.me().id : relay == relays.front()) ++poll.electorate;
       const auto vote = votes_.find(relay->id);
       if (vote == votes_.end() || !view.of(*relay).up) continue;

@@ -141,8 +141,11 @@ bool Evidence::is_in_steady_touch(const Relay& relay) const {
 }
 
 /// Beyond a partition a group may have replaced every seat that its homes know of. So each relay that can
-/// hold one must be in touch: if it led the match, it would have told them.
+/// hold one must be in touch: if it led the match, it would have told them. Nobody knows all the joined
+/// relays that there are, so with those there is no proof.
 bool Evidence::proves_loss(const Summary& summary) const {
+  if (context_.custody.has_had_joined() || std::ranges::any_of(summary.whereabouts->seats, is_joined))
+    return false;
   const Mesh& mesh = *context_.mesh;
   const auto has_none = [&](RelayId seat) {
     const auto word = vacant_.find(seat);

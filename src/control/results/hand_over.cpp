@@ -16,10 +16,12 @@ void HandOver::start_over() {
 }
 
 bool HandOver::may_exit(Duration patience) {
+  if (is_joined(context_.self)) return true;
   if (!has_begun()) start_over();
   if (disk_ == Disk::kUnread) read_disk();
-  const bool alone = std::ranges::none_of(
-      context_.mesh->relays, [&](const Relay& relay) { return !relay.entry && stand_ins_.stays(relay.id); });
+  const bool alone = std::ranges::none_of(context_.mesh->listed(), [&](const Relay& relay) {
+    return !relay.entry && stand_ins_.stays(relay.id);
+  });
   if (!alone) {
     const auto is_done = [&](Slot slot) {
       const std::vector<RelayId> staff = stand_ins_.staff_of(slot);
@@ -57,7 +59,7 @@ bool HandOver::is_mesh_stopping() const {
   Instant last_lost_at = kLongAgo;
   Instant last_answer_at = kLongAgo;
   std::vector<RelayId> silent;
-  for (const Relay& relay : view.mesh->relays) {
+  for (const Relay& relay : view.mesh->listed()) {
     if (relay.id == context_.self || !holds_results(*view.mesh, relay.id)) continue;
     if (!view.of(relay).draining && !context_.custody.absences().is_away(relay.id))
       silent.push_back(relay.id);

@@ -14,7 +14,7 @@ constexpr std::size_t kForgottenPerSweepMax = Context::kJobsMax / 2;
 bool Home::takes_result_of(const MatchId& match) const {
   const Slot slot = slot_of(match);
   return context_.homes.includes(slot, context_.self) ||
-         (!context_.me().entry && !context_.custody.homes_away_from(slot).empty());
+         (holds_results(*context_.mesh, context_.self) && !context_.custody.homes_away_from(slot).empty());
 }
 
 void Home::on(RelayId from, const Announce& announce) {

@@ -13,6 +13,7 @@ constexpr Duration kScrubTimePerResult = 200us;
 }  // namespace
 
 void Upkeep::on(RelayId from, const Beacon& beacon, Instant arrival) {
+  if (is_joined(from)) return;
   context_.calendar.hear(from, beacon.calendar, arrival);
   context_.disks.hear(from, beacon.disk);
 }

@@ -1,0 +1,19 @@
+// The options of `tidewater relay --join`: those of a relay in the mesh file, with the same checks.
+#pragma once
+
+#include "config/address_reader.h"
+#include "config/mesh_file.h"
+
+namespace tw {
+
+struct JoinOptions {
+  Secret secret{};
+  /// With no id or folder. Its name is empty, and its API has port 0, unless they were given.
+  RelayEntry relay;
+  std::vector<Endpoint> listed{};
+};
+
+/// Throws ConfigError.
+JoinOptions read_join_options(const TomlTable& options);
+
+}  // namespace tw

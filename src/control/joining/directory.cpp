@@ -1,0 +1,230 @@
+#include "control/joining/directory.h"
+
+#include <fmt/format.h>
+
+namespace tw::control {
+namespace {
+
+using joining::Envelope;
+using joining::Page;
+using joining::Terms;
+
+/// Also how often the mesh may change for joins, each of which has its cells planned again.
+constexpr Duration kDirectoryPeriod = 250ms;
+/// Outlasts the longest match.
+constexpr Duration kJoinedRemembered = 25h;
+/// Questions can be replayed, and anybody can send what is bounced.
+constexpr Rate kDirectoryAnswerRate{10'000, 10'000};
+
+}  // namespace
+
+Directory::Directory(Context& context, const Watch& watch)
+    : context_(context),
+      watch_(watch),
+      had_members_at_(context.custody.has_had_joined() ? context.now : kLongAgo),
+      asked_(context.run >> 1) {
+  if (is_joined(context.self)) members_.hear_of(context.as_member(), context.now);
+}
+
+void Directory::receive(ByteView datagram, const Address& from) {
+  auto outcome = reader_.read(datagram, context_.mesh->secret, context_.mesh->other_secret);
+  auto* const envelope = std::get_if<Envelope>(&outcome);
+  if (const auto* const unopened = std::get_if<joining::Unopened>(&outcome)) {
+    ++context_.counters.bad_datagrams;
+    if (unopened->question != 0 && from.port != 0 && bounce_budget_.take(kDirectoryAnswerRate, context_.now))
+      bounce(*unopened, from, context_.host);
+  } else if (const auto* const bounced = std::get_if<joining::Bounce>(&outcome)) {
+    if (bounced->question == asked_) on(joining::Refused{bounced->why});
+  }
+  if (envelope == nullptr) return;
+  std::visit(
+      Overloaded{
+          [&](joining::Application& application) { on(*envelope, application); },
+          [&](joining::Poll& asked) { on(*envelope, asked); },
+          [&](joining::Introduction& introduction) { members_.hear_of(introduction.member, context_.now); },
+          [&](joining::Farewell& farewell) {
+            if (farewell.relay != context_.self) members_.note_farewell(farewell.relay);
+          },
+          [](joining::NumberTaken&) {},
+          [&](auto& answered) {
+            if (takes_answer_to(envelope->question)) on(std::move(answered));
+          },
+      },
+      envelope->message);
+}
+
+void Directory::on(const Envelope& asked, const joining::Application& application) {
+  const Relay& relay = application.member.relay;
+  const Mesh& mesh = *context_.mesh;
+  std::optional<std::string> objection = application.member.objection_in(mesh);
+  if (members_.is_full())
+    objection = fmt::format("the mesh has {} joined relays already", joining::Members::kMax);
+  if (is_joined(context_.self)) objection = "it is a joined relay itself; name one of the mesh file";
+  if (objection) return answer(asked, relay.trunk_address, joining::Refused{*std::move(objection)});
+  if (mesh.find(mesh.id_for(number_of(relay.id))) != nullptr)
+    return answer(asked, relay.trunk_address, joining::NumberTaken{});
+  answer(asked, relay.trunk_address, Terms::of(mesh));
+}
+
+void Directory::on(const Envelope& asked, const joining::Poll& poll) {
+  const MeshView& view = *watch_.view();
+  const auto* const member = std::get_if<joining::Member>(&poll.from);
+  const Relay* const asker =
+      member != nullptr ? &member->relay : view.mesh->find(std::get<RelayId>(poll.from));
+  if (asker == nullptr) return;
+  if (member != nullptr) {
+    members_.hear_of(*member, context_.now);
+    if (!is_joined(context_.self) && poll.terms != terms_digest())
+      answer(asked, asker->trunk_address, Terms::of(*context_.mesh));
+  }
+  if (poll.pages == offered_) return;
+  std::array<std::vector<joining::Member>, joining::kPages> pages;
+  for (const Relay& relay : view.mesh->joined()) {
+    const std::uint8_t number = Page::number_for(relay.id);
+    if (poll.pages[number] != offered_[number] && view.of(relay).up)
+      pages[number].push_back({relay, view.mesh->sites[relay.site].name});
+  }
+  for (std::uint8_t number = 0; number < joining::kPages; ++number) {
+    if (poll.pages[number] != offered_[number])
+      answer(asked, asker->trunk_address, Page{number, std::move(pages[number])});
+  }
+}
+
+/// With the asker's secret, which may be the only one of a rotation that it has yet.
+void Directory::answer(const Envelope& asked, const Address& to, joining::Message message) {
+  if (!answer_budget_.take(kDirectoryAnswerRate, context_.now)) return;
+  if (encode(message).size() > joining::kMessageBytesMax)
+    message = joining::Refused{"the mesh file lists too many relays to be passed on"};
+  joining::post({asked.question, asked.secret, std::move(message)}, to, context_.random, context_.host,
+                answers_++);
+}
+
+bool Directory::takes_answer_to(Question question) {
+  if (question < answered_ || question > asked_) return false;
+  answered_ = question;
+  return true;
+}
+
+void Directory::on(Terms terms) {
+  if (!is_joined(context_.self) || terms.digest() == terms_digest()) return;
+  refusal_.clear();
+  dismissal_ = context_.as_member().objection_in(terms.mesh).value_or("");
+  if (!dismissal_.empty()) return;
+  terms_digest_ = terms.digest();
+  next_mesh_ = std::make_shared<const Mesh>(std::move(terms.mesh));
+}
+
+void Directory::on(const Page& page) {
+  told_[page.number].clear();
+  for (const joining::Member& member : page.members) {
+    told_[page.number].push_back(member.relay.id);
+    members_.hear_of(member, context_.now);
+  }
+}
+
+void Directory::on(const joining::Refused& refused) {
+  if (std::exchange(refusal_, refused.why) == refused.why) return;
+  context_.host.log(ControlHost::Severity::kWarning,
+                    fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), refused.why));
+}
+
+std::uint64_t Directory::terms_digest() {
+  if (!terms_digest_) terms_digest_ = Terms::of(*context_.mesh).digest();
+  return *terms_digest_;
+}
+
+bool Directory::has_news() const {
+  return members_.have_changed() && context_.now >= composed_at_ + kDirectoryPeriod;
+}
+
+std::shared_ptr<const Mesh> Directory::with_members(std::shared_ptr<const Mesh> mesh) {
+  if (members_.have_changed()) composed_at_ = context_.now;
+  // A joined relay goes by what it was told, though it may have heard of other threads since.
+  if (!is_joined(context_.self)) terms_digest_.reset();
+  mesh = members_.add_to(std::move(mesh));
+  if (!mesh->joined().empty()) {
+    had_members_at_ = context_.now;
+    context_.custody.note_joined(true);
+  }
+  return mesh;
+}
+
+/// A joined relay keeps to a near listed one, so that it does not waver between two mesh files. Otherwise any
+/// will do, and another each time, since it may know as little as we do.
+const Relay* Directory::choose_source() {
+  const MeshView& view = *watch_.view();
+  if (is_joined(context_.self)) {
+    const Relay& best = *std::ranges::min_element(view.mesh->listed(), {}, [&](const Relay& relay) {
+      const RelayCondition& condition = view.of(relay);
+      return std::tuple(!condition.up, condition.draining, relay.entry, relay.site != view.me().site,
+                        relay.id != source_, condition.rtt);
+    });
+    if (view.of(best).up) return &best;
+  }
+  const std::vector<Relay>& relays = view.mesh->relays;
+  const std::size_t first = context_.random() % relays.size();
+  for (std::size_t step = 0; step < relays.size(); ++step) {
+    const Relay& relay = relays[(first + step) % relays.size()];
+    if (relay.id != context_.self && view.of(relay).up) return &relay;
+  }
+  return nullptr;
+}
+
+void Directory::poll(const Relay* source) {
+  joining::Poll asking{context_.self};
+  for (std::size_t number = 0; number < joining::kPages; ++number) {
+    for (const RelayId id : told_[number]) asking.pages[number] += Page::digest_of(id);
+  }
+  if (is_joined(context_.self)) {
+    asking.from = context_.as_member();
+    asking.terms = terms_digest();
+  }
+  std::optional<Address> to = source != nullptr ? std::optional(source->trunk_address) : std::nullopt;
+  // The listed relays may have moved, or send with a secret that we have yet to be told.
+  if (is_joined(context_.self) && (source == nullptr || (is_joined(source->id) && asked_ % 2 == 0))) {
+    std::vector<Address> places = join_addresses_;
+    const std::span<const Relay> listed = context_.mesh->listed();
+    places.push_back(listed[context_.random() % listed.size()].trunk_address);
+    to = places[context_.random() % places.size()];
+  }
+  if (to) context_.post(*to, std::move(asking), ++asked_);
+}
+
+void Directory::review_members(const Relay* source) {
+  const MeshView& view = *watch_.view();
+  const Instant now = context_.now;
+  // With no listed relay to introduce them again, joined relays that forgot each other would stay apart. And
+  // our own pause is nobody else's silence.
+  const bool keeps_all = (is_joined(context_.self) && (source == nullptr || is_joined(source->id))) ||
+                         now > polled_at_ + kJoinedForgottenAfter / 2;
+  offered_ = {};
+  if (source == nullptr) told_ = {};
+  for (const Relay& relay : view.mesh->joined()) {
+    if (view.of(relay).up) offered_[Page::number_for(relay.id)] += Page::digest_of(relay.id);
+    const auto is_told = [&] { return std::ranges::count(told_[Page::number_for(relay.id)], relay.id) != 0; };
+    if (keeps_all || view.of(relay).up || is_told()) members_.renew(relay.id, now);
+    had_members_at_ = now;
+  }
+  members_.expire(now);
+  context_.custody.note_joined(now < had_members_at_ + kJoinedRemembered);
+}
+
+void Directory::beat() {
+  if (context_.now < polled_at_ + kDirectoryPeriod) return;
+  if (is_joined(context_.self) || context_.custody.has_had_joined()) {
+    const Relay* const source = choose_source();
+    source_ = source != nullptr ? source->id : kNoRelay;
+    review_members(source);
+    poll(source);
+  }
+  polled_at_ = context_.now;
+}
+
+void Directory::say_farewell() {
+  if (!is_joined(context_.self)) return;
+  for (const Relay& relay : context_.mesh->relays) {
+    if (relay.id != context_.self) context_.post(relay.trunk_address, joining::Farewell{context_.self});
+  }
+}
+
+}  // namespace tw::control

@@ -1,0 +1,70 @@
+// Keeps track of the joined relays, and has a joined relay follow the listed ones' mesh file.
+//
+// It is all soft state. A joined relay introduces itself to whoever does not answer its probes. Each relay
+// polls one other for the joined relays that answer that one, and forgets those of which there has long been
+// no word. One that was forgotten comes back as any other joins. In a mesh that has had none, nothing is
+// sent.
+#pragma once
+
+#include "control/joining/members.h"
+#include "control/peers/watch.h"
+
+namespace tw::control {
+
+class Directory {
+ public:
+  Directory(Context& context, const Watch& watch);
+
+  void receive(ByteView datagram, const Address& from);
+  void beat();
+  /// Where to ask while no listed relay answers, since they may all have moved.
+  void set_join_addresses(std::vector<Address> addresses) { join_addresses_ = std::move(addresses); }
+  void say_farewell();
+
+  /// The context's mesh should be passed through with_members() again.
+  [[nodiscard]] bool has_news() const;
+  [[nodiscard]] std::shared_ptr<const Mesh> with_members(std::shared_ptr<const Mesh> mesh);
+  /// A new mesh file of the listed relay that we follow, or null.
+  [[nodiscard]] std::shared_ptr<const Mesh> take_mesh() { return std::exchange(next_mesh_, nullptr); }
+  /// Why such a file has no place for us. Empty if it has.
+  [[nodiscard]] const std::string& dismissal() const { return dismissal_; }
+
+ private:
+  void on(const joining::Envelope& asked, const joining::Application& application);
+  void on(const joining::Envelope& asked, const joining::Poll& poll);
+  void on(joining::Terms terms);
+  void on(const joining::Page& page);
+  void on(const joining::Refused& refused);
+  void answer(const joining::Envelope& asked, const Address& to, joining::Message message);
+  /// Whether it answers a poll of ours, and no later one has been answered.
+  bool takes_answer_to(Question question);
+  [[nodiscard]] const Relay* choose_source();
+  void poll(const Relay* source);
+  void review_members(const Relay* source);
+  [[nodiscard]] std::uint64_t terms_digest();
+
+  Context& context_;
+  const Watch& watch_;
+  joining::EnvelopeReader reader_;
+  joining::Members members_;
+  Instant had_members_at_;
+  Instant composed_at_ = kLongAgo;
+  std::optional<std::uint64_t> terms_digest_;  ///< Of the context's mesh.
+
+  joining::PageDigests offered_{};  ///< Of the members that answer us.
+  std::uint32_t answers_ = 0;
+  TokenBucket answer_budget_;
+  TokenBucket bounce_budget_;
+
+  std::vector<Address> join_addresses_;
+  RelayId source_{};
+  Instant polled_at_ = kLongAgo;
+  Question asked_;
+  Question answered_ = asked_ + 1;
+  std::array<std::vector<RelayId>, joining::kPages> told_;  ///< The members that answer our source.
+  std::shared_ptr<const Mesh> next_mesh_;
+  std::string refusal_;  ///< The last that was logged.
+  std::string dismissal_;
+};
+
+}  // namespace tw::control

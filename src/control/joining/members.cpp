@@ -1,0 +1,57 @@
+#include "control/joining/members.h"
+
+#include <fmt/format.h>
+
+namespace tw::joining {
+
+std::string unique_name(std::string_view stem, RelayId id) {
+  return fmt::format("{}-{:08x}", stem, static_cast<std::uint32_t>(id));
+}
+
+void Members::hear_of(const Member& member, Instant now) {
+  if (!is_full() && !known_.contains(member.relay.id)) {
+    known_.emplace(member.relay.id, Known{member, now});
+    changed_ = true;
+  }
+  renew(member.relay.id, now);
+}
+
+void Members::renew(RelayId id, Instant now) {
+  if (const auto found = known_.find(id); found != known_.end()) found->second.heard_at = now;
+}
+
+void Members::note_farewell(RelayId id) {
+  if (const auto found = known_.find(id); found != known_.end())
+    changed_ |= !std::exchange(found->second.left, true);
+}
+
+void Members::expire(Instant now) {
+  std::erase_if(known_, [&](const auto& entry) {
+    const bool due = now >= entry.second.heard_at + kJoinedForgottenAfter;
+    changed_ |= due && !entry.second.left;
+    return due;
+  });
+}
+
+std::shared_ptr<const Mesh> Members::add_to(std::shared_ptr<const Mesh> mesh) {
+  changed_ = false;
+  if (known_.empty() && mesh->joined().empty()) return mesh;
+  // A name stays with a listed relay, and otherwise goes to the newest run that asks for it.
+  std::map<std::string_view, std::pair<Instant, RelayId>> owners;
+  for (const Relay& relay : mesh->listed()) owners.emplace(relay.name, std::pair(kNever, relay.id));
+  for (const auto& [id, known] : known_) {
+    if (known.left) continue;
+    auto& owner = owners.try_emplace(known.member.relay.name, kLongAgo, kNoRelay).first->second;
+    owner = std::max(owner, {known.first_heard_at, id});
+  }
+
+  Mesh whole = Terms::of(*mesh).mesh;
+  for (const auto& [id, known] : known_) {
+    if (known.left || known.member.objection_in(*mesh)) continue;
+    Relay& relay = whole.relays.emplace_back(known.member.relay_in(*mesh));
+    if (owners.at(relay.name).second != id) relay.name = unique_name(relay.name, id);
+  }
+  return std::make_shared<const Mesh>(std::move(whole));
+}
+
+}  // namespace tw::joining

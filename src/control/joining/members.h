@@ -1,0 +1,42 @@
+// The joined relays that one relay knows of.
+#pragma once
+
+#include <map>
+
+#include "control/joining/messages.h"
+
+namespace tw::joining {
+
+/// `stem`, and a part of the id.
+std::string unique_name(std::string_view stem, RelayId id);
+
+class Members {
+ public:
+  static constexpr std::size_t kMax = 4096;
+
+  /// There is word that it runs.
+  void hear_of(const Member& member, Instant now);
+  void renew(RelayId id, Instant now);
+  void note_farewell(RelayId id);
+  /// Forgets those of which there has been no word for kJoinedForgottenAfter.
+  void expire(Instant now);
+
+  [[nodiscard]] bool is_full() const { return known_.size() >= kMax; }
+  /// Since the last add_to().
+  [[nodiscard]] bool have_changed() const { return changed_; }
+  /// The mesh with these as its joined relays.
+  [[nodiscard]] std::shared_ptr<const Mesh> add_to(std::shared_ptr<const Mesh> mesh);
+
+ private:
+  struct Known {
+    Member member;
+    Instant first_heard_at;
+    Instant heard_at = first_heard_at;
+    bool left = false;  ///< It is remembered only so that stale word of it is ignored.
+  };
+
+  std::map<RelayId, Known> known_;
+  bool changed_ = false;
+};
+
+}  // namespace tw::joining

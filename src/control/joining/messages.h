@@ -1,0 +1,108 @@
+// What is said about joining, outside the trunks. Any message may be lost, late, repeated or replayed.
+#pragma once
+
+#include <variant>
+
+#include "mesh/mesh.h"
+
+namespace tw::joining {
+
+/// A joined relay. None of this changes while it runs.
+struct Member {
+  Relay relay;
+  std::string site;  ///< In place of `relay.site`, which depends on the mesh file.
+
+  /// Why the listed relays of this mesh cannot have it, if they cannot.
+  [[nodiscard]] std::optional<std::string> objection_in(const Mesh& mesh) const;
+  /// There must be no objection.
+  [[nodiscard]] Relay relay_in(const Mesh& mesh) const;
+
+  void fields(auto& io) {
+    io(relay, site);
+    io.require(is_joined(relay.id));
+  }
+};
+
+/// A random one, whose number is among those that mesh files seldom use.
+RelayId draw_id(Random& random);
+
+/// Joined relays are dealt to so many pages by their ids, so that a change is one datagram's worth of news.
+inline constexpr std::size_t kPages = 64;
+using PageDigests = std::array<std::uint32_t, kPages>;
+
+/// To a listed relay, before a start. The answer is Terms, a Refused or a NumberTaken.
+struct Application {
+  Member member;
+
+  void fields(auto& io) { io(member); }
+};
+
+struct Introduction {
+  Member member;
+
+  void fields(auto& io) { io(member); }
+};
+
+/// It has drained, and exits.
+struct Farewell {
+  RelayId relay{};
+
+  void fields(auto& io) { io(relay); }
+};
+
+/// Asks for the Terms and each Page that differ from what the sender has.
+struct Poll {
+  std::variant<RelayId, Member> from;  ///< A listed relay gets no Terms.
+  std::uint64_t terms = 0;
+  PageDigests pages{};
+
+  void fields(auto& io) { io(from, Fixed<8>(terms), pages); }
+};
+
+/// What a listed relay's mesh file says, without any joined relays.
+struct Terms {
+  Mesh mesh;
+
+  static Terms of(const Mesh& whole);
+  [[nodiscard]] std::uint64_t digest() const;
+
+  void fields(auto& io) {
+    io(mesh.secret, mesh.other_secret, mesh.seats, mesh.sites, mesh.relays, mesh.retention_s,
+       mesh.expired_through_s, mesh.games, mesh.api_settings);
+    RelayId last = kNoRelay;
+    for (const Relay& relay : mesh.relays)
+      io.require(std::exchange(last, relay.id) < relay.id && !is_joined(relay.id) &&
+                 relay.site < mesh.sites.size());
+    io.require(!std::ranges::all_of(mesh.relays, &Relay::entry));
+  }
+};
+
+/// Only those that answer the sender's own probes, so that hearsay keeps no dead relay in the mesh.
+struct Page {
+  std::uint8_t number = 0;
+  std::vector<Member> members{};
+
+  static std::uint8_t number_for(RelayId id) { return static_cast<std::uint64_t>(id) % kPages; }
+  /// A page's digest is the sum of these.
+  static std::uint32_t digest_of(RelayId id);
+
+  void fields(auto& io) {
+    io(number, members);
+    io.require(number < kPages);
+  }
+};
+
+struct Refused {
+  std::string why;
+
+  void fields(auto& io) { io(why); }
+};
+
+/// Another relay has the same number. Apply again with another id.
+struct NumberTaken {
+  void fields(auto& /*io*/) {}
+};
+
+using Message = std::variant<Application, Introduction, Farewell, Poll, Terms, Page, Refused, NumberTaken>;
+
+}  // namespace tw::joining

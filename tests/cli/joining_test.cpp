@@ -1,0 +1,122 @@
+// `tidewater relay --join`.
+#include "tests/cli/program.h"
+
+namespace tw::cli {
+namespace {
+
+class Joining : public Program {
+ protected:
+  std::vector<std::string> words_to_join(const std::string& site, const Secret& secret) {
+    const fs::path secret_file = folder_ / to_hex(derive(secret, "name"));
+    if (!fs::exists(secret_file)) std::ofstream(secret_file) << to_hex(secret);
+    return {"relay",     "--join",    file_.relays[0].address.to_string(),
+            "--site",    site,        "--secret-file",
+            secret_file, "--address", fmt::format("127.0.0.1:{}", ports_.udp(2))};
+  }
+
+  /// It is named after its site.
+  void join(const std::string& site, const std::vector<std::string>& more = {}) {
+    apis_[site] = fmt::format("127.0.0.1:{}", ports_.tcp());
+    std::vector<std::string> words = words_to_join(site, file_.secret);
+    words.insert(words.begin(), TIDEWATER_PROGRAM);
+    words.insert(words.end(), {"--name", site, "--api", apis_[site]});
+    words.insert(words.end(), more.begin(), more.end());
+    relays_.try_emplace(site, words, folder_ / site);
+    ASSERT_TRUE(eventually([&] { return joined(site).status().body["ready"] == true && is_up(site); }));
+  }
+
+  api::Client joined(const std::string& name) {
+    return api::Client({.url = "http://" + apis_.at(name), .token = file_.token});
+  }
+
+  bool is_up(const std::string& name) {
+    return std::ranges::any_of(client("paris-1").status().body["peers"],
+                               [&](const Json& peer) { return peer["relay"] == name && peer["up"] == true; });
+  }
+
+  std::string stop(const std::string& name) {
+    relays_.at(name).signal(SIGTERM);
+    EXPECT_TRUE(eventually([&] { return relays_.at(name).ending().has_value(); }));
+    return relays_.at(name).ending().value_or("hung");
+  }
+
+  std::map<std::string, std::string> apis_;
+};
+
+TEST_F(Joining, IsRefusedWithTheCause) {
+  start_relays();
+  const auto refusal = [&](const std::vector<std::string>& words) {
+    const Outcome outcome = run(words, false);
+    EXPECT_EQ(outcome.ending, kFailure);
+    return outcome.output;
+  };
+  EXPECT_THAT(refusal(words_to_join("paris", fresh_secret())),
+              HasSubstr("the secret is not that of its mesh"));
+  EXPECT_THAT(refusal(words_to_join("oslo", file_.secret)),
+              HasSubstr("no site \"oslo\"; its sites are paris, london"));
+  std::vector<std::string> words = words_to_join("paris", file_.secret);
+  words.end()[-2] = "--trunk-address";
+  EXPECT_THAT(refusal(words), HasSubstr("lists no entry relay"));
+  words.insert(words.end(), {"--threads", "65"});
+  EXPECT_THAT(refusal(words), HasSubstr("--threads must be an integer from 1 to 64"));
+}
+
+TEST_F(Joining, ARelayLeadsAMatchAndLeavesItWithTicketsThatStillWork) {
+  start_relays();
+  join("paris");
+  api::Answer created;
+  ASSERT_TRUE(eventually([&] {
+    created = joined("paris").create(lobby_near("paris"));
+    return created.ok() && created.body["seats"][0]["relay"] == "paris";
+  }));
+  EXPECT_TRUE(can_join(created));
+  EXPECT_EQ(stop("paris"), kSuccess);
+  EXPECT_TRUE(eventually([&] { return client("london-1").status().body["peers"].size() == 3; }));
+  EXPECT_TRUE(can_join(created));
+  EXPECT_EQ(finish(created.body["match"]).at("diverged"), false);
+}
+
+TEST_F(Joining, ATicketOutlastsItsEntryRelay) {
+  start_relays();
+  join("london", {"--entry"});
+  Json lobby = lobby_near("paris");
+  lobby["players"][0]["entries"] = {"london"};
+  api::Answer created;
+  ASSERT_TRUE(eventually([&] { return (created = client("paris-1").create(lobby)).ok(); }));
+  EXPECT_TRUE(can_join(created));
+  relays_.at("london").signal(SIGKILL);
+  EXPECT_TRUE(can_join(created));
+}
+
+TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {
+  start_relays();
+  join("paris");
+  const auto follows = [&] {
+    return eventually([&] {
+      Json own = joined("paris").status().body;
+      const Json listed = client("paris-1").status().body;
+      return own["mesh_file"] == listed.at("mesh_file") && own["games"] == listed.at("games");
+    });
+  };
+  const std::string old_token = std::exchange(file_.token, to_hex(fresh_secret()));
+  file_.games = {{folder_ / "game.so"}};
+  fs::copy_file(fs::path(TIDEWATER_PROGRAM).parent_path().parent_path() / "lib/skyline_brawl.so",
+                file_.games[0].path);
+  std::ofstream(file_.games[0].path, std::ios::app) << '\0';
+  file_.other_secret = fresh_secret();
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  for (const RelayEntry& relay : file_.relays) reload_with_new_token(relay.name);
+  ASSERT_TRUE(follows());
+  EXPECT_FALSE(api::Client({.url = "http://" + apis_["paris"], .token = old_token}).status().ok());
+
+  std::swap(file_.secret, *file_.other_secret);
+  reload_all();
+  ASSERT_TRUE(follows());
+  file_.other_secret.reset();
+  reload_all();
+  ASSERT_TRUE(follows());
+  EXPECT_TRUE(can_join(joined("paris").create(lobby_near("london"))));
+}
+
+}  // namespace
+}  // namespace tw::cli

@@ -1,0 +1,153 @@
+// Relays that are in no mesh file.
+#include "control/joining/applicant.h"
+#include "control/results/home.h"
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+Plan elastic(std::size_t joined) {
+  Plan plan = europe(4);
+  for (MockMesh::SitePlan& site : plan) site.joined = joined;
+  return plan;
+}
+
+bool knows(World& world, RelayId viewer, RelayId other) {
+  return world.machine(viewer).plane->view()->mesh->find(other) != nullptr;
+}
+
+bool all_see_each_other(World& world) {
+  return std::ranges::all_of(world.mesh().relays, [&](const Relay& viewer) {
+    return std::ranges::all_of(world.mesh().relays, [&](const Relay& other) {
+      return knows(world, viewer.id, other.id) && world.sees_up(viewer.id, other.id);
+    });
+  });
+}
+
+reply::Created create_on_joined(World& world) {
+  for (;;) {
+    reply::Created created = world.create("london");
+    if (std::ranges::all_of(created.seats, is_joined, &reply::Seat::id)) return created;
+  }
+}
+
+TEST(JoinedRelays, FindEachOtherThoughDatagramsAreLostAndStoreNothing) {
+  World world(elastic(0));
+  const MatchId before = world.play();
+  world.loss = 0.05;
+  world.rewrite_mesh(elastic(5));
+  EXPECT_TRUE(world.run_until([&] { return all_see_each_other(world); }, 3s));
+  const MatchId after = create_on_joined(world).match;
+  world.ask(world.any(), request::End{after});
+  ASSERT_TRUE(world.is_saved_within(after, 3s));
+  world.run_for(20s);
+  for (const Relay& relay : world.mesh().joined()) {
+    EXPECT_THAT(world.machine(relay.id).disk.copies(), testing::IsEmpty());
+    for (const MatchId& match : {before, after})
+      EXPECT_TRUE(is<reply::Saved>(world.ask(relay.id, request::ReadResult{match})));
+  }
+}
+
+TEST(JoinedRelays, ThatVanishHoldUpNoRepairAndAreForgottenForGood) {
+  World world(elastic(2));
+  for (const std::string_view city : {"london", "paris"}) world.kill(world.relay_at(city, 1));
+  const RelayId listed = world.relay_at("amsterdam");
+  world.restart(listed, {});
+  world.run_for(3s);
+  EXPECT_TRUE(world.status(listed).caught_up);
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(listed, request::ReadResult{numbered_match(1)})));
+  EXPECT_TRUE(knows(world, world.any(), world.relay_at("paris", 1)));
+
+  world.run_for(kJoinedForgottenAfter);
+  const auto is_remembered = [&] {
+    return std::ranges::any_of(world.mesh().relays, [&](const Relay& relay) {
+      return world.machine(relay.id).plane && knows(world, relay.id, world.relay_at("paris", 1));
+    });
+  };
+  EXPECT_FALSE(world.run_until(is_remembered, 5s));
+}
+
+TEST(JoinedRelays, ThatAreForgottenProveNoLossAndComeBack) {
+  World world(elastic(2));
+  const reply::Created created = create_on_joined(world);
+  for (const reply::Seat& seat : created.seats) {
+    for (const Relay& other : world.mesh().relays) {
+      if (std::ranges::count(created.seats, other.id, &reply::Seat::id) != 0) continue;
+      world.machine(seat.id).out_of_reach.insert(other.id);
+      world.machine(other.id).out_of_reach.insert(seat.id);
+    }
+  }
+  const auto read = [&] { return world.ask(world.any(), request::ReadResult{created.match}); };
+  world.run_for(kJoinedForgottenAfter + 5s);
+  ASSERT_FALSE(knows(world, world.any(), created.seats[0].id));
+  EXPECT_TRUE(is<reply::Unavailable>(read()));
+  EXPECT_THAT(std::get<reply::Endings>(world.ask(world.any(), request::Endings{})).endings,
+              testing::Contains(testing::Field(&MatchEnding::match, created.match)));
+
+  // Now nobody on this side remembers a joined relay, or where the match was.
+  for (const Relay& relay : world.mesh().relays) {
+    if (std::ranges::count(created.seats, relay.id, &reply::Seat::id) == 0) world.kill(relay.id);
+  }
+  for (const Relay& relay : world.mesh().listed()) world.start(relay.id);
+  world.run_for(2 * control::kLostAfter);
+  EXPECT_TRUE(is<reply::Unavailable>(read()));
+
+  for (const Relay& relay : world.mesh().relays) world.machine(relay.id).out_of_reach.clear();
+  world.run_for(2s);
+  EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{created.match})));
+}
+
+TEST(JoinedRelays, FollowAMeshFileThatReplacesTheRelayTheyJoinedBy) {
+  World world(elastic(1));
+  const RelayId joined = world.relay_at("london", 1);
+  Plan plan = elastic(1);
+  plan.push_back({"milan"});
+  world.kill(world.relay_at("london"));
+  world.rewrite_mesh(plan);
+  for (const std::string_view city : {"amsterdam", "paris", "frankfurt"}) world.reload(world.relay_at(city));
+  world.run_for(3s);
+  ASSERT_TRUE(knows(world, joined, world.relay_at("milan")));
+  EXPECT_TRUE(world.sees_up(joined, world.relay_at("milan")));
+}
+
+TEST(JoinedRelays, StopWhenTheirSiteLeavesTheMeshFile) {
+  World world(elastic(1));
+  Plan plan = elastic(1);
+  plan.pop_back();
+  world.kill(world.relay_at("frankfurt"));
+  world.rewrite_mesh(plan);
+  for (const Relay& relay : world.mesh().listed()) world.reload(relay.id);
+  world.run_for(2s);
+  EXPECT_THAT(world.status(world.relay_at("frankfurt", 1)).dismissal,
+              testing::HasSubstr("no site \"frankfurt\""));
+  EXPECT_FALSE(world.status(world.relay_at("paris", 1)).drained);
+}
+
+struct Posted : Outlet {
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    return datagrams.emplace_back(size);
+  }
+  std::vector<Bytes> datagrams;
+};
+
+TEST(Applicant, NamesAnotherReleaseAndTakesNoAnswerToAnothersQuestion) {
+  const Address listed = Address::from_v4({10, 0, 0, 1}, 1);
+  joining::Applicant applicant({{}, "london"}, {}, derive({}, "one"));
+  joining::Applicant other({{}, "london"}, {}, derive({}, "other"));
+  Posted posted;
+  applicant.ask(listed, posted);
+  other.ask(listed, posted);
+  Bytes foreign = posted.datagrams[0];
+  ++foreign[1];
+  bounce(std::get<joining::Unopened>(joining::EnvelopeReader().read(foreign, {})), {}, posted);
+  Bytes& bounced = posted.datagrams.back();
+  EXPECT_LT(bounced.size(), foreign.size());
+  ++bounced[1];
+  applicant.receive(bounced);
+  other.receive(bounced);
+  EXPECT_THAT(applicant.refusal_by(listed), testing::Optional(testing::HasSubstr("another release")));
+  EXPECT_EQ(other.refusal_by(listed), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tw::test

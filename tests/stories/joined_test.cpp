@@ -1,0 +1,100 @@
+// Matches on relays that are in no mesh file, and never come back.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+Layout three_sites_with_joined() {
+  Layout layout = region();
+  layout.sites.resize(3);
+  for (Layout::Site& site : layout.sites) site.joined = 2;
+  return layout;
+}
+
+/// Starts each site's first or second.
+void start_joined(Story& story, std::size_t which) {
+  for (std::size_t node = 3 + which; node < story.machines.size(); node += 2) story.machines[node]->start();
+  story.run_for(1s);
+}
+
+Fixture& play_on_joined(Story& story) {
+  MatchPlan plan = wired(2);
+  plan.record = true;
+  start_joined(story, 0);
+  Fixture& match = story.play(plan);
+  for (Node listed = 0; listed < 3; ++listed) {
+    story.machines[listed]->drain();
+    EXPECT_TRUE(story.run_until([&] { return !story.machines[listed]->is_running(); }, 5s));
+    story.machines[listed]->start();
+    story.run_for(500ms);
+  }
+  EXPECT_THAT(match.roll().newest().seats, testing::Each(testing::Truly(is_joined)));
+  return match;
+}
+
+TEST(JoinedSeats, AllLeaveAtOnceForRelaysThatHaveJustCome) {
+  Story story(three_sites_with_joined());
+  Fixture& match = play_on_joined(story);
+  start_joined(story, 1);
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  for (const RelayId seat : seats) story.machines[node_of(seat)]->drain();
+  story.run_for(3s);
+  for (const RelayId seat : seats) EXPECT_FALSE(story.machines[node_of(seat)]->is_running());
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(JoinedSeats, FailOverAndKeepTheResultWhileEveryListedRelayIsDown) {
+  Story story(three_sites_with_joined());
+  Fixture& match = play_on_joined(story);
+  start_joined(story, 1);
+  for (Node listed = 0; listed < 3; ++listed) fault::crash(story, listed, kForGood);
+  for (int deaths = 0; deaths < 2; ++deaths) {
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(1s);
+    story.expect_smooth_play(*match.players[0]);
+    story.run_for(1s);
+  }
+  for (const auto& player : match.players) player->leave();
+  ASSERT_TRUE(story.run_until([&] { return match.roll().newest().ending; }, 70s));
+
+  // One seat is enough, and its relay does not leave with it.
+  story.run_for(1s);
+  Machine& last = *story.machines[node_of(match.roll().newest().seats.back())];
+  for (const auto& machine : story.machines) machine.get() == &last ? machine->drain() : machine->crash();
+  story.run_for(2 * kJoinedForgottenAfter);
+  EXPECT_TRUE(last.is_running());
+  EXPECT_EQ(story.sites_that_stored(match.id()), 0);
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return match.result() && !last.is_running(); }, 10s));
+}
+
+TEST(JoinedSeats, ThatVanishHoldUpADrainOnlyUntilTheyAreForgotten) {
+  Story story(three_sites_with_joined());
+  const std::vector<RelayId> seats = play_on_joined(story).roll().newest().seats;
+  start_joined(story, 1);
+  for (const RelayId fellow : {seats[0], seats[1]}) fault::crash(story, node_of(fellow), kForGood);
+  Machine& last = *story.machines[node_of(seats[2])];
+  last.drain();
+  // Others go on vanishing.
+  for (const int bystander : {4, 6}) {
+    story.run_for(kJoinedForgottenAfter / 2 - 1s);
+    story.machines[bystander]->crash();
+  }
+  EXPECT_TRUE(last.is_running());
+  EXPECT_TRUE(story.run_until([&] { return !last.is_running(); }, 15s));
+}
+
+TEST(JoinedSeats, ThatAreOnlyCutOffFindTheDrainingOneWaiting) {
+  Story story(three_sites_with_joined());
+  Fixture& match = play_on_joined(story);
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  fault::crash(story, node_of(seats[0]), kForGood);
+  fault::isolate(story, node_of(seats[1]), 40s);
+  story.machines[node_of(seats[2])]->drain();
+  story.run_for(46s);
+  story.expect_smooth_play(*match.players[0]);
+}
+
+}  // namespace
+}  // namespace tw::sim
