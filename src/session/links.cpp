@@ -132,6 +132,8 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
   if (first.empty() && (second.empty() || is_frame(second))) return keep_pacing(link, second, not_after);
   if (!paced_.empty() && is_frame(first)) paced_.erase(link.handle);
   const std::size_t bytes = DownHeader::datagram_bytes(first.size() + second.size());
+  const auto paced = paced_.find(link.handle);
+  if (paced != paced_.end()) paced->second.yield_to(bytes);
   std::size_t bytes_max = link.datagram_bytes_max;
   // A client learns that its path is narrow only from frames, and after the end there are none. These
   // messages are repeated until it has them, so they take each size in turn.
@@ -143,7 +145,6 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
   }
   const ByteView message = encode_into(whole_, Rest{first}, Rest{second});
   const std::size_t piece_bytes = piece_bytes_for(bytes_max);
-  const auto paced = paced_.find(link.handle);
   if (paced != paced_.end() && paced->second.is_displaced_by(link.split_messages)) ++link.split_messages;
   const Link::Split split = split_for(link, message, piece_bytes);
   // A small buffer drops the end of a burst, so each repeat starts five thirteenths further on.

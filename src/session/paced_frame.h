@@ -42,10 +42,17 @@ class PacedFrame {
   }
   [[nodiscard]] bool is_done() const { return sent_ == kRoundsMax * pieces_.size(); }
 
+  /// The link has sent something else. That counts twice, since the first rounds are too fast for a thin line,
+  /// and events do not get through a buffer that is always full.
+  void yield_to(std::size_t bytes) { yielded_bytes_ += 2 * bytes; }
+
   /// Null unless a piece should leave now. Those that fall due outside the lease are left out.
   const Piece* take_due(Instant now) {
     if (now < next_at_) return nullptr;
     const Duration gap = round_time(message_.size(), sent_ / pieces_.size()) / std::ssize(pieces_);
+    const auto yielded = static_cast<std::int64_t>(std::min(yielded_bytes_, kGapsYieldedMax * piece_bytes_));
+    if (now < next_at_ + gap * yielded / static_cast<std::int64_t>(piece_bytes_)) return nullptr;
+    yielded_bytes_ = 0;
     next_at_ = std::max(next_at_, now - gap / 4) + gap;
     const Piece& piece = pieces_[sent_++ % pieces_.size()];
     return now < lease_end ? &piece : nullptr;
@@ -54,10 +61,13 @@ class PacedFrame {
   Instant lease_end = kLongAgo;  ///< Of the frame's authority.
 
  private:
+  static constexpr std::size_t kGapsYieldedMax = 3;
+
   Bytes message_;
   std::size_t piece_bytes_;
   std::vector<Piece> pieces_;
   std::size_t sent_ = 0;
+  std::size_t yielded_bytes_ = 0;  ///< Since the last piece.
   Instant next_at_ = kLongAgo;
 };
 

@@ -77,6 +77,17 @@ TEST(ManyEvents, AllComeOnALineThatBuffersLessThanOneFrame) {
   KNOWN_BUG("F177") EXPECT_EQ(match.players[0]->experience().gaps, 0U);
 }
 
+TEST(ManyEvents, AllComeBesideFramesThatArePaced) {
+  const QuirkyGame game({.events_per_tick = 5, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  layout.rules.ballast_bytes = 6000;
+  Story story(layout);
+  Fixture& match = story.play(one_player_on({.delay = 25ms, .loss_pct = 3, .down_kbit_s = 600}));
+  story.run_for(30s);
+  EXPECT_GT(match.players[0]->experience().game_events, 0U);
+  EXPECT_EQ(match.players[0]->experience().gaps, 0U);
+}
+
 TEST(ManyEvents, StopNoFramesOnALineThatCannotBufferOneBatch) {
   const QuirkyGame game({.events_per_tick = 1, .event_bytes = TW_EVENT_BYTES_MAX});
   Story story;
