@@ -6,8 +6,8 @@ The finder's script then gave all 15 of its thin lines the final state.
 - Counting every piece of a large message. A large outcome comes in pieces too, from any relay and for as long as the client asks. In a sweep of 216 stories, 63 clients then closed as `UNREACHABLE` after two minutes, and only 4 more got the final state.
 - For what is left, repeating the final frame at 80 kB a second and on one path, as [K28](K28-large-for-the-path.md) does for others. Of the 216, 93 got it either way.
 
-**Left.** A repeat starts at one of 13 places, and a round has 12. Where only one or two datagrams of each get through, the 16 or more pieces of a view do not add up, during the match or after it. The cure is K28's: to pace the pieces.
+**Left** until [pieces were paced](F228-two-datagram-view-never-arrives.md): a repeat started at one of 13 places, so where only one or two datagrams of each got through, 16 or more pieces never added up.
 
 **Cost.** More of those players now wait for as long as the authority tries, which is 30 s.
 
-**Tests.** `ThinEnd.AClientWaitsWhileThePiecesOfTheFinalStateArrive`, which failed before. `ThinEnd.TheFinalStateComesOverALineThatBuffersOneDatagram` is expected to fail, but must close as `SAVED`.
+**Tests.** `ThinEnd.AClientWaitsWhileThePiecesOfTheFinalStateArrive`, which failed before.

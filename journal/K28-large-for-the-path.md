@@ -34,6 +34,6 @@ repeats did not tell the two apart. Keeping to the path alone ended the 20 s wai
 
 **Cost.** Such a line (400 kbit/s, 256 kB of buffer, 10% loss, changes of 16 kB) still reports 30% at times, and its mean wait is 8.8 s. A player in that state whose path dies one way stays on it for up to a round of repeats.
 
-**Left.** The cure is to pace a frame's pieces, and to have them acknowledged one by one. The final state now comes through such loss, by the fix for [F174](F174-final-view-outwaited.md).
+**Left.** Pieces are [now paced](F228-two-datagram-view-never-arrives.md). Loss needs them acknowledged one by one. The final state now comes through such loss, by the fix for [F174](F174-final-view-outwaited.md).
 
-**Tests.** `LargeViews.KeepComingThoughEveryChange...` is no longer expected to fail. `LargeViews.KeepComingThoughTheLineBuffersAFifthOfOne` gets its frames, and is expected to fail the second.
+**Tests.** `LargeViews.KeepComingThoughEveryChange...` is no longer expected to fail. `LargeViews.KeepComingThoughTheLineBuffersAFifthOfOne` needed the pacing.

@@ -42,8 +42,8 @@ class PacedFrame {
   }
   [[nodiscard]] bool is_done() const { return sent_ == kRoundsMax * pieces_.size(); }
 
-  /// The link has sent something else. That counts twice, since the first rounds are too fast for a thin line,
-  /// and events do not get through a buffer that is always full.
+  /// The link has sent something else. That counts twice, since the first rounds are too fast for a thin
+  /// line, and events do not get through a buffer that is always full.
   void yield_to(std::size_t bytes) { yielded_bytes_ += 2 * bytes; }
 
   /// Null unless a piece should leave now. Those that fall due outside the lease are left out.
