@@ -35,18 +35,23 @@ install_web_tools() {
   [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund --ignore-scripts
 }
 
-# Puts Emscripten on PATH, after installing it if there is none.
-use_emscripten() {
-  local folder=$PWD/build-web/emscripten
-  ! command -v emcc >/dev/null || return 0
-  if [[ ! -x $folder/bin/emcc ]]; then
+# use_conda_program PROGRAM PACKAGE FOLDER [PLACE_IN_FOLDER] puts a program on PATH. If the machine has none, it is
+# installed from conda-forge.
+use_conda_program() {
+  local place=$3/${4:-bin}
+  ! command -v "$1" >/dev/null || return 0
+  if [[ ! -x $place/$1 ]]; then
     if ! command -v micromamba >/dev/null; then
-      echo "The client for browsers needs Emscripten 4 on PATH, or micromamba to install it with." >&2
+      echo "This needs $1 ($2) on PATH, or micromamba to install it with." >&2
       return 1
     fi
-    micromamba create --yes --quiet --prefix "$folder" --channel conda-forge emscripten=4.0.9
+    micromamba create --yes --quiet --prefix "$3" --channel conda-forge "$2"
   fi
-  PATH=$PATH:$folder/bin # Last, since it has a native compiler too.
+  PATH=$PATH:$place # Last, since a package may bring a compiler of its own.
+}
+
+use_emscripten() {
+  use_conda_program emcc emscripten=4.0.9 "$PWD/build-web/emscripten"
 }
 
 # How many compilers to run at once: $JOBS, or one a core as far as there is 1 GiB free for each.

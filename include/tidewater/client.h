@@ -1,7 +1,7 @@
 /* The Tidewater client: one player's side of a match.
  *
- * It has no thread, no callback into the game and no clock. The game drives it from its own loop, at
- * any frame rate:
+ * It runs on no thread of its own, and has no callback into the game and no clock. The game drives it from
+ * its own loop, at any frame rate:
  *
  *   tw_client_options options = {.ticket = ticket_from_your_backend};
  *   tw_error error;
@@ -78,7 +78,7 @@ typedef struct tw_transport {
   uint32_t (*receive)(void* context, uint8_t* buffer, int64_t* waited_ns);
 } tw_transport;
 
-/* Makes the standard transport: a dual-stack UDP socket for each named device ("wlan0"), or with a count
+/* Makes a transport of UDP alone: a dual-stack UDP socket for each named device ("wlan0"), or with a count
  * of 0, one that goes wherever the system routes it. Returns 0 on failure. */
 TW_EXPORT int tw_udp_open(const char* const* devices, uint32_t device_count, tw_transport* transport,
                           tw_error* error);
@@ -95,7 +95,8 @@ typedef enum tw_multipath {
 /* Zero is the right value for all but the ticket. */
 typedef struct tw_client_options {
   const char* ticket; /* The text that the backend got for this player. */
-  /* NULL for the standard one. Its context must outlive the client, and serve no other. */
+  /* NULL for the standard one: UDP, or WebSocket while that is blocked. Only to look up a gateway's name
+   * does it start a thread. The context of any other must outlive the client, and serve no other. */
   const tw_transport* transport;
   /* For simulations only: TW_SEED_BYTES that replace the system's randomness. Never use one twice. */
   const uint8_t* seed;
@@ -302,7 +303,7 @@ typedef struct tw_closed {
 } tw_closed;
 
 typedef enum tw_event_kind {
-  TW_EVENT_JOINED, /* Once, first, unless the client closes without ever joining. */
+  TW_EVENT_JOINED, /* Once, before all of the match, unless the client never joins. */
   TW_EVENT_FRAME,
   TW_EVENT_CONFIRMED,
   TW_EVENT_VERDICT, /* One for each input, in seq order, after a frame, or the result, that reflects it. */
@@ -310,7 +311,9 @@ typedef enum tw_event_kind {
   TW_EVENT_GAP,
   TW_EVENT_LEAD,
   TW_EVENT_CLOSED, /* Once, last. What became of inputs and commands that are still open is unknown. */
-  TW_EVENT_COMMAND
+  TW_EVENT_COMMAND,
+  /* For some seconds the standard transport has reached neither a relay nor a gateway. It goes on trying. */
+  TW_EVENT_NO_WAY_IN
 } tw_event_kind;
 
 typedef struct tw_event {
@@ -326,6 +329,7 @@ typedef struct tw_event {
     tw_lead lead;
     tw_closed closed;
     tw_command_verdict command;
+    const char* no_way_in; /* Why, in words. */
   };
 } tw_event;
 
@@ -409,7 +413,8 @@ typedef struct tw_site_rtt {
 TW_EXPORT tw_ping* tw_ping_open(const tw_client_options* options, tw_error* error);
 TW_EXPORT void tw_ping_close(tw_ping* ping);
 
-/* Call it once a frame until it returns 0, which takes at most two seconds. */
+/* Call it once a frame until it returns 0, which takes at most two seconds. If no site has answered by then
+ * and the mesh has gateways, it takes a few more to try those. */
 TW_EXPORT int tw_ping_update(tw_ping* ping, int64_t now_ns);
 TW_EXPORT void tw_ping_receive(tw_ping* ping, int64_t arrived_ns, const uint8_t* data, uint32_t size);
 

@@ -42,11 +42,12 @@ TW_EXPORT void tw_spectator_receive(tw_spectator* spectator, int64_t arrived_ns,
                                     uint32_t size);
 TW_EXPORT int64_t tw_spectator_next_call_ns(const tw_spectator* spectator);
 
-/* Takes the next event, or returns 0. There are four kinds:
+/* Takes the next event, or returns 0. There are five kinds:
  *
  *   TW_EVENT_CONFIRMED  Up to 30 a second, with rising ticks. Its epoch is 0.
  *   TW_EVENT_MATCH      Once each and in order, after a state that reflects it.
  *   TW_EVENT_GAP        In place of events that are forgotten. One who comes late starts with one.
+ *   TW_EVENT_NO_WAY_IN  As for a player.
  *   TW_EVENT_CLOSED     Once, last. The end of the match is delayed like the rest. */
 TW_EXPORT int tw_spectator_poll(tw_spectator* spectator, tw_event* event);
 

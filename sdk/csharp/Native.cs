@@ -95,6 +95,8 @@ namespace Tidewater {
       public Closed Closed;
       [FieldOffset(Member)]
       public CommandVerdict Command;
+      [FieldOffset(Member)]
+      public IntPtr NoWayIn;
     }
 
     public delegate T Opener<T>(ref Options options, byte[] error);

@@ -20,7 +20,18 @@ namespace Tidewater {
     Nondeterministic,
     GameFault
   }
-  public enum EventKind : uint { Joined, Frame, Confirmed, Verdict, Match, Gap, Lead, Closed, Command }
+  public enum EventKind : uint {
+    Joined,
+    Frame,
+    Confirmed,
+    Verdict,
+    Match,
+    Gap,
+    Lead,
+    Closed,
+    Command,
+    NoWayIn
+  }
   public enum SpectatorPhase : uint { Seeking, Waiting, Watching, Closed }
 
   public enum CloseCause : uint {
@@ -142,6 +153,7 @@ namespace Tidewater {
     public Lead Lead;
     public Closed Closed;
     public CommandVerdict Command;
+    public string NoWayIn;
 
     internal ClientEvent(ref Native.Event lent, Handle lender) : this() {
       Kind = lent.Kind;
@@ -155,6 +167,7 @@ namespace Tidewater {
       if (Kind == EventKind.Lead) Lead = lent.Lead;
       if (Kind == EventKind.Closed) Closed = new Closed(lent.Closed);
       if (Kind == EventKind.Command) Command = lent.Command;
+      if (Kind == EventKind.NoWayIn) NoWayIn = Native.Text(lent.NoWayIn);
       GC.KeepAlive(lender);  // Its finalizer frees what is being copied.
     }
   }

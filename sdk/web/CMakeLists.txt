@@ -34,7 +34,7 @@ foreach(folder src/base src/crypto src/congestion src/protocol src/client sdk/we
   string(MAKE_C_IDENTIFIER ${folder} group)
   set_source_files_properties(${sources} PROPERTIES UNITY_GROUP ${group})
 endforeach()
-target_sources(core PRIVATE ${root}/src/crypto/gcm/nettle.cpp)
+target_sources(core PRIVATE ${root}/src/crypto/gcm/nettle.cpp ${root}/src/client/socket/no_websocket.cpp)
 set_target_properties(core PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
 target_include_directories(core PRIVATE ${root}/include ${root}/src ${root})
 target_compile_options(core PRIVATE -Wall -Wextra -fnew-alignment=16 -Wno-missing-field-initializers

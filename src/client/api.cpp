@@ -21,7 +21,7 @@ struct tw_ping {
 tw_client* tw_client_open(const tw_client_options* options, tw_error* error) {
   std::optional<Opening> opening = prepare(options, Purpose::kPlay, error);
   if (!opening) return nullptr;
-  return new tw_client{TransportOwner(*opening),
+  return new tw_client{std::move(opening->owner),
                        Client(std::move(opening->ticket), opening->transport, opening->seed, *options)};
 }
 
@@ -40,7 +40,7 @@ void tw_client_info(const tw_client* client, tw_match_info* info) {
 }
 
 void tw_client_update(tw_client* client, int64_t now_ns) {
-  client->client.update(client->clock.instant(now_ns));
+  client->transport.update(client->client, client->clock.instant(now_ns));
 }
 
 void tw_client_receive(tw_client* client, int64_t arrived_ns, const uint8_t* data, uint32_t size) {
@@ -86,7 +86,7 @@ tw_submit_status tw_client_command(tw_client* client, const void* bytes, uint32_
 }
 
 int tw_client_poll(tw_client* client, tw_event* event) {
-  return client->clock.give(client->client.play().poll(*event), *event);
+  return client->clock.give(client->transport.poll(*event) || client->client.play().poll(*event), *event);
 }
 
 int tw_client_screen(tw_client* client, int64_t now_ns, tw_screen* screen) {
@@ -114,7 +114,7 @@ void(tw_client_get_stats)(const tw_client* client, tw_client_stats* stats) {
 tw_ping* tw_ping_open(const tw_client_options* options, tw_error* error) {
   std::optional<Opening> opening = prepare(options, Purpose::kPing, error);
   if (!opening) return nullptr;
-  return new tw_ping{TransportOwner(*opening),
+  return new tw_ping{std::move(opening->owner),
                      Ping(std::move(opening->ticket), opening->transport, opening->seed)};
 }
 
@@ -123,7 +123,7 @@ void tw_ping_close(tw_ping* ping) {
 }
 
 int tw_ping_update(tw_ping* ping, int64_t now_ns) {
-  return ping->ping.update(ping->clock.instant(now_ns)) ? 1 : 0;
+  return ping->transport.update_ping(ping->ping, ping->clock.instant(now_ns)) ? 1 : 0;
 }
 
 void tw_ping_receive(tw_ping* ping, int64_t arrived_ns, const uint8_t* data, uint32_t size) {

@@ -30,4 +30,7 @@ struct Dialer {
   std::function<std::unique_ptr<Channel>(const std::string& url, Carrier carrier)> dial;
 };
 
+/// On the operating system's sockets. socket/ has it.
+Dialer standard_dialer();
+
 }  // namespace tw::client

@@ -22,6 +22,8 @@ class Client {
   void receive(ByteSpan datagram, Instant arrived);
   [[nodiscard]] Instant next_call() const;
   void leave();
+  [[nodiscard]] bool is_lost() const { return paths_.is_searching(); }
+  [[nodiscard]] bool is_closed() const { return phase_ == Phase::kClosed; }
 
   /// As tw_client_prefetch.
   void prefetch(std::uint32_t stage) const;

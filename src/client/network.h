@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/address.h"
+#include "client/socket.h"
 #include "protocol/terms.h"
 #include "tidewater/client.h"
 
@@ -34,16 +35,23 @@ class Network {
                     static_cast<std::uint32_t>(datagram.size()));
   }
 
+  /// `buffer` has room for any datagram.
+  [[nodiscard]] std::optional<Socket::Arrival> receive(ByteSpan buffer) const {
+    std::int64_t waited_ns = 0;
+    const std::uint32_t size = transport_.receive(transport_.context, buffer.data(), &waited_ns);
+    if (size == 0) return std::nullopt;
+    return {{std::min<std::uint32_t>(size, kDatagramBytesMax), waited_ns}};
+  }
+
   /// Calls `take(datagram, arrived)` for each datagram that waits.
   void read(Instant now, const auto& take) const {
     if (transport_.receive == nullptr) return;
     Datagram buffer;
     for (unsigned reads = 0; reads < kReadsPerUpdateMax; ++reads) {
-      std::int64_t waited_ns = 0;
-      const std::size_t size = transport_.receive(transport_.context, buffer.data(), &waited_ns);
-      if (size == 0) return;
-      take(ByteSpan{buffer.data(), std::min(size, buffer.size())},
-           now - std::clamp<Duration>(Duration{waited_ns}, 0s, 24h));
+      const std::optional<Socket::Arrival> arrival = receive(buffer);
+      if (!arrival) return;
+      take(ByteSpan{buffer.data(), arrival->size},
+           now - std::clamp<Duration>(Duration{arrival->waited_ns}, 0s, 24h));
     }
   }
 

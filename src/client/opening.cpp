@@ -1,6 +1,7 @@
 #include "client/opening.h"
 
 #include "client/error.h"
+#include "client/transport_of.h"
 
 namespace tw::client {
 namespace {
@@ -34,6 +35,34 @@ std::optional<std::string> fault_in(const tw_client_options* options) {
 
 }  // namespace
 
+std::optional<tw_transport> TransportOwner::open(const Ticket& ticket, const Secret& seed, tw_error* error) {
+  sockets_ = std::make_unique<Sockets>();
+  if (tw_udp_open(nullptr, 0, &sockets_->udp, error) == 0) return std::nullopt;
+  if (ticket.player == kPingPlayer) {
+    if (!ticket.gateways.empty()) site_tunnels_ = std::make_unique<SiteTunnels>(ticket, standard_dialer());
+    return sockets_->udp;
+  }
+  fallback_ = std::make_unique<Fallback>(ticket, sockets_->udp, seed, standard_dialer());
+  return transport_of(*fallback_);
+}
+
+bool TransportOwner::update_ping(Ping& ping, Instant now) {
+  if (ping_phase_ == PingPhase::kByUdp) {
+    if (ping.update(now)) return true;
+    if (!site_tunnels_ || !ping.is_unanswered()) return false;
+    ping_phase_ = PingPhase::kDialing;
+  }
+  site_tunnels_->update(now);
+  if (ping_phase_ == PingPhase::kDialing) {
+    Datagram unasked;
+    site_tunnels_->receive(unasked);
+    if (!site_tunnels_->is_ready()) return site_tunnels_->trouble().empty();
+    ping.start_over(transport_of(*site_tunnels_));
+    ping_phase_ = PingPhase::kByTunnels;
+  }
+  return ping.update(now);
+}
+
 std::optional<Opening> prepare(const tw_client_options* options, Purpose purpose, tw_error* error) {
   const auto refuse = [&](std::string_view message) {
     report(error, message);
@@ -60,12 +89,11 @@ std::optional<Opening> prepare(const tw_client_options* options, Purpose purpose
   } else {
     std::copy_n(options->seed, opening.seed.size(), opening.seed.begin());
   }
-  opening.owns_transport = options->transport == nullptr;
-  if (!opening.owns_transport) {
-    opening.transport = *options->transport;
-  } else if (tw_udp_open(nullptr, 0, &opening.transport, error) == 0) {
-    return std::nullopt;
-  }
+  const std::optional<tw_transport> transport = options->transport != nullptr
+                                                    ? *options->transport
+                                                    : opening.owner.open(opening.ticket, opening.seed, error);
+  if (!transport) return std::nullopt;
+  opening.transport = *transport;
   return opening;
 }
 

@@ -3,29 +3,50 @@
 
 #include <optional>
 
-#include "client/network.h"
+#include "client/fallback.h"
+#include "client/ping.h"
+#include "client/site_tunnels.h"
 #include "protocol/ticket.h"
 
 namespace tw::client {
 
+/// The standard transport. It is empty, and does nothing, if the game brought its own.
+class TransportOwner {
+ public:
+  /// Nothing on failure, and `error` then says why.
+  std::optional<tw_transport> open(const Ticket& ticket, const Secret& seed, tw_error* error);
+
+  /// Updates a player or a spectator, and the transport around it.
+  void update(auto& client, Instant now) {
+    if (!fallback_ || client.is_closed()) return client.update(now);
+    fallback_->update(now, client.is_lost());
+    client.update(now);
+    if (client.is_closed()) fallback_->close();
+  }
+
+  /// False once it is done. If no site answers by UDP, it is repeated through the gateways.
+  bool update_ping(Ping& ping, Instant now);
+
+  bool poll(tw_event& event) { return fallback_ && fallback_->poll(event); }
+
+ private:
+  struct Sockets {
+    ~Sockets() { tw_udp_close(&udp); }
+
+    tw_transport udp{};
+  };
+
+  std::unique_ptr<Sockets> sockets_;
+  std::unique_ptr<Fallback> fallback_;
+  std::unique_ptr<SiteTunnels> site_tunnels_;
+  enum class PingPhase : std::uint8_t { kByUdp, kDialing, kByTunnels } ping_phase_ = PingPhase::kByUdp;
+};
+
 struct Opening {
   Ticket ticket;
   tw_transport transport{};
-  bool owns_transport = false;
+  TransportOwner owner{};
   Secret seed{};
-};
-
-/// Closes the standard transport, if the library opened it.
-class TransportOwner {
- public:
-  explicit TransportOwner(const Opening& opening)
-      : transport_(opening.owns_transport ? opening.transport : tw_transport{}) {}
-  TransportOwner(const TransportOwner&) = delete;
-  TransportOwner& operator=(const TransportOwner&) = delete;
-  ~TransportOwner() { tw_udp_close(&transport_); }
-
- private:
-  tw_transport transport_;
 };
 
 enum class Purpose : std::uint8_t { kPlay, kPing, kSpectate };

@@ -103,6 +103,7 @@ class Paths {
   void blame_primary(Instant now);
   /// While the match is lost, every relay of the ticket is asked for it.
   void set_searching(bool searching);
+  [[nodiscard]] bool is_searching() const { return searching_; }
   /// The line is full. Probes would add to its queue, and measure only that.
   void put_off_survey(Instant now);
 

@@ -35,6 +35,13 @@ bool Ping::update(Instant now) {
   return true;
 }
 
+void Ping::start_over(const tw_transport& transport) {
+  network_ = Network(transport);
+  unanswered_.clear();
+  rounds_ = 0;
+  started_at_ = kNever;
+}
+
 void Ping::send_round(Instant now) {
   for (std::size_t site = 0; site < sites_.size(); ++site) {
     if (answers_[site] >= kAnswersWanted) continue;

@@ -17,6 +17,8 @@ class Ping {
 
   /// False once it is done.
   bool update(Instant now);
+  [[nodiscard]] bool is_unanswered() const { return std::ranges::max(answers_) == 0; }
+  void start_over(const tw_transport& transport);
   void receive(ByteView datagram, Instant arrived);
   [[nodiscard]] const std::vector<tw_site_rtt>& sites() const { return sites_; }
 

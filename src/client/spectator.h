@@ -19,6 +19,8 @@ class Spectator {
   /// Decrypts in place.
   void receive(ByteSpan datagram, Instant arrived);
   [[nodiscard]] Instant next_call() const;
+  [[nodiscard]] bool is_lost() const { return phase_ == TW_SPECTATOR_SEEKING; }
+  [[nodiscard]] bool is_closed() const { return phase_ == TW_SPECTATOR_CLOSED; }
 
   bool poll(tw_event& event) { return events_.poll(views_, event); }
   [[nodiscard]] std::optional<tw_screen> screen(Instant now);

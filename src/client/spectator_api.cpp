@@ -14,7 +14,7 @@ struct tw_spectator {
 tw_spectator* tw_spectator_open(const tw_client_options* options, tw_error* error) {
   std::optional<Opening> opening = prepare(options, Purpose::kSpectate, error);
   if (!opening) return nullptr;
-  return new tw_spectator{TransportOwner(*opening),
+  return new tw_spectator{std::move(opening->owner),
                           Spectator(std::move(opening->ticket), opening->transport, opening->seed)};
 }
 
@@ -23,7 +23,7 @@ void tw_spectator_close(tw_spectator* spectator) {
 }
 
 void tw_spectator_update(tw_spectator* spectator, int64_t now_ns) {
-  spectator->spectator.update(spectator->clock.instant(now_ns));
+  spectator->transport.update(spectator->spectator, spectator->clock.instant(now_ns));
 }
 
 void tw_spectator_receive(tw_spectator* spectator, int64_t arrived_ns, const uint8_t* data, uint32_t size) {
@@ -36,7 +36,8 @@ int64_t tw_spectator_next_call_ns(const tw_spectator* spectator) {
 }
 
 int tw_spectator_poll(tw_spectator* spectator, tw_event* event) {
-  return spectator->clock.give(spectator->spectator.poll(*event), *event);
+  return spectator->clock.give(spectator->transport.poll(*event) || spectator->spectator.poll(*event),
+                               *event);
 }
 
 int tw_spectator_screen(tw_spectator* spectator, int64_t now_ns, tw_screen* screen) {

@@ -10,6 +10,8 @@ constexpr int kProbesBeforeDoubt = 3;
 constexpr Duration kRedialGap = 1s;
 constexpr unsigned kRedialGapsMax = 4;
 constexpr std::size_t kGatewaysKnownMax = 8;
+/// Of messages that are no datagrams, so that a flood of them cannot hold up the game.
+constexpr unsigned kReadsPerChannelMax = 64;
 
 /// A gateway's words end up in a game's log.
 std::string printable(std::string text) {
@@ -130,7 +132,9 @@ void Tunnel::send(std::uint32_t lane, const Address& to, ByteView datagram) {
 std::optional<Socket::Arrival> Tunnel::receive(ByteSpan buffer) {
   std::array<std::uint8_t, tunnel::kMessageBytesMax> bytes;
   for (Call& call : calls_) {
-    while (std::optional<Socket::Arrival> arrival = call.channel->receive(bytes)) {
+    for (unsigned reads = 0; reads < kReadsPerChannelMax; ++reads) {
+      std::optional<Socket::Arrival> arrival = call.channel->receive(bytes);
+      if (!arrival) break;
       const auto message = decode<tunnel::Down>(ByteView{bytes}.first(arrival->size));
       if (!message) continue;
       if (const auto* const refusal = std::get_if<tunnel::Refusal>(&*message)) {
@@ -156,6 +160,7 @@ std::optional<Socket::Arrival> Tunnel::receive(ByteSpan buffer) {
 }
 
 std::string Tunnel::trouble() const {
+  if (dialer_.carriers.empty()) return "this library was built without WebSocket";
   if (ways_.empty()) return "the ticket names no gateway that this client can use";
   if (way_of(0) != nullptr) return "";
   // By then the first to be dialed have had all their time.

@@ -34,6 +34,7 @@ class Tunnel {
   std::optional<Socket::Arrival> receive(ByteSpan buffer);
 
   [[nodiscard]] std::uint32_t interface_count() const { return lanes_; }
+  [[nodiscard]] bool has_ways() const { return !ways_.empty(); }
   /// The one by which a datagram would leave. Null while no channel is open.
   [[nodiscard]] const Way* way_of(std::uint32_t lane) const;
   /// Why no channel is open, once every way has failed or long enough has passed. Otherwise nothing.

@@ -1,11 +1,11 @@
-// The standard transport: a socket for each of the device's ways out.
+// The transport over UDP: a socket for each of the device's ways out.
 #include <string>
 
 #include <memory>
 #include <vector>
 
 #include "client/error.h"
-#include "client/socket.h"
+#include "client/transport_of.h"
 
 namespace tw::client {
 namespace {
@@ -14,23 +14,19 @@ class Udp {
  public:
   explicit Udp(std::vector<std::unique_ptr<Socket>> sockets) : sockets_(std::move(sockets)) {}
 
-  void send(std::uint32_t via, const tw_address& to, ByteView datagram) {
-    if (via < sockets_.size()) sockets_[via]->send({std::to_array(to.ip), to.port}, datagram);
+  [[nodiscard]] std::uint32_t interface_count() const { return static_cast<std::uint32_t>(sockets_.size()); }
+
+  void send(std::uint32_t via, const Address& to, ByteView datagram) {
+    if (via < sockets_.size()) sockets_[via]->send(to, datagram);
   }
 
-  std::uint32_t receive(ByteSpan buffer, std::int64_t& waited_ns) {
+  std::optional<Socket::Arrival> receive(ByteSpan buffer) {
     // The sockets take turns, so that a flood on one does not starve the other.
     for (std::size_t tries = 0; tries < sockets_.size(); ++tries) {
       turn_ = (turn_ + 1) % sockets_.size();
-      const std::optional<Socket::Arrival> arrival = sockets_[turn_]->receive(buffer);
-      if (!arrival) continue;
-      waited_ns = arrival->waited_ns;
-      if (arrival->size > 0) return arrival->size;
-      // An empty datagram must not read as the end of the queue.
-      buffer[0] = 0;
-      return 1;
+      if (const std::optional<Socket::Arrival> arrival = sockets_[turn_]->receive(buffer)) return arrival;
     }
-    return 0;
+    return std::nullopt;
   }
 
  private:
@@ -60,15 +56,7 @@ int tw_udp_open(const char* const* devices, uint32_t device_count, tw_transport*
     report(error, "cannot open a UDP socket" + where + ": " + cause.message());
     return 0;
   }
-  transport->interface_count = static_cast<uint32_t>(sockets.size());
-  transport->context = new Udp(std::move(sockets));
-  transport->send = [](void* context, uint32_t via, const tw_address* to, const uint8_t* data,
-                       uint32_t size) {
-    static_cast<Udp*>(context)->send(via, *to, {data, size});
-  };
-  transport->receive = [](void* context, uint8_t* buffer, int64_t* waited_ns) {
-    return static_cast<Udp*>(context)->receive({buffer, TW_DATAGRAM_BYTES_MAX}, *waited_ns);
-  };
+  *transport = tw::client::transport_of(*new Udp(std::move(sockets)));
   return 1;
 }
 

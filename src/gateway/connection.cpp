@@ -106,7 +106,7 @@ void Connection::pass_down() {
       continue;
     if (!put(shared().encoder(tunnel::Down{tunnel::FromRelay{datagram}})))
       ++shared().figures.skipped_datagrams;
-    if (is_down) ends_at_ = shared().now + kLinkIdleMax;
+    if (is_down || !is_tunnel()) ends_at_ = shared().now + kLinkIdleMax;
     if (is_down && phase_ == Phase::kGreeted) become_tunnel();
   }
   if (!is_closed()) flush();

@@ -18,19 +18,24 @@ class Directory {
   /// Null unless it is a port at which a relay takes players. A gateway sends nowhere else.
   [[nodiscard]] const Address* find(tunnel::Destination destination) const;
   /// Whether it is one of those ports.
-  [[nodiscard]] bool is_relay(const Address& address) const {
-    return std::ranges::binary_search(sorted_ports_, address);
-  }
+  [[nodiscard]] bool is_relay(const Address& address) const;
   /// An encoded tunnel::Offer.
   [[nodiscard]] ByteView offer() const { return offer_; }
 
  private:
+  struct Port {
+    Address reached;
+    Address advertised;
+
+    auto operator<=>(const Port&) const = default;
+  };
+
   void list_ports(RelayId self);
 
   Address relay_bind_;
   std::shared_ptr<const Mesh> mesh_;
-  std::unordered_map<tunnel::Destination, Address> ports_;
-  std::vector<Address> sorted_ports_;
+  std::unordered_map<tunnel::Destination, Address> by_destination_;
+  std::vector<Port> ports_;  ///< Sorted.
   Bytes offer_;
 };
 

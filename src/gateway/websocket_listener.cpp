@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include "gateway/websocket_connection.h"
+#include "net/interfaces.h"
 #include "net/socket_address.h"
 
 namespace tw::gateway {
@@ -17,13 +18,13 @@ constexpr int kStreamBufferBytes = 64 * 1024;
 WebSocketListener::WebSocketListener(const Address& bind, bool shares_port, Connections& connections)
     : connections_(connections) {
   const std::string what = "cannot listen on TCP " + bind.to_string();
-  const auto local = net::SocketAddress::of(bind);
+  const auto local = net::SocketAddress::of(net::bindable(bind));
   socket_ = net::Descriptor(
       net::checked(socket(local.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
   const auto set = [&](int level, int name, int value) {
     net::checked(setsockopt(socket_.get(), level, name, &value, sizeof value), what);
   };
-  if (!bind.is_v4()) set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  if (local.any.sa_family == AF_INET6) set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set(SOL_SOCKET, SO_REUSEADDR, 1);
   set(SOL_SOCKET, SO_REUSEPORT, shares_port ? 1 : 0);
   // Connections inherit these.

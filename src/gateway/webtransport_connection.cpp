@@ -58,6 +58,14 @@ struct WebTransportConnection::Callbacks {
     return *static_cast<WebTransportConnection*>(connection);
   }
 
+  /// A client has nothing to say in TLS after the handshake. QUIC forbids the KeyUpdate that GnuTLS would
+  /// obey.
+  static int take_handshake(ngtcp2_conn* quic, ngtcp2_crypto_level level, std::uint64_t offset,
+                            const std::uint8_t* bytes, std::size_t size, void* connection) {
+    if (level == NGTCP2_CRYPTO_LEVEL_APPLICATION) return NGTCP2_ERR_CRYPTO;
+    return ngtcp2_crypto_recv_crypto_data_cb(quic, level, offset, bytes, size, connection);
+  }
+
   static int take_stream(ngtcp2_conn*, std::uint32_t flags, std::int64_t stream, std::uint64_t,
                          const std::uint8_t* bytes, std::size_t size, void* connection, void*) {
     WebTransportConnection& self = of(connection);
@@ -90,7 +98,7 @@ struct WebTransportConnection::Callbacks {
 
   static constexpr ngtcp2_callbacks kAll{
       .recv_client_initial = ngtcp2_crypto_recv_client_initial_cb,
-      .recv_crypto_data = ngtcp2_crypto_recv_crypto_data_cb,
+      .recv_crypto_data = take_handshake,
       .encrypt = ngtcp2_crypto_encrypt_cb,
       .decrypt = ngtcp2_crypto_decrypt_cb,
       .hp_mask = ngtcp2_crypto_hp_mask_cb,

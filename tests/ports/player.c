@@ -38,6 +38,7 @@ static int play(tw_client* client) {
         printf("confirmed %u %u %u\n", state->epoch, state->tick, hash_of(state->view, info.view_bytes));
       }
       if (event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_APPLIED) puts("applied");
+      if (event.kind == TW_EVENT_NO_WAY_IN) printf("no way in: %s\n", event.no_way_in);
       if (event.kind == TW_EVENT_CLOSED) {
         const int saved = event.closed.cause == TW_CLOSE_SAVED;
         printf("result %s\n", saved ? event.closed.outcome : event.closed.message);

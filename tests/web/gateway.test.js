@@ -3,83 +3,18 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
-import { copyFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
-import { tmpdir } from "node:os";
-import { extname, join } from "node:path";
+import { copyFileSync, readFileSync } from "node:fs";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { after, afterEach, test } from "node:test";
+import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { HOST, makeCertificate, portOf, SITES, start, startMesh } from "./gateway_mesh.js";
-import { launchChromium, ROOT, until } from "./lab.js";
+import { buildSite, folder, ORIGIN, serveSite } from "./gateway_site.js";
+import { launchChromium, until } from "./lab.js";
 
 /** @typedef {typeof import("./gateway_page.js")} Script */
-/** @typedef {Pick<Script["record"], "confirmed" | "outcome">} Seen */
-
-const ORIGIN = "http://127.0.0.1:8000";
-const folder = mkdtempSync(join(tmpdir(), "tidewater-web-"));
-process.on("exit", () => rmSync(folder, { recursive: true, maxRetries: 5 }));
-
-function buildSite() {
-  /** @type {(program: string, ...words: string[]) => void} */
-  const run = (program, ...words) =>
-    void execFileSync(program, words, { cwd: folder, stdio: ["ignore", "ignore", "inherit"] });
-  writeFileSync(join(folder, "package.json"), "{}");
-  run("npm", "install", "--offline", "--no-audit", join(ROOT, "build-web/tidewater-client.tgz"));
-  const manual = readFileSync(join(ROOT, "docs/browsers.md"), "utf8");
-  writeFileSync(join(folder, "manual.js"), /```js\n(.*?)```/s.exec(manual)?.[1] ?? "");
-  const game = join(ROOT, "games/skyline_brawl");
-  const sources = ["brawl.cpp", "entry.cpp", "rules.cpp"];
-  run(
-    "emcc",
-    "-c",
-    "-O1",
-    "-std=c++20",
-    `-I${ROOT}`,
-    `-I${ROOT}/include`,
-    ...sources.map((name) => join(game, name)),
-  );
-  const objects = sources.map((name) => name.replace(/cpp$/, "o"));
-  const compile = /^emcc (.*)/m.exec(manual)?.[1].split(" ") ?? [];
-  run(
-    "emcc",
-    ...compile.flatMap((word) => (word === "game.c" ? objects : [word])),
-    "-sWARN_ON_UNDEFINED_SYMBOLS=0",
-  );
-  copyFileSync(join(ROOT, "tests/web/gateway_page.js"), join(folder, "page.js"));
-  const imports = { "tidewater-client": "/node_modules/tidewater-client/dist/index.js" };
-  writeFileSync(
-    join(folder, "index.html"),
-    `<script type="importmap">${JSON.stringify({ imports })}</script>`,
-  );
-  const library = join(ROOT, "build/lib");
-  run(
-    "cc",
-    join(ROOT, "tests/ports/player.c"),
-    `-I${ROOT}/include`,
-    `-L${library}`,
-    `-Wl,-rpath,${library}`,
-    "-ltidewater_client",
-    "-o",
-    "player",
-  );
-}
-
-function serveSite() {
-  const types = new Map([
-    [".html", "text/html"],
-    [".js", "text/javascript"],
-    [".wasm", "application/wasm"],
-  ]);
-  const server = createServer((request, response) => {
-    const path = join(folder, new URL(request.url ?? "", ORIGIN).pathname);
-    if (!existsSync(path)) return response.writeHead(404).end();
-    response.setHeader("Content-Security-Policy", "script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'");
-    response.setHeader("Content-Type", types.get(extname(path)) ?? "text/plain").end(readFileSync(path));
-  }).listen(8000, "127.0.0.1");
-  after(() => server.close().closeAllConnections());
-}
+/** @typedef {Pick<Script["record"], "confirmed" | "happenings" | "outcome">} Seen */
 
 buildSite();
 serveSite();
@@ -125,14 +60,26 @@ async function openTab(origin = ORIGIN, from = browser) {
 function startNative(ticket, where = []) {
   const player = start([...where, join(folder, "player")], { env: { ...process.env, TICKET: ticket } });
   /** @type {Seen} */
-  const seen = { confirmed: [], outcome: "" };
+  const seen = { confirmed: [], happenings: [], outcome: "" };
   assert(player.stdout);
   createInterface(player.stdout).on("line", (line) => {
     const [epoch, tick, hash] = line.split(" ").slice(1).map(Number);
     if (line.startsWith("confirmed ")) seen.confirmed.push({ epoch, tick, hash, ms: performance.now() });
+    if (line.startsWith("no way in: ")) seen.happenings.push(line);
     if (line.startsWith("result ")) seen.outcome = line.slice("result ".length);
   });
-  return { record: async () => seen, count: async () => seen.confirmed.length };
+  const gateway = async () => {
+    const [program, ...words] = [...where, "ss", "-HtniO", "state", "established", "dst", HOST];
+    const peers = [
+      ...String(execFileSync(program, words)).matchAll(
+        /(10\.0\.0\.1:\d+).*? lastrcv:(\d+)|(10\.0\.0\.1:\d+)/g,
+      ),
+    ];
+    // The spare one hears something only once a second.
+    const [latest] = peers.sort((a, b) => Number(a[2] ?? 0) - Number(b[2] ?? 0));
+    return latest ? { url: latest[1] ?? latest[3] } : null;
+  };
+  return { gateway, record: async () => seen, count: async () => seen.confirmed.length };
 }
 
 /** Sites are nearest in the order of SITES. @param {number} count @returns {Promise<{path: string, tickets: string[]}>} */
@@ -154,40 +101,54 @@ async function allConfirm(clients, states) {
     );
 }
 
+/** @param {Seen["confirmed"]} states */
+const longestGap = (states) =>
+  Math.max(...states.slice(1).map((state, index) => state.ms - states[index].ms));
+
 test("every kind of client confirms the same states through the deaths of the authority and of its way in", async (t) => {
-  const { path, tickets } = await createMatch(4);
+  const { path, tickets } = await createMatch(5);
+  mesh.set({ without_udp: [3] });
   const tabs = await Promise.all([openTab(), openTab(), openTab(), openTab()]);
   const [quic, tcp, manual, spectator] = tabs;
   await quic.open("player", tickets[0], { transports: ["webtransport"] });
   await tcp.open("player", tickets[1], { transports: ["websocket"] });
   await manual.script.evaluate((own, ticket) => own.followTheManual(ticket), tickets[2]);
   await spectator.open("spectator", (await mesh.api(`${path}/spectator-tickets`, {})).tickets[0]);
-  const players = { quic, tcp, manual, udp: startNative(tickets[3]) };
+  const players = {
+    quic,
+    tcp,
+    manual,
+    udp: startNative(tickets[3]),
+    blocked: startNative(tickets[4], mesh.atThirdHost),
+  };
   const clients = [...Object.values(players), spectator];
   await allConfirm(clients, 30);
   mesh.set({ loss: 0.02 });
   await allConfirm(clients, 60);
 
-  /** @type {string[]} */
-  const dead = [];
   /** @param {() => Promise<string | undefined>} choose */
   const killWhenWhole = async (choose) => {
+    if (mesh.sites().length < 4) await mesh.revive();
     await until("the match is whole", async () => {
       const { whole, seats } = await mesh.api(path);
-      return whole && seats.every((/** @type {{site: string}} */ seat) => !dead.includes(seat.site));
+      return whole && seats.every((/** @type {{site: string}} */ seat) => mesh.sites().includes(seat.site));
     });
-    dead.unshift((await choose()) ?? assert.fail("no relay to kill"));
-    mesh.kill(dead[0]);
+    mesh.kill((await choose()) ?? assert.fail("no relay to kill"));
     await allConfirm(clients, 60);
   };
-  /** @param {typeof quic} tab */
+  /** @param {{gateway(): Promise<{url: string} | null>}} tab */
   const wayIn = async (tab) => {
     const url = (await tab.gateway())?.url;
     return SITES.find((site) => url?.endsWith(`:${portOf(site) + 5}`));
   };
   await killWhenWhole(async () => (await mesh.api(path)).seats[0].site);
-  const shared = (await wayIn(quic)) === (await wayIn(tcp));
-  for (const tab of shared ? [quic] : [quic, tcp]) await killWhenWhole(() => wayIn(tab));
+  for (let spared = [quic, tcp, players.blocked]; spared.length > 0; ) {
+    await killWhenWhole(async () => {
+      const ways = await Promise.all(spared.map(wayIn));
+      spared = spared.filter((_, index) => ways[index] !== ways[0]);
+      return ways[0];
+    });
+  }
 
   await mesh.api(`${path}/end`, {});
   for (const client of clients) await until("a client closes", async () => (await client.record()).outcome);
@@ -203,7 +164,7 @@ test("every kind of client confirms the same states through the deaths of the au
   }
   for (const [name, player] of Object.entries(players)) {
     const { confirmed } = await player.record();
-    const gap = Math.max(...confirmed.slice(1).map((state, index) => state.ms - confirmed[index].ms));
+    const gap = longestGap(confirmed);
     t.diagnostic(`${name}: the longest gap is ${gap.toFixed(0)} ms`);
     assert(gap < 1000, `${name} waited ${gap} ms`);
     assert(new Set(confirmed.map((state) => state.epoch)).size > 1, `${name} saw no takeover`);
@@ -227,6 +188,27 @@ test("a page prefers WebTransport, and takes WebSocket where UDP is blocked", as
   mesh.set({ without_udp: [2] });
   await allConfirm([tab], 30);
   assert.equal((await tab.gateway())?.transport, "websocket");
+});
+
+test("a native client takes WebSocket within 2 s of losing UDP, returns, and says when it has neither", async (t) => {
+  const native = startNative((await createMatch(1)).tickets[0], mesh.atThirdHost);
+  await allConfirm([native], 60);
+  assert.equal(await native.gateway(), null);
+  mesh.set({ without_udp: [3] });
+  await allConfirm([native], 60);
+  assert(await native.gateway());
+  mesh.set({ without_udp: [] });
+  await until("it is back on UDP", async () => !(await native.gateway()));
+  await allConfirm([native], 30);
+  const gap = longestGap((await native.record()).confirmed);
+  t.diagnostic(`the longest gap is ${gap.toFixed(0)} ms`);
+  assert(gap < 2000);
+
+  const cut = performance.now();
+  mesh.set({ without_udp: [3], silent_ports: SITES.map((site) => portOf(site) + 5) });
+  const complaint = await until("it complains", async () => (await native.record()).happenings[0]);
+  assert.match(complaint, /no relay answers by UDP.*wss:.*does not answer/);
+  assert(performance.now() - cut < 10000);
 });
 
 test("a ping times every site that is up", async () => {

@@ -50,6 +50,7 @@ name = "${site}"
 id = ${index + 1}
 name = "${site}"
 site = "${site}"
+threads = ${index === 0 ? 2 : 1}
 address = "${HOST}:${portOf(site)}"
 gateway = "${HOST}:${portOf(site) + 5}"
 gateway_certificate = "gateway.pem"
@@ -86,10 +87,9 @@ export async function startMesh(folder, origin) {
     });
   const silenceTheDead = () =>
     set({
-      silent_ports: SITES.filter((site) => !running.has(site)).flatMap((site) => [
-        portOf(site) + 1,
-        portOf(site) + 5,
-      ]),
+      silent_ports: SITES.filter((site) => !running.has(site)).flatMap((site) =>
+        [1, 2, 5].map((above) => portOf(site) + above),
+      ),
     });
 
   /** Starts every relay that is not running. */
@@ -109,6 +109,8 @@ export async function startMesh(folder, origin) {
   return {
     set,
     revive,
+    /** Those whose relays are running. */
+    sites: () => [...running.keys()],
     /** The words that run a command at 10.0.0.3. */
     atThirdHost: ["nsenter", `--net=${thirdNamespace}`],
     /** As when its machine stops: players get no reset. @param {string} site */

@@ -1,7 +1,7 @@
 // Runs in the browser. It plays or watches Skyline Brawl through the installed package, and keeps a record.
 import { Client, Spectator } from "tidewater-client";
 
-/** @import { Event, Options, Screen } from "tidewater-client" */
+/** @import { Event, Options, Screen, Transport } from "tidewater-client" */
 
 export { ping } from "tidewater-client";
 
@@ -63,4 +63,17 @@ export async function open(role, ticket, options) {
 /** @param {string} ticket */
 export async function followTheManual(ticket) {
   void (await import(`${location.origin}/manual.js`)).play(ticket, game);
+}
+
+/** For the benchmark, with the inputs of tests/ports/player.c. @type {(tickets: string[], transport: Transport) => Promise<void>} */
+export async function playMany(tickets, transport) {
+  for (const ticket of tickets) {
+    const one = await Client.open(ticket, { transports: [transport] });
+    const { player } = one.info();
+    setInterval(() => {
+      one.update();
+      for (const tick of one.ticksToStamp())
+        one.submit(tick, new Uint8Array([tick, tick / 2 + player * 64, 1]));
+    }, 8);
+  }
 }

@@ -2,13 +2,14 @@
 #include <emscripten/bind.h>
 
 #include "client/network.h"
+#include "client/site_tunnels.h"
 #include "client/transport_of.h"
-#include "sdk/web/native/site_tunnels.h"
 #include "sdk/web/native/values.h"
 
 namespace tw::web {
 namespace {
 
+using client::SiteTunnels;
 using client::Tunnel;
 
 /// An empty one if the text is at fault, which the C API will then explain.

@@ -1,8 +1,8 @@
-#include "sdk/web/native/site_tunnels.h"
+#include "client/site_tunnels.h"
 
 #include <map>
 
-namespace tw::web {
+namespace tw::client {
 namespace {
 
 /// With many more under way, Chromium holds each new connection back for seconds.
@@ -10,10 +10,10 @@ constexpr unsigned kOpeningAtOnce = 8;
 
 }  // namespace
 
-SiteTunnels::SiteTunnels(const Ticket& ticket, const client::Dialer& dialer) : relays_(ticket.relays) {
+SiteTunnels::SiteTunnels(const Ticket& ticket, const Dialer& dialer) : relays_(ticket.relays) {
   std::map<std::string, std::vector<std::string>> by_site;
   for (const TicketGateway& gateway : ticket.gateways) by_site[gateway.site].push_back(gateway.url);
-  for (const auto& [name, urls] : by_site) sites_.push_back({name, client::Tunnel(urls, 1, dialer)});
+  for (const auto& [name, urls] : by_site) sites_.push_back({name, Tunnel(urls, 1, dialer)});
 }
 
 void SiteTunnels::update(Instant now) {
@@ -38,7 +38,7 @@ void SiteTunnels::send(std::uint32_t /*via*/, const Address& to, ByteView datagr
   (own != sites_.end() && own->opened_in ? *own : *quickest_).tunnel.send(0, to, datagram);
 }
 
-std::optional<client::Socket::Arrival> SiteTunnels::receive(ByteSpan buffer) {
+std::optional<Socket::Arrival> SiteTunnels::receive(ByteSpan buffer) {
   for (Site& site : sites_) {
     if (const auto arrival = site.tunnel.receive(buffer)) return arrival;
   }
@@ -50,4 +50,4 @@ std::string SiteTunnels::trouble() const {
   return sites_.empty() || std::ranges::any_of(sites_, has_hope) ? "" : sites_.front().tunnel.trouble();
 }
 
-}  // namespace tw::web
+}  // namespace tw::client

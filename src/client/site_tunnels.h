@@ -1,19 +1,19 @@
-// A ping's transport. Each site is timed through its own gateway, and one that has none through the gateway
-// that opened soonest, since that is how the player would reach it.
+// A ping's transport without UDP. Each site is timed through its own gateway, and one that has none through
+// the gateway that opened soonest, since that is how the player would reach it.
 #pragma once
 
 #include "client/tunnel.h"
 #include "protocol/ticket.h"
 
-namespace tw::web {
+namespace tw::client {
 
 class SiteTunnels {
  public:
-  SiteTunnels(const Ticket& ticket, const client::Dialer& dialer);
+  SiteTunnels(const Ticket& ticket, const Dialer& dialer);
 
   void update(Instant now);
   void send(std::uint32_t via, const Address& to, ByteView datagram);
-  std::optional<client::Socket::Arrival> receive(ByteSpan buffer);
+  std::optional<Socket::Arrival> receive(ByteSpan buffer);
   [[nodiscard]] static std::uint32_t interface_count() { return 1; }
 
   /// One is open, and every other has had its time. Timing may begin.
@@ -23,7 +23,7 @@ class SiteTunnels {
  private:
   struct Site {
     std::string name;
-    client::Tunnel tunnel;
+    Tunnel tunnel;
     Instant dialed_at = kNever;
     std::optional<Duration> opened_in{};
   };
@@ -34,4 +34,4 @@ class SiteTunnels {
   unsigned opening_ = 0;
 };
 
-}  // namespace tw::web
+}  // namespace tw::client

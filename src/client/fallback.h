@@ -1,0 +1,48 @@
+// The standard transport: UDP, or a tunnel while UDP does not get through.
+//
+// While the client has lost its match, this greets the relays that it writes to. If none answers, the fault
+// is UDP's, and a tunnel is opened. The greetings go on, and the tunnel is closed once they are answered
+// again.
+#pragma once
+
+#include "client/network.h"
+#include "client/tunnel.h"
+
+namespace tw::client {
+
+class Fallback {
+ public:
+  Fallback(const Ticket& ticket, const tw_transport& udp, const Secret& seed, Dialer dialer);
+
+  /// Before each update of the client.
+  void update(Instant now, bool is_lost);
+  /// In its place, once the client has closed.
+  void close();
+
+  [[nodiscard]] static std::uint32_t interface_count() { return 1; }
+  void send(std::uint32_t via, const Address& to, ByteView datagram);
+  std::optional<Socket::Arrival> receive(ByteSpan buffer);
+
+  /// Gives a TW_EVENT_NO_WAY_IN, once for each time that there is none.
+  bool poll(tw_event& event);
+
+ private:
+  [[nodiscard]] bool is_blocked() const;
+  void greet();
+  void take_answer();
+
+  Network udp_;
+  Tunnel tunnel_;
+  Secret key_;
+  Hello hello_;
+  std::vector<Address> relays_;  ///< Those last written to, the latest last.
+  Instant updated_at_;
+  Instant greeted_at_ = kLongAgo;
+  unsigned unanswered_ = 0;  ///< Rounds of greetings since the last answer.
+  unsigned answered_ = 0;    ///< Rounds that were answered with no long gap, while tunnelling.
+  bool tunnelling_ = false;
+  std::string trouble_;
+  bool told_ = false;
+};
+
+}  // namespace tw::client

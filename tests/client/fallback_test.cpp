@@ -1,0 +1,99 @@
+#include "client/fallback.h"
+
+#include <gmock/gmock.h>
+
+#include "client/transport_of.h"
+#include "tests/client/fake_gateways.h"
+
+namespace tw::client {
+namespace {
+
+/// A relay behind a firewall. It welcomes every Hello that reaches it.
+struct FirewalledRelay {
+  static std::uint32_t interface_count() { return 1; }
+
+  void send(std::uint32_t /*via*/, const Address& /*to*/, ByteView datagram) {
+    const std::optional<Hello> hello = peek_hello(datagram);
+    greetings += hello ? 1 : 0;
+    if (hello && passes_one_in != 0 && greetings % passes_one_in == 0)
+      answers.push_back(write_welcome({}, *hello, {}));
+  }
+
+  std::optional<Socket::Arrival> receive(ByteSpan buffer) {
+    if (answers.empty()) return std::nullopt;
+    const Bytes answer = answers.back();
+    answers.pop_back();
+    return {{static_cast<std::uint32_t>(copy_bytes(answer, buffer.data()) - buffer.data())}};
+  }
+
+  int passes_one_in = 1;
+  int greetings = 0;
+  std::vector<Bytes> answers;
+};
+
+class FallbackTest : public ::testing::Test {
+ protected:
+  /// Returns what carried the last datagram. Frames never stop coming down by UDP.
+  std::string run(Duration length, bool is_lost) {
+    for (const Instant end = now + length; now < end; now += 10ms) {
+      gateways.carried_by = {"udp"};
+      relay.answers.push_back({static_cast<std::uint8_t>(DatagramType::kDown)});
+      fallback.update(now, is_lost);
+      for (Datagram buffer; fallback.receive(buffer);)
+        EXPECT_EQ(DatagramType{buffer[0]}, DatagramType::kDown);
+      for (tw_event event; fallback.poll(event);) complaints.emplace_back(event.no_way_in);
+      fallback.send(0, {}, Bytes{1});
+    }
+    return gateways.carried_by.back();
+  }
+
+  FirewalledRelay relay;
+  FakeGateways gateways;
+  Fallback fallback{{.gateways = {{"wss://a"}, {"wss://b"}}},
+                    transport_of(relay),
+                    {},
+                    gateways.dialer({Carrier::kWebSocket})};
+  std::vector<std::string> complaints;
+  Instant now;
+};
+
+TEST_F(FallbackTest, WhileUdpWorksItDialsNothingHoweverLostTheMatchIs) {
+  run(10s, false);
+  EXPECT_EQ(relay.greetings, 0);
+  EXPECT_EQ(run(20s, true), "udp");
+  EXPECT_EQ(gateways.dials, 0);
+  EXPECT_THAT(complaints, ::testing::IsEmpty());
+}
+
+TEST_F(FallbackTest, ItTunnelsWhileTheWayUpIsBlockedAndReturnsOnlyToUdpThatWorksWell) {
+  relay.passes_one_in = 0;
+  EXPECT_EQ(run(400ms, true), "wss://a");
+  EXPECT_EQ(run(60s, false), "wss://a");
+  EXPECT_LT(relay.greetings, 80);
+  gateways.states["wss://a"] = FakeGateways::State::kSilent;
+  EXPECT_EQ(run(400ms, false), "wss://b");
+  relay.passes_one_in = 10;
+  EXPECT_EQ(run(60s, false), "wss://b");
+  relay.passes_one_in = 1;
+  EXPECT_EQ(run(2s, false), "udp");
+  EXPECT_EQ(gateways.open, 0);
+}
+
+TEST_F(FallbackTest, WithNoWayInItSaysWhyOnceEachTime) {
+  gateways.states = {{"wss://a", FakeGateways::State::kSilent}, {"wss://b", FakeGateways::State::kSilent}};
+  for (int time = 0; time < 2; ++time) {
+    relay.passes_one_in = 0;
+    run(8s, true);
+    EXPECT_THAT(
+        std::exchange(complaints, {}),
+        ::testing::ElementsAre(
+            "no relay answers by UDP, and no gateway lets this client in; wss://a: it does not answer"));
+    run(60s, true);
+    relay.passes_one_in = 1;
+    run(2s, true);
+    EXPECT_THAT(complaints, ::testing::IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace tw::client
