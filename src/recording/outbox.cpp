@@ -25,7 +25,15 @@ constexpr std::size_t kParcelBytes = 512;
 }  // namespace
 
 void Outbox::add(Cut cut) {
-  const bool waits = !cut.leading && !hurried_;
+  if (cut.urgent) {
+    // The match can now outlive every seat that has these.
+    for (auto held = unplaced_.lower_bound({Label{cut.label.match}, 0});
+         held != unplaced_.end() && held->first.match == cut.label.match; ++held) {
+      if (const auto entry = parcels_.find(held->second); entry->second.attempts.empty())
+        schedule(entry, host_.now());
+    }
+  }
+  const bool waits = !cut.leading && !cut.urgent && !hurried_;
   const auto entry = open({.cut = std::move(cut)});
   if (waits) return schedule(entry, host_.now() + kStandbyWait);
   pursue(entry);
@@ -187,9 +195,9 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
   Offer offer{entry->first, label};
   if (parcel.errand) offer.age_us = parcel.errand->age_us;
   // A repeat only asks: the home may be slow rather than deaf, and another copy would make it slower.
-  const bool with_frame =
-      attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking ||
-                                  (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
+  const bool with_frame = attempt.unanswered == 0 &&
+                          (parcel.cut.leading || parcel.cut.urgent || attempt.heard == State::kLacking ||
+                           (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
   if (with_frame) {
     if (!may_send(frame_of(parcel).size())) {
       attempt.again_at = host_.now() + kPacedPause;

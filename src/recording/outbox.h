@@ -2,7 +2,8 @@
 //
 // The authority's relay sends a piece at once. A standby's waits, then asks the homes whether they have it,
 // and nearly always drops it without ever compressing it. Nothing has to be handed over when an authority
-// fails, because nobody was relying on it. Pieces that come with a result are held as a standby's are.
+// fails, because nobody was relying on it. A new seat ends the wait. Pieces that come with a result are held
+// as a standby's are.
 #pragma once
 
 #include <map>

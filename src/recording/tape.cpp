@@ -8,6 +8,13 @@ constexpr std::int64_t kRecordsPerBatch = 16;
 /// Room for an item's length, and for what a Writer claims ahead.
 constexpr std::size_t kSlackBytes = 128;
 
+/// To a group that had standbys already.
+bool adds_a_seat(const Log& log, LogIndex change) {
+  const Seating& before = log.seating_at(change - 1);
+  return before.seats.size() > 1 &&
+         !std::ranges::all_of(log.seating_at(change).seats, [&](SeatId seat) { return before.has(seat); });
+}
+
 }  // namespace
 
 Tape::Tape(const MatchId& match, const Opening& opening, const Log& log, bool leading,
@@ -38,7 +45,9 @@ void Tape::take(const Log& log) {
   while (span.end <= log.committed().value) {
     const Record record = log.record(LogIndex{span.end});
     add(record.kind == Record::Kind::kPlay ? record.payload : ByteView{});
-    if (span.end % kBlockItems == 0 || record.kind == Record::Kind::kSeats) cut();
+    const bool reseated = record.kind == Record::Kind::kSeats;
+    open_.urgent = reseated && adds_a_seat(log, LogIndex{span.end} - 1);
+    if (span.end % kBlockItems == 0 || reseated) cut();
   }
   ended_ = log.closed();
   if (ended_) cut(true);
@@ -68,6 +77,7 @@ void Tape::cut(bool last) {
   open_.label.last = last;
   deliver_(open_);  // A copy, of just the size, so that the buffer stays.
   open_.items.clear();
+  open_.urgent = false;
   span.first = span.end;
 }
 

@@ -80,6 +80,7 @@ struct Cut {
   Label label;
   bool leading = false;  ///< Its seat is the authority, whose relay sends it first.
   Bytes items;           ///< Each after its length.
+  bool urgent = false;   ///< It ends where a seat came, which may have none of the pieces so far.
 };
 
 /// A piece as it is sent and stored.

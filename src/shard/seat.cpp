@@ -54,6 +54,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
     note_condition();
     start_tape(false);
   }
+  if (tape_) tape_->follow(group_.log(), false);
   if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
   if (!received.wants_poll || state_.broken()) return;
   reconsidering_ = is_candidate();  // It may have won, and taking office is too long to do while reading.

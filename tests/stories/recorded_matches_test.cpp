@@ -82,6 +82,32 @@ TEST(RecordedMatches, KeepTheirEndThoughTheOnlyTwoRelaysInReachCrashAtTheSave) {
   EXPECT_EQ(why, std::nullopt);
 }
 
+TEST(RecordedMatches, AreWholeThoughEachSeatCrashesAsSoonAsTheLastHasBeenReplaced) {
+  std::array<std::size_t, 3> ranks{0, 1, 2};
+  do {
+    SCOPED_TRACE(testing::PrintToString(ranks));
+    Recording story(6);
+    for (const auto& machine : story.machines) machine->recording_store.extra_latency = 100ms;
+    story.begin();
+    story.run_for(3s);
+    const std::vector<RelayId> founders = story.roll(story.match).newest().seats;
+    // What the authority sends may die with it.
+    story.machines[node_of(founders[0])]->loses_cuts = true;
+    for (const std::size_t rank : ranks) {
+      fault::crash(story, node_of(founders[rank]), 3s);
+      const auto is_replaced = [&] {
+        const Whereabouts& now = story.roll(story.match).newest();
+        return now.whole && std::ranges::count(now.seats, founders[rank]) == 0;
+      };
+      ASSERT_TRUE(story.run_until(is_replaced, 5s));
+    }
+    story.run_for(5s);
+    ASSERT_TRUE(story.saves(0, story.match));
+    story.run_for(5s);
+    EXPECT_EQ(story.why_missing(0), std::nullopt);
+  } while (std::ranges::next_permutation(ranks).found);
+}
+
 TEST(RecordedMatches, GetTheirSecondCopyBackWhileAnotherHomeIsDown) {
   Recording story;
   story.play_to_the_end();
