@@ -12,6 +12,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 |---|---|
 | [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
 | [support-and-succession.md](support-and-succession.md) | One judge of health for each pair of shards, a fixed succession, and a notice of death |
+| [limits-attacked.md](limits-attacked.md) | Which of five limits no design can remove, and the designs that were tried against them |
 | [gate.md](gate.md) | Which gate lets a successor keep the window |
 | [last-verdicts.md](last-verdicts.md) | How inputs that are still open when a match is saved get their verdicts |
 | [a-hang-outlasts-support.md](a-hang-outlasts-support.md) | Keeping a hung game from costing its neighbours a takeover |
