@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <utility>
 
@@ -17,6 +18,15 @@ char state_of(pid_t thread) {
   std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line);
   const std::size_t name_end = line.rfind(") ");
   return name_end != std::string::npos ? line[name_end + 2] : '?';
+}
+
+bool has_runnable_thread(pid_t process) {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), gone);
+       thread != end(thread); thread.increment(gone)) {
+    if (state_of(std::stoi(thread->path().filename())) == 'R') return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -37,7 +47,7 @@ const CallTimer::Times& CallTimer::look(std::uint32_t count) {
   if (std::exchange(count_, count) != count) return times_ = {};
   const char state = state_of(thread_);
   times_.seen += passed;
-  times_.charged += state == 'S' ? passed : ran;
+  times_.charged += state == 'S' && !(has_process_ && has_runnable_thread(thread_)) ? passed : ran;
   if (state == 'T') times_.stopped += passed;
   return times_;
 }

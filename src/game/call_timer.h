@@ -20,7 +20,9 @@ class CallTimer {
     Duration stopped{};  ///< By a signal, and not by a debugger.
   };
 
-  CallTimer(pid_t thread, clockid_t cpu_clock) : thread_(thread), cpu_clock_(cpu_clock) {}
+  /// If it `has_process` to itself, the clock is that process's, and the other threads work for the call.
+  CallTimer(pid_t thread, clockid_t cpu_clock, bool has_process = false)
+      : thread_(thread), cpu_clock_(cpu_clock), has_process_(has_process) {}
 
   /// `count` is the thread's CallProgress::count.
   const Times& look(std::uint32_t count);
@@ -29,6 +31,7 @@ class CallTimer {
  private:
   pid_t thread_;
   clockid_t cpu_clock_;
+  bool has_process_;
   std::optional<std::uint32_t> count_;
   Duration looked_at_{};
   Duration cpu_{};

@@ -109,7 +109,7 @@ void ChildProcess::hear(const Notice& notice) {
   } else if (notice.kind == Notice::Kind::kStarted && !has_started()) {
     process_ = static_cast<pid_t>(notice.value);
     if (clock_getcpuclockid(process_, &cpu_clock_) != 0) return void(end_ = End::kKilled);
-    timer_.emplace(process_, cpu_clock_);
+    timer_.emplace(process_, cpu_clock_, true);
     turn_ = Turn::kOurs;
   } else if (has_answers && has_started() && notice.value <= mailbox::kBytes) {
     if (taken_ == received_.size()) empty(received_, taken_);
