@@ -1,10 +1,14 @@
 #include "game/state_changes.h"
 
+#include "base/prefetch.h"
+
 namespace tw {
 namespace {
 
 constexpr std::size_t kLineBytes = 64;
 constexpr std::size_t kLinesPerBlock = TW_BLOCK_BYTES / kLineBytes;
+/// A few blocks are scattered and cold. Many lie side by side, and the processor fetches those by itself.
+constexpr std::size_t kPrefetchedBlocksMax = 32;
 
 void flip(auto& line, const auto& bits) {
   const auto copy = bits;  // So that the compiler knows that they do not overlap.
@@ -28,6 +32,12 @@ std::optional<std::uint32_t> StateChanges::step(std::size_t at, const tw_tick& t
   if (!game_.step(stepped_, tick, events, marks)) return std::nullopt;
   Changes& changes = at == changes_.size() ? changes_.push_back() : changes_[at];
   changes.clear();
+  std::size_t fetched = 0;
+  for_each_marked(marks, [&](std::size_t block) {
+    if (fetched++ >= kPrefetchedBlocksMax) return;
+    prefetch_bytes(&stepped_[block * kLinesPerBlock], TW_BLOCK_BYTES);
+    prefetch_bytes(&before_[block * kLinesPerBlock], TW_BLOCK_BYTES);
+  });
   for_each_marked(marks, [&](std::size_t block) { note_changes(block, changes); });
   head_ = at;
   return hash_.of(game_, state(at));
