@@ -14,6 +14,10 @@ using spawning::Tenancy;
 
 /// It bounds how many matches one fault makes a thread restore.
 constexpr std::size_t kTenantsMax = 64;
+/// A build whose jobs are this short is quick to restore, and pays more for a cold child than for its steps.
+/// So its children serve several beats each, and have room for twice as many.
+constexpr Duration kLightJob = 50us;
+constexpr int kBeatsPerLightChild = 4;
 /// How long one run() waits for one build's children. Those that are not done then go on in the background.
 constexpr Duration kHoldMax = kGameCallTimeMax / 5;
 /// How long a suspect stays alone the first time. It doubles after that.
@@ -69,6 +73,7 @@ struct ProcessHost::Family {
   Spawner& spawner;
   std::list<Child> children;
   Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
+  Duration job_time{};     ///< A moving mean, of authorities' jobs.
   Duration failed_at = -kProbation;
   Duration held{};  ///< By its children, in this run().
 };
@@ -191,10 +196,13 @@ void ProcessHost::place(Tenant& tenant) {
   }
   tenant.is_suspect &= alone;
   const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
+  const bool is_light = family.job_time < kLightJob;
+  const int beats = is_light ? kBeatsPerLightChild : 1;
   const auto has_room = [&](const Child& child) {
     return !child.is_dismissed && child.tenancy == tenancy &&
            (alone ? child.tenants.empty()
-                  : child.group == tenant.group && child.tenants.size() < kTenantsMax);
+                  : child.group / beats == tenant.group / beats &&
+                        child.tenants.size() < (is_light ? 2 : 1) * kTenantsMax);
   };
   const auto found = std::ranges::find_if(family.children, has_room);
   tenant.child = found != family.children.end() ? &*found : &start_child(family, tenancy, tenant.group);
@@ -280,6 +288,8 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     }
     if (label.kind != Kind::kDone && label.kind != Kind::kEmpty) return lose(child, true);
     child.jobs.pop_front();
+    Duration& mean = child.family.job_time;
+    if (child.group != kOffBeat) mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
     // The hand-over is charged to the last job. Costs are only ever taken as a mean over a build's matches.
     if (child.jobs.empty()) reply.took += std::max(waited, Duration{});
     if (tenant != nullptr) tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
