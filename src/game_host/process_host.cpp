@@ -290,8 +290,8 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     child.jobs.pop_front();
     Duration& mean = child.family.job_time;
     if (child.group != kOffBeat) mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
-    // The hand-over is charged to the last job. Costs are only ever taken as a mean over a build's matches.
-    if (child.jobs.empty()) reply.took += std::max(waited, Duration{});
+    // A shared child's hand-over costs no more for one more match.
+    if (reply.alone) reply.took += std::max(waited, Duration{});
     if (tenant != nullptr) tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
   }
   if (process.end() == ChildProcess::End::kDied) {

@@ -210,20 +210,14 @@ Authority* Scheduler::authority_of(SeatToken seat) {
 
 void Scheduler::finish_batch() {
   if (batch_.empty()) return;
-  const Instant start = moment_.now;
   step_batch();
   read_clock();
-  // Each match pays for its own steps, and they share the cost of handing them over.
-  Duration shared = moment_.now - start;
-  for (Begun& turn : batch_) {
-    const Authority* const authority = authority_of(turn.seat);
-    const Duration own = authority != nullptr ? authority->time_in_batch() : Duration{};
-    turn.spent += own;
-    shared -= own;
-  }
-  const Duration share = std::max(shared, Duration{}) / std::ssize(batch_);
+  // Each match pays for its own steps. Handing them over is the thread's cost, like waking up.
   for (const Begun& turn : batch_) {
-    if (LocalMatch* const local = matches_.find(turn.seat)) finish_turn(*local, turn.spent + share);
+    LocalMatch* const local = matches_.find(turn.seat);
+    if (local == nullptr) continue;
+    const Authority* const authority = local->seat->authority();
+    finish_turn(*local, turn.spent + (authority != nullptr ? authority->time_in_batch() : Duration{}));
   }
   batch_.clear();
   batch_cost_ = {};
