@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include "lab/mesh/rig.h"
 #include "lab/scenario/cities.h"
 #include "net/core_times.h"
 
@@ -71,7 +72,10 @@ LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
       file_.places[std::string(city.name)] = {city.latitude, city.longitude};
   }
   for (RelayNumber number = 0; number < relays_.size(); ++number) add_relay(scenario, number);
-  write_mesh_file(file_, dir_ / "mesh.toml", IfExists::kReplace);
+  MeshFile listed = file_;
+  listed.relays.resize(std::ranges::count(relays_, false, &Relay::joined));
+  write_mesh_file(listed, dir_ / "mesh.toml", IfExists::kReplace);
+  if (relays_.back().joined) write_whole_file(dir_ / "secret", to_hex(file_.secret), fs::perms{0600});
   for (RelayNumber number = 0; number < relays_.size(); ++number) {
     fs::remove_all(folder_of(number));
     fs::create_directories(file_.relays[number].data);
@@ -94,6 +98,8 @@ void LocalMesh::add_relay(const Scenario& scenario, RelayNumber number) {
   entry.api_plain_http = !is_loopback(entry.api);
   entry.data = folder_of(number) / "data";
   entry.xdp_interface = host.xdp_interface;
+  const RelayPlan& plan = scenario.relays[number];
+  relays_[number] = {.joined = plan.joined, .stops = plan.grown ? 1 : 0, .told_to_end = plan.grown};
 }
 
 fs::path LocalMesh::folder_of(RelayNumber relay) const {
@@ -105,7 +111,9 @@ fs::path LocalMesh::log_of(RelayNumber relay) const {
 }
 
 void LocalMesh::start_all() {
-  for (RelayNumber number = 0; number < relays_.size(); ++number) start(number);
+  for (RelayNumber number = 0; number < relays_.size(); ++number) {
+ if (relays_[number].stops == 0) start(number);
+}
 }
 
 void LocalMesh::kill_all() {
@@ -117,6 +125,30 @@ void LocalMesh::kill_all() {
   }
 }
 
+std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
+  const RelayEntry& entry = file_.relays[number];
+  std::vector<std::string> words{venue_.programs_folder() / "tidewater", "relay", "--name", entry.name};
+  const auto add = [&](const std::string& option, const std::string& value) { words.insert(words.end(), {option, value}); };
+  if (!relays_[number].joined) {
+    add("--mesh", dir_ / "mesh.toml");
+    return words;
+  }
+  for (RelayNumber listed = 0; !relays_[listed].joined; ++listed) add("--join", file_.relays[listed].trunk_address.to_string());
+  add("--secret-file", dir_ / "secret");
+  add("--site", entry.site);
+  add("--threads", std::to_string(entry.threads));
+  add("--address", entry.address.to_string());
+  add("--trunk-address", entry.trunk_address.to_string());
+  add("--api", entry.api.to_string());
+  if (entry.api_plain_http) words.emplace_back("--api-plain-http");
+  for (const int cpu : entry.cpus) add("--cpus", std::to_string(cpu));
+  if (!entry.xdp_interface.empty()) {
+    add("--io", "xdp");
+    add("--interface", entry.xdp_interface);
+  }
+  return words;
+}
+
 void LocalMesh::start(RelayNumber number) {
   Relay& relay = relays_[number];
   const RelayEntry& entry = file_.relays[number];
@@ -124,9 +156,7 @@ void LocalMesh::start(RelayNumber number) {
   if (relay.next_disk == Fault::Disk::kOld) copy_disk(folder_of(number) / "old-data", entry.data);
   if (relay.process) relay.earlier_cpu_time += relay.process->cpu_time();
   relay.process =
-      std::make_unique<Child>(std::vector<std::string>{venue_.programs_folder() / "tidewater", "relay",
-                                                       "--mesh", dir_ / "mesh.toml", "--name", entry.name},
-                              log_of(number), venue_.host(number).netns_fd);
+      std::make_unique<Child>(command_of(number), log_of(number), venue_.host(number).netns_fd);
   if (relay.pauses > 0) relay.process->signal_all(SIGSTOP);
   relay.told_to_end = relay.crashed = false;
   relay.next_disk = Fault::Disk::kKeep;
@@ -137,15 +167,16 @@ void LocalMesh::apply(const Strike& strike) {
     Relay& relay = relays_[number];
     if (strike.fault->kind == Fault::Kind::kPause) {
       ++relay.pauses;
-      relay.process->signal_all(SIGSTOP);
+      if (relay.process) relay.process->signal_all(SIGSTOP);
       continue;
     }
+    ++relay.stops;
+    if (!relay.process) continue;
     peak_rss_mib(number);
     if (strike.fault->kind == Fault::Kind::kKill) relay.process->signal_all(SIGKILL);
     if (strike.fault->kind == Fault::Kind::kCrash) relay.process->signal(SIGKILL);
     // A second SIGTERM would cut the drain short.
     if (strike.fault->kind == Fault::Kind::kDrain && !relay.told_to_end) relay.process->signal(SIGTERM);
-    ++relay.stops;
     relay.told_to_end = true;
     if (strike.fault->disk != Fault::Disk::kKeep) relay.next_disk = strike.fault->disk;
   }
@@ -156,10 +187,14 @@ void LocalMesh::undo(const Strike& strike) {
     Relay& relay = relays_[number];
     if (strike.fault->kind != Fault::Kind::kPause) {
       --relay.stops;
-    } else if (--relay.pauses == 0) {
+    } else if (--relay.pauses == 0 && relay.process) {
       relay.process->signal_all(SIGCONT);
     }
   }
+}
+
+void LocalMesh::grow(const Strike& strike) {
+  for (const RelayNumber number : strike.targets) --relays_[number].stops;
 }
 
 void LocalMesh::remember_disks() {
@@ -172,7 +207,7 @@ std::vector<std::string> LocalMesh::tend() {
   std::vector<std::string> crashes;
   for (RelayNumber number = 0; number < relays_.size(); ++number) {
     Relay& relay = relays_[number];
-    const std::optional<std::string>& ending = relay.process->ending();
+    const std::optional<std::string> ending = relay.process ? relay.process->ending() : "has yet to start";
     if (!ending) continue;
     if (relay.told_to_end) {
       if (relay.stops == 0) start(number);
@@ -189,11 +224,13 @@ bool LocalMesh::is_running(RelayNumber relay) const {
 }
 
 Duration LocalMesh::cpu_time(RelayNumber relay) const {
+  if (!relays_[relay].process) return {};
   return relays_[relay].earlier_cpu_time + relays_[relay].process->cpu_time() +
          net::cpu_time_of(venue_.host(relay).receive_threads);
 }
 
 double LocalMesh::peak_rss_mib(RelayNumber relay) {
+  if (!relays_[relay].process) return 0;
   double& peak = relays_[relay].peak_rss_mib;
   return peak = std::max(peak, relays_[relay].process->peak_rss_mib());
 }

@@ -30,6 +30,7 @@ class LocalMesh {
   /// Takes the folder, clears what an earlier run left there and writes the mesh file. Starts nothing.
   LocalMesh(const Scenario& scenario, Venue venue, const std::filesystem::path& dir);
 
+  /// With the joined relays too, which the one on disk lacks.
   [[nodiscard]] const MeshFile& file() const { return file_; }
   [[nodiscard]] std::filesystem::path log_of(RelayNumber relay) const;
   [[nodiscard]] pid_t pid_of(RelayNumber relay) const { return relays_[relay].process->pid(); }
@@ -40,6 +41,7 @@ class LocalMesh {
   /// For kills, crashes, pauses and drains. They may overlap: a relay runs again when the last is undone.
   void apply(const Strike& strike);
   void undo(const Strike& strike);
+  void grow(const Strike& strike);
   /// Copies each relay's disk, for a fault that will bring the old one back.
   void remember_disks();
 
@@ -53,7 +55,8 @@ class LocalMesh {
 
  private:
   struct Relay {
-    std::unique_ptr<Child> process;
+    std::unique_ptr<Child> process;  ///< Null until a grow fault has started it.
+    bool joined = false;
     int stops = 0;
     int pauses = 0;
     bool told_to_end = false;
@@ -65,6 +68,7 @@ class LocalMesh {
 
   void add_relay(const Scenario& scenario, RelayNumber number);
   void start(RelayNumber number);
+  [[nodiscard]] std::vector<std::string> command_of(RelayNumber number) const;
   [[nodiscard]] std::filesystem::path folder_of(RelayNumber relay) const;
 
   Venue venue_;

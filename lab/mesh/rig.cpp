@@ -35,20 +35,24 @@ Rig::Rig(const Scenario& scenario, const Venue& venue, const std::filesystem::pa
 
 void Rig::await_readiness() {
   std::vector<RelayStatus> latest(watchers_.size());
-  const auto lags = [](const RelayStatus& status) { return !status.ready || status.peers_down > 0; };
+  std::vector<RelayNumber> started;
+  for (RelayNumber relay = 0; relay < latest.size(); ++relay) {
+    if (mesh.is_running(relay)) started.push_back(relay);
+  }
+  const auto lags = [&](RelayNumber relay) { return !latest[relay].ready || latest[relay].peers_down > 0; };
   const Instant deadline = net::now() + kStartMax;
-  while (std::ranges::any_of(latest, lags) && net::now() < deadline) {
+  while (std::ranges::any_of(started, lags) && net::now() < deadline) {
     net::sleep_until(net::now() + 20ms);
     for (RelayStatus& status : mail.statuses.take()) latest[status.relay] = std::move(status);
     mail.throw_any_error();
     const std::vector<std::string> crashes = mesh.tend();
-    for (RelayNumber relay = 0; relay < latest.size(); ++relay) {
+    for (const RelayNumber relay : started) {
       if (mesh.is_running(relay)) continue;
       throw std::runtime_error(fmt::format("{}\n  {}", crashes.at(0), last_line_of(mesh.log_of(relay))));
     }
   }
   // On a backbone that is bad enough, some peer is always in doubt. That is for the trial to show.
-  for (RelayNumber relay = 0; relay < latest.size(); ++relay) {
+  for (const RelayNumber relay : started) {
     if (latest[relay].uses_sockets && !mesh.file().relays[relay].xdp_interface.empty()) {
       throw std::runtime_error("AF_XDP was refused; see " + mesh.log_of(relay).string());
     }
@@ -62,6 +66,7 @@ void Rig::await_readiness() {
 void Rig::publish(const std::filesystem::path& dir) const {
   api::Json relays = api::Json::array();
   for (const RelayEntry& relay : mesh.file().relays) {
+    if (!mesh.is_running(relays.size())) break;
     relays.push_back({{"name", relay.name},
                       {"site", relay.site},
                       {"pid", mesh.pid_of(relays.size())},

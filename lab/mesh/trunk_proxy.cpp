@@ -122,13 +122,17 @@ class TrunkProxy::Lane {
   /// The process that announces a relay's death has no port of the relay's, and goes by its datagram's
   /// header.
   [[nodiscard]] std::optional<RelayNumber> sender_of(const net::Datagram& datagram) const {
-    if (const std::optional<RelayNumber> relay = finder_.at(datagram.from)) return relay;
+    const std::optional<RelayNumber> by_port = finder_.at(datagram.from);
     Reader reader(datagram.bytes);
-    std::uint16_t id = 0;
+    RelayId number{};
     reader.require(reader.read<DatagramType>() == DatagramType::kTrunk);
-    reader(Fixed<2>(id));
-    if (!reader.ok() || id == 0 || id > file_.relays.size()) return std::nullopt;
-    return id - 1U;
+    reader(Fixed<2>(number));
+    if (!reader.ok() || number == kNoRelay) return by_port;
+    if (by_port) weather_.note_number(*by_port, number);
+    for (RelayNumber relay = 0; !by_port && relay < file_.relays.size(); ++relay) {
+      if (weather_.number_shown_by(relay) == number) return relay;
+    }
+    return by_port;
   }
 
   /// Only between match threads.

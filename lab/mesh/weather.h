@@ -17,7 +17,7 @@ class Weather {
     bool timed = false;
   };
 
-  explicit Weather(const Scenario& scenario) : line_(scenario.line), lines_(2 * scenario.relays.size()) {
+  explicit Weather(const Scenario& scenario) : line_(scenario.line), lines_(2 * scenario.relays.size()), numbers_(scenario.relays.size()) {
     for (RelayNumber relay = 0; relay < scenario.relays.size(); ++relay)
       line_to(relay).share_allowance(line_from(relay));
     set({}, false);
@@ -45,6 +45,15 @@ class Weather {
   [[nodiscard]] RelayLine& line_from(RelayNumber sender) const { return lines_[2 * sender]; }
   [[nodiscard]] RelayLine& line_to(RelayNumber receiver) const { return lines_[2 * receiver + 1]; }
 
+  /// A joined relay's number is its own choice, and shows in its trunks' datagrams.
+  void note_number(RelayNumber relay, RelayId number) const {
+    if (numbers_[relay] != number) numbers_[relay] = number;
+  }
+  [[nodiscard]] std::optional<RelayId> number_shown_by(RelayNumber relay) const {
+    const RelayId number = numbers_[relay];
+    return number != kNoRelay ? std::optional(number) : std::nullopt;
+  }
+
   /// A thread that holds packets up for too long is itself a fault in the network, which nobody planned.
   void note_lapse(Interval lapse) const { lapses_.note(lapse); }
   [[nodiscard]] Intervals lapses() const { return lapses_.all(); }
@@ -52,6 +61,7 @@ class Weather {
  private:
   Bottleneck line_;
   mutable std::vector<RelayLine> lines_;
+  mutable std::vector<std::atomic<RelayId>> numbers_;
   mutable std::mutex mutex_;
   std::atomic<std::uint64_t> version_ = 0;
   Outlook outlook_;

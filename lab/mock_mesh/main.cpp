@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/mock_mesh/churn.h"
+#include "lab/mock_mesh/elastic.h"
 #include "lab/mock_mesh/following.h"
 #include "lab/mock_mesh/keeping.h"
 #include "lab/mock_mesh/launch.h"
@@ -85,6 +86,14 @@ bool sweep_churn(std::uint64_t first, std::uint64_t seeds) {
   return failed == 0;
 }
 
+void print(const ElasticFigures& got) {
+  for (const auto& [who, costs] : {std::pair("joined, at rest", got.joined_at_rest), {"listed, at rest", got.listed_at_rest},
+       {"joined, in churn", got.joined_in_churn}, {"listed, in churn", got.listed_in_churn}}) {
+    fmt::print("{:17} {:.0f} datagrams a second, {:.2f}% of a core\n", who, costs.datagrams, 100 * costs.cpu_share);
+  }
+  fmt::print("a new relay is up for all within {:.1f} s\n", to_seconds(got.known_to_all_after));
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Measures the control plane at launch scale"};
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -131,6 +140,14 @@ int run(int argc, char** argv) {
   churn.add_option("--seed", launch.seed);
   churn.add_option("--seeds", seeds)->check(CLI::Range(1, 1'000'000));
   churn.callback([&] { held = sweep_churn(launch.seed, seeds); });
+
+  CLI::App& elastic = *app.add_subcommand("elastic", "List one relay at each site, and have the rest come and go");
+  elastic.add_option("--relays", launch.relays)->check(CLI::Range(120, 2000));
+  elastic.add_option("--threads", launch.threads, "Of each relay")->check(CLI::Range(1, 64));
+  elastic.callback([&] {
+    launch.joined = true;
+    print(measure_elastic(plan_for(launch), geography()));
+  });
 
   std::size_t results = 1'000'000;
   std::size_t missed = 4000;

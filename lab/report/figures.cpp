@@ -80,6 +80,7 @@ void Figures::operator+=(const Figures& other) {
   regret_ms += other.regret_ms;
   regret_with_room_ms += other.regret_with_room_ms;
   match_time += other.match_time;
+  led_by_joined += other.led_by_joined;
 }
 
 }  // namespace tw::lab

@@ -108,6 +108,7 @@ struct Figures {
   Distribution regret_ms;
   Distribution regret_with_room_ms;
   Duration match_time{};
+  Duration led_by_joined{};  ///< Of that.
 
   void operator+=(const Figures& other);
 };

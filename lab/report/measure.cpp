@@ -31,6 +31,10 @@ class MatchMeter {
     measure_frames();
     for (const Session& session : record_.sessions) measure_session(session);
     figures_.match_time = played().within(timed_).length();
+    for (const Story::Seating& seating : story_.seatings()) {
+      if (scenario_.relays[seating.authority].joined)
+        figures_.led_by_joined += seating.during.within(played()).within(timed_).length();
+    }
     measure_failover();
     measure_returns();
     return std::move(figures_);

@@ -110,6 +110,7 @@ Json cost_json(const Figures& figures, const TrialTotals& totals) {
           {"rss_mib_max", all.peak_rss_mib},
           {"trunk_bytes_per_match_s", per_second(totals.trunk_bytes, figures.match_time)},
           {"most_led", all.most_led},
+          {"led_by_joined_pct", 100 * ratio(figures.led_by_joined, figures.match_time)},
           {"match_seconds", to_seconds(figures.match_time)},
           {"cpu_seconds", to_seconds(all.cpu_time)}};
 }

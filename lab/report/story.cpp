@@ -130,6 +130,8 @@ std::vector<SiteNumber> Story::untouched_sites(const Interval& interval) const {
   std::vector<bool> touched(around_.scenario.sites.size());
   for (const Strike& strike : around_.strikes) {
     if (!strike.overlaps(interval.from, interval.until)) continue;
+    // A site is whole again without the relays that it had grown by.
+    if (strike.fault->target.kind == Target::Kind::kGrown && strike.from < interval.from) continue;
     for (RelayNumber relay = 0; relay < around_.scenario.relays.size(); ++relay) {
       if (strike.touches(relay) && !around_.scenario.relays[relay].entry)
         touched[around_.scenario.relays[relay].site] = true;

@@ -28,6 +28,7 @@ class Story {
   /// Both must outlive it.
   Story(const MatchRecord& record, const Circumstances& circumstances);
 
+  [[nodiscard]] const std::vector<Seating>& seatings() const { return seatings_; }
   [[nodiscard]] const Seating& seating_at(Instant at) const;
   [[nodiscard]] const std::vector<Takeover>& takeovers() const { return takeovers_; }
   /// Each from its beginning until the heir served.

@@ -27,6 +27,8 @@ struct RelayPlan {
   SiteNumber site = 0;
   bool entry = false;
   std::uint8_t threads = 1;
+  bool joined = false;
+  bool grown = false;  ///< It joins only when a fault says so.
 };
 
 struct MatchPlan {
@@ -79,10 +81,11 @@ struct SpectatorKind {
 
 /// Which relays a fault strikes.
 struct Target {
-  enum class Kind : std::uint8_t { kEveryRelay, kSite, kBusiest, kRandom };
+  enum class Kind : std::uint8_t { kEveryRelay, kSite, kBusiest, kRandom, kGrown };
 
   Kind kind = Kind::kEveryRelay;
   SiteNumber site = 0;
+  std::vector<RelayNumber> grown{};
 };
 
 struct Fault {
@@ -96,7 +99,8 @@ struct Fault {
     kCut,
     kDegrade,
     kSurge,
-    kReconnect
+    kReconnect,
+    kGrow  ///< It has no length: a kill or a drain of the same relays ends it.
   };
   enum class Disk : std::uint8_t { kKeep, kEmpty, kOld };
   enum class From : std::uint8_t { kRelays, kPlayers, kAll };
@@ -128,7 +132,7 @@ struct Scenario {
   Duration warmup{};
 
   std::vector<City> sites;
-  std::vector<RelayPlan> relays;      ///< Site by site, and then likewise the entry relays.
+  std::vector<RelayPlan> relays;      ///< Site by site, and then likewise the entry relays. The joined ones come last.
   std::size_t threads_per_relay = 1;  ///< No relay that holds seats has more.
   std::size_t seats = 3;
   Link backbone;
@@ -143,7 +147,7 @@ struct Scenario {
   [[nodiscard]] const std::string& site_name(SiteNumber site) const { return geography.name(sites[site]); }
   [[nodiscard]] City city_of(RelayNumber relay) const { return sites[relays[relay].site]; }
   [[nodiscard]] std::optional<RelayNumber> find_relay(std::string_view name) const;
-  [[nodiscard]] bool has_entries() const { return relays.back().entry; }
+  [[nodiscard]] bool has_entries() const;
   [[nodiscard]] std::vector<RelayNumber> relays_at(SiteNumber site) const;
 };
 

@@ -108,7 +108,7 @@ class ScenarioReader {
     read_players(file);
     for (const TomlTable& table : file.tables("spectators"))
       scenario_.spectators.push_back(read_spectators(table));
-    for (const TomlTable& table : file.tables("faults")) scenario_.faults.push_back(read_fault(table));
+    for (const TomlTable& table : file.tables("faults")) add_fault(table);
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     return std::move(scenario_);
   }
@@ -131,7 +131,7 @@ class ScenarioReader {
   void read_mesh(const TomlTable& mesh) {
     mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line",
                      "threads", "seats", "entry_relays_per_site", "extra_entry_relays",
-                     "threads_per_entry_relay"});
+                     "threads_per_entry_relay", "joined_relays"});
     for (const std::string& name : mesh.texts("sites")) {
       const City place = city(mesh, "sites", name);
       if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");
@@ -148,6 +148,9 @@ class ScenarioReader {
                {.entry = true,
                 .threads = static_cast<std::uint8_t>(
                     mesh.integer("threads_per_entry_relay", 1, kRelayThreadsMax, threads))});
+    const TomlTable joined = mesh.table("joined_relays");
+    for (const std::string& name : joined.keys())
+      add_joined(site(joined, name, name), joined.integer(name, 0, kRelaysMax), false);
     if (scenario_.relays.size() > kRelaysMax)
       mesh.fail("sites", fmt::format("have over {} relays", kRelaysMax));
 
@@ -184,6 +187,33 @@ class ScenarioReader {
         scenario_.relays.push_back(plan);
       }
     }
+  }
+
+  /// Each is like the site's first relay.
+  std::vector<RelayNumber> add_joined(SiteNumber at, std::int64_t count, bool grown) {
+    RelayPlan plan = *std::ranges::find(scenario_.relays, at, &RelayPlan::site);
+    plan.joined = true;
+    plan.grown = grown;
+    auto nth = std::ranges::count_if(scenario_.relays, [&](const RelayPlan& relay) { return relay.joined && relay.site == at; });
+    std::vector<RelayNumber> added;
+    for (; count > 0; --count) {
+      plan.name = fmt::format("{}-joined-{}", scenario_.site_name(at), ++nth);
+      added.push_back(scenario_.relays.size());
+      scenario_.relays.push_back(plan);
+    }
+    return added;
+  }
+
+  void add_fault(const TomlTable& table) {
+    Fault& fault = scenario_.faults.emplace_back(read_fault(table));
+    if (fault.kind != Fault::Kind::kGrow) return;
+    if (fault.target.kind != Target::Kind::kSite) table.fail("target", "must be a site, for a grow fault");
+    const std::int64_t count = table.integer("relays", 1, kRelaysMax - std::ssize(scenario_.relays));
+    fault.target = {Target::Kind::kGrown, fault.target.site, add_joined(fault.target.site, count, true)};
+    const Fault::Kind ending = table.flag("vanish", false) ? Fault::Kind::kKill : Fault::Kind::kDrain;
+    const std::optional<Duration> length = std::exchange(fault.length, std::nullopt);
+    if (length && fault.at + *length <= scenario_.duration)
+      scenario_.faults.push_back({.at = fault.at + *length, .kind = ending, .target = fault.target});
   }
 
   void read_matches(const TomlTable& table) {
@@ -273,11 +303,11 @@ class ScenarioReader {
   [[nodiscard]] Fault read_fault(const TomlTable& table) const {
     using enum Fault::Kind;
     table.allow_only({"at_s", "kind", "target", "for_s", "disk", "from", "one_way", "peer", "link", "matches",
-                      "share", "mbit_s"});
+                      "share", "relays", "vanish", "mbit_s"});
     Fault fault{.at = seconds(table, "at_s", std::nullopt),
                 .kind = static_cast<Fault::Kind>(
                     table.choice("kind", {"kill", "crash", "pause", "drain", "throttle", "isolate", "cut",
-                                          "degrade", "surge", "reconnect"}))};
+                                          "degrade", "surge", "reconnect", "grow"}))};
     if (fault.at > scenario_.duration) table.fail("at_s", "is later than duration_s");
     if (table.has("for_s")) fault.length = seconds(table, "for_s");
 
@@ -300,6 +330,7 @@ class ScenarioReader {
     if (takes("peer", {kCut, kDegrade})) fault.peer = target(table, "peer");
     if (takes("link", {kDegrade})) fault.link = read_link(table.table("link"));
     if (fault.kind == kDegrade && !table.has("link")) table.fail("link", "is required for a degrade fault");
+    for (const std::string_view key : {"relays", "vanish"}) takes(key, {kGrow});
     if (takes("matches", {kSurge})) fault.matches = table.integer("matches", 0, kMatchesMax);
     if (takes("mbit_s", {kThrottle})) fault.mbit_s = read_mbit_s(table);
     if (takes("share", {kReconnect})) fault.share = table.number("share", 0, 1, 1);

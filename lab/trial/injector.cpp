@@ -54,6 +54,7 @@ void Injector::start(const Fault& fault, Instant now) {
     strike.peers = choose(fault.peer, strike.targets);
   around_.strikes.push_back(strike);
   if (fault.stops_process()) rig_.mesh.apply(strike);
+  if (fault.kind == Kind::kGrow) rig_.mesh.grow(strike);
   announce(strike, now, "");
   if (fault.kind == Kind::kSurge) matchmaker_.surge(strike);
   if (fault.kind == Kind::kReconnect) matchmaker_.reconnect(strike, dice_);
@@ -67,6 +68,7 @@ void Injector::undo(Strike& strike, Instant now) {
 }
 
 std::vector<RelayNumber> Injector::choose(const Target& target, const std::vector<RelayNumber>& avoid) {
+  if (target.kind == Target::Kind::kGrown) return target.grown;
   if (target.kind == Target::Kind::kSite) return scenario_.relays_at(target.site);
   std::vector<RelayNumber> all(scenario_.relays.size());
   std::iota(all.begin(), all.end(), 0);

@@ -103,7 +103,8 @@ std::vector<double> Monitor::busy_by_site() const {
   std::vector<int> relays(busy.size());
   for (RelayNumber relay = 0; relay < latest_.size(); ++relay) {
     const SiteNumber site = around_.scenario.relays[relay].site;
-    if (!around_.scenario.relays[relay].entry)
+    const RelayPlan& plan = around_.scenario.relays[relay];
+    if (!plan.entry && (!plan.grown || rig_.mesh.is_running(relay)))
       busy[site] += (latest_[relay].busy - busy[site]) / ++relays[site];
   }
   return busy;
