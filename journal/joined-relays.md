@@ -54,3 +54,14 @@ The price of following a rotation is that the old secret fetches the new one, fo
 
 - A join cannot simply be a reload of the mesh file. That probes every relay: a million probes a join, among 1,000.
 - A relay that comes back has every recording checked against it. For a joined one that would be a sweep of every disk at each join.
+
+## Tickets (F250)
+
+A ticket that names a joined relay also names two listed ones. Listed relays can be replaced too, and then a restarted player heard nothing for two minutes.
+
+| Option | Verdict |
+|---|---|
+| A client that reaches nobody closes after 15 s, and asks for a new ticket | Released clients gain nothing, and a player whose own line is down loses its two minutes. |
+| **The last relay of a match's tickets drains only when the match has ended** | Built. A match's spec has the listed relays of its first tickets, and its authority's beacon names the last that is left in the file. |
+
+It does not cover relays that are all drained before any is taken out of the file, since a drained relay may be about to restart, nor each player's own entry relays.

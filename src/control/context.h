@@ -55,6 +55,8 @@ class Context {
   std::shared_ptr<const Mesh> mesh;
   GameList games;
   std::set<GameVersion> games_in_play;  ///< Those that our shards have seats of.
+  /// Each is all that the mesh file has left of the relays in the tickets of some match that we lead.
+  std::vector<RelayId> last_ways_back;
   Homes homes;
   Custody custody;
   Calendar calendar;

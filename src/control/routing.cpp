@@ -69,6 +69,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
 void Parts::hear_beacon(RelayId from, const Beacon& beacon, Instant arrival) {
   builds.on(beacon);
   capacity_.on(from, beacon);
+  leads_.on(from, beacon);
   upkeep_.on(from, beacon, arrival);
 }
 

@@ -147,6 +147,7 @@ inline constexpr Duration kLingerMax = 30s;
 struct Leading {
   Whereabouts whereabouts;
   bool refresh = false;  ///< Only `head` has changed, so nobody is waiting for it.
+  std::vector<RelayId> ways_back{};  ///< As in its MatchSpec.
 };
 
 /// The shard no longer leads the match.

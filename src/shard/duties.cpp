@@ -157,7 +157,7 @@ void Duties::report_whereabouts(Instant now) {
   }
   reported_ = whereabouts();
   next_refresh_ = now + report::kRefreshPeriod - 2 * kDutiesPeriod;
-  context_.host.report(report::Leading{reported_, !changed});
+  context_.host.report(report::Leading{reported_, !changed, charter_.spec.ways_back});
 }
 
 void Duties::see_to_the_end(Instant now) {

@@ -296,5 +296,41 @@ TEST(Edits, AStoppedRelayDoesNotKnowItsFileWhileAnotherWaitsToBeRead) {
   EXPECT_TRUE(relay.knows(*story.mesh));
 }
 
+TEST(Edits, TheLastRelayOfATicketDrainsOnlyOnceItsMatchHasEnded) {
+  Layout layout = three_sites();
+  for (Layout::Site& site : layout.sites) site.relays = 2;
+  Story story(layout);
+  std::set<Node> left_out{1, 3, 5};
+  const auto take_up_file = [&] {
+    const File file = edited(story.mesh, [&](Mesh& mesh) {
+      std::erase_if(mesh.relays, [&](const Relay& relay) { return left_out.contains(node_of(relay.id)); });
+    });
+    for (const auto& machine : story.machines)
+      left_out.contains(machine->node()) ? machine->crash() : (machine->reload(file), machine->start());
+    story.run_for(3s);
+  };
+  take_up_file();
+  Fixture& match = story.play(wired(2));
+  left_out.clear();
+  take_up_file();
+  for (const Node old : std::array<Node, 2>{4, 2}) {
+    story.machines[old]->drain();
+    ASSERT_TRUE(story.run_until([&] { return !story.machines[old]->is_running(); }, 10s));
+    left_out.insert(old);
+    take_up_file();
+  }
+
+  Machine& last = *story.machines[0];
+  ASSERT_EQ(match.authority(), last.node());
+  last.drain();
+  story.run_for(10s);
+  ASSERT_TRUE(last.is_running());
+  fault::restart(story, *match.players[0], 100ms);
+  story.run_for(3s);
+  story.expect_smooth_play(*match.players[0]);
+  match.end();
+  EXPECT_TRUE(story.run_until([&] { return !last.is_running(); }, 10s));
+}
+
 }  // namespace
 }  // namespace tw::sim

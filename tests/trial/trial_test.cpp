@@ -61,6 +61,19 @@ class TrialTest : public testing::Test {
   api::Json relays;
 };
 
+TEST_F(TrialTest, RelaysJoinLeadAndVanish) {
+  const api::Json report = trial(R"(seed = 1
+duration_s = 6
+warmup_s = 1
+mesh = { sites = ["london", "amsterdam", "paris"], joined_relays = { london = 2 } }
+matches = { concurrent = 6, length_s = [1, 2], players = 2, pin = "london" }
+players = [{ name = "wired" }]
+faults = [{ at_s = 0, kind = "grow", target = "london", relays = 1, for_s = 4, vanish = true }])");
+  EXPECT_GT(report["cost"]["led_by_joined_pct"], 0);
+  EXPECT_THAT(contents(dir / "relays/london-joined-3/log"), HasSubstr("started relay=london-joined-3"));
+  EXPECT_THAT(contents(dir / "mesh.toml"), testing::Not(HasSubstr("joined-")));
+}
+
 TEST_F(TrialTest, PlaySurvivesTheDeathOfTheBusiestRelay) {
   const api::Json report = trial(R"(seed = 1
 duration_s = 4

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/admission/lobby.h"
 #include "mesh/cells.h"
 #include "mesh/placement.h"
 
@@ -151,6 +152,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
                                   large_bytes});
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
+  found.spec.ways_back = listed_fallbacks(match, *watch_.view());
   context_.host.order(*port, order::Found{match, std::move(found.spec)});
   context_.send(from, answer);
 }

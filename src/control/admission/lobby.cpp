@@ -170,6 +170,17 @@ void list_fallbacks(Ticket& ticket, const MeshView& view) {
   }
 }
 
+std::vector<RelayId> listed_fallbacks(const MatchId& match, const MeshView& view) {
+  Ticket ticket{.match = match};
+  list_in(ticket, &view.me(), *view.mesh);
+  list_fallbacks(ticket, view);
+  std::vector<RelayId> listed;
+  for (const TicketRelay& named : ticket.relays) {
+    if (!is_joined(named.relay) && !view.mesh->find(named.relay)->is_private) listed.push_back(named.relay);
+  }
+  return listed;
+}
+
 reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
                              const Context& context) {
   const Mesh& mesh = *view.mesh;

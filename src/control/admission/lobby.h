@@ -34,6 +34,8 @@ void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh);
 /// outsiders. Each then writes to the seats, so a stall would bring a thread hundreds of peers if every match
 /// had its own.
 void list_fallbacks(Ticket& ticket, const MeshView& view);
+/// The listed relays in the tickets of a match that the viewer founds.
+std::vector<RelayId> listed_fallbacks(const MatchId& match, const MeshView& view);
 
 /// Names one relay on each site.
 Ticket issue_ping_ticket(const MeshView& view, Random& random);

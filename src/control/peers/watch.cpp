@@ -153,6 +153,7 @@ Beacon Watch::beacon() {
   for (std::uint32_t index = 0; index < beacon.games.size(); ++index) {
     if (context_.games_in_play.contains(beacon.games[index])) beacon.games_in_play.push_back(index);
   }
+  beacon.last_ways_back = context_.last_ways_back;
   if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});

@@ -18,7 +18,25 @@ void Leads::on(const report::Leading& leading) {
   if (reseated) lead.informed.clear();
   lead.whereabouts = fresh;
   lead.reported_at = context_.now;
+  lead.ways_back = leading.ways_back;
+  review_ways_back(lead);
   leading.refresh && !reseated ? gathered_.push_back(fresh.match) : announce(lead, true);
+}
+
+void Leads::review_ways_back(const Lead& lead) {
+  const auto remains = [&](RelayId relay) { return context_.mesh->find(relay) != nullptr; };
+  last_ways_.erase(lead.whereabouts.match);
+  if (lead.ways_back.size() > 1 && std::ranges::count_if(lead.ways_back, remains) == 1)
+    last_ways_[lead.whereabouts.match] = *std::ranges::find_if(lead.ways_back, remains);
+}
+
+void Leads::on(RelayId from, const Beacon& beacon) {
+  last_way_for_.erase(from);
+  if (std::ranges::count(beacon.last_ways_back, context_.self) != 0) last_way_for_.insert(from);
+}
+
+bool Leads::is_last_way_back() const {
+  return std::ranges::any_of(last_way_for_, [&](RelayId relay) { return !watch_.is_lost(relay); });
 }
 
 void Leads::send_gathered() {
@@ -52,6 +70,7 @@ void Leads::announce(const Lead& lead, bool refresh) {
 void Leads::forget(const MatchId& match) {
   for (const RelayId home : context_.homes.of(match)) owed_.erase({home, match});
   announce_at_.erase(match);
+  last_ways_.erase(match);
   leads_.erase(match);
 }
 
@@ -103,6 +122,7 @@ void Leads::remind_stand_ins() {
 }
 
 void Leads::mesh_changed() {
+  for (const auto& [match, lead] : leads_) review_ways_back(lead);
   owed_.clear();
   for (auto& [match, lead] : leads_) {
     // One that is a home no longer will forget the match, and must be told anew if it becomes one again.
@@ -119,6 +139,14 @@ void Leads::mesh_changed() {
 }
 
 void Leads::beat() {
+  std::set<RelayId> last_ways;
+  for (const auto& [match, relay] : last_ways_) last_ways.insert(relay);
+  // It may be draining, and have just handed us the match.
+  for (const RelayId relay : last_ways) {
+    if (std::ranges::count(context_.last_ways_back, relay) == 0) watch_.check(relay);
+  }
+  context_.last_ways_back.assign(last_ways.begin(), last_ways.end());
+
   const Instant now = context_.now;
   if (now >= gathered_at_ + kGatheringPeriod) send_gathered();
   for (auto entry = announce_at_.begin(); entry != announce_at_.end();) {

@@ -13,7 +13,7 @@ class Leads {
  public:
   static constexpr std::size_t kVisitsMax = 10'000;
 
-  Leads(Context& context, const Watch& watch, Detours& detours)
+  Leads(Context& context, Watch& watch, Detours& detours)
       : context_(context), watch_(watch), detours_(detours) {}
 
   void on(const report::Leading& leading);
@@ -21,6 +21,7 @@ class Leads {
   void forget(const MatchId& match);
   void on(RelayId from, const Noted& noted);
   void on(RelayId from, const Visit& visit);
+  void on(RelayId from, const Beacon& beacon);
   void on(report::Details details);
   void on(RelayId from, Deliver deliver);
 
@@ -40,6 +41,8 @@ class Leads {
   [[nodiscard]] bool is_noted(const MatchId& match) const;
   /// A new mesh file has made it the home of a match that it does not know of yet.
   [[nodiscard]] bool owes_news_to(RelayId home) const;
+  /// A player of some running match could come back by no relay but this, if it restarted.
+  [[nodiscard]] bool is_last_way_back() const;
 
  private:
   struct Lead {
@@ -48,17 +51,21 @@ class Leads {
     std::set<RelayId> informed;  ///< Homes that have noted these whereabouts.
     std::set<RelayId> aware;     ///< Homes that have noted any.
     std::set<RelayId> told;      ///< Those, and the homes that have it only in memory.
+    std::vector<RelayId> ways_back;
   };
 
   void announce(const Lead& lead, bool refresh);
   void send_gathered();
+  void review_ways_back(const Lead& lead);
   [[nodiscard]] bool covers(const MatchId& match, std::set<RelayId> Lead::*homes) const;
 
   Context& context_;
-  const Watch& watch_;
+  Watch& watch_;
   Detours& detours_;
   StandIns stand_ins_{context_, watch_};
   std::map<MatchId, Lead> leads_;
+  std::map<MatchId, RelayId> last_ways_;  ///< Of the few that are down to one.
+  std::set<RelayId> last_way_for_;  ///< The relays that have named us as one.
   std::map<MatchId, Instant> announce_at_;      ///< Of those that some home has yet to note.
   std::set<std::pair<RelayId, MatchId>> owed_;  ///< See owes_news_to().
   std::vector<MatchId> gathered_;               ///< Those whose refreshes have yet to be sent.
