@@ -229,7 +229,7 @@ void Follower::hear(const seat::Bequest& bequest, Instant now) {
 void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) {
   if (group_.log().seating().seats.empty()) return;
   if (request.standing.epoch > group_.epoch() ||
-      (request.standing.epoch == group_.epoch() && yields_to(from)))
+      (request.standing.epoch == group_.epoch() && yields_to(from, request.standing.end)))
     back(from, request.standing.epoch, {}, now);
   Voter* const voter = std::get_if<Voter>(&role_);
   if (voter == nullptr || request.standing.epoch != group_.epoch() || from != backed_.id) return;
@@ -266,11 +266,14 @@ void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
 }
 
 /// Nobody else counts a candidate's own vote, so it can still go to a rival. The last authority ranks last.
-bool Follower::yields_to(SeatId rival) const {
+/// Rivals whose logs end in different epochs disagree on who that was, and could each yield to the other.
+bool Follower::yields_to(SeatId rival, Position its_end) const {
+  if (!is_candidate() || has_quorum()) return false;
+  if (its_end.epoch != group_.log().end().epoch) return its_end > group_.log().end();
   const auto order = [&](SeatId seat) {
     return std::pair{seat == group_.last_authority().id, group_.log().seating().rank(seat)};
   };
-  return is_candidate() && !has_quorum() && order(rival) < order(group_.self());
+  return order(rival) < order(group_.self());
 }
 
 /// The last record that another seat is known to share with us, as far as we still hold them.
