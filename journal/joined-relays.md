@@ -36,7 +36,9 @@ It comes back by introducing itself, as it did at first. With no listed relay in
 The same poll brings a joined relay the mesh file's settings. These datagrams do not use trunks: an applicant knows no id to derive a key from, and in a rotation
 the answer must be sealed with the asker's secret. Builds come by the transfer that F238 made.
 
-The price of following a rotation is that the old secret fetches the new one, for as long as both are accepted. After a leak the secret must be replaced, not rotated.
+At first any holder of the old secret could fetch the new one, so a rotation no longer shut out a leak, even in a mesh with no joined relay. Now both are told only to a holder of the new one, or
+to a relay that had joined before, at its recorded address. One that slipped in as the rotation began drains and exits. A listed relay that restarts amid a rotation knows neither
+which secret is new nor who came first: it admits no applicant, and trusts the relays that it hears in its first minute, if the mesh has had any.
 
 ## What forgetting may decide
 
@@ -65,3 +67,9 @@ A ticket that names a joined relay also names two listed ones. Listed relays can
 | **The last relay of a match's tickets drains only when the match has ended** | Built. A match's spec has the listed relays of its first tickets, and its authority's beacon names the last that is left in the file. |
 
 It does not cover relays that are all drained before any is taken out of the file, since a drained relay may be about to restart, nor each player's own entry relays.
+
+## What the simulator found
+
+- Two ways from an authority to its own players passed whole ids, which 0.5.0's clients would drop. Nothing failed but three frames of a story, so the wiretap now checks every route.
+- 3 of 3,000 seeds stalled for good, in an election that does not depend on joining. A deposed authority with a long stale log and the last standby each took the other's log for lagging, so both stood. They
+  disagreed on who the last authority was, so both yielded. Lag is now judged alike by all, and of two rivals whose logs end in different epochs only the older yields.

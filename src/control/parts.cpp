@@ -27,7 +27,11 @@ Instant Parts::run() {
 
 void Parts::follow_directory() {
   directory.beat();
-  drained |= !directory.dismissal().empty();
+  if (directory.may_drain_first()) {
+ drain();
+ } else {
+ drained |= !directory.dismissal().empty();
+ }
   if (std::shared_ptr<const Mesh> mesh = directory.take_mesh()) return reload(std::move(mesh), context.games);
   if (!directory.has_news()) return;
   context.mesh = directory.with_members(context.mesh);

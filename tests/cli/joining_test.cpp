@@ -109,7 +109,9 @@ TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {
   ASSERT_TRUE(follows());
   EXPECT_FALSE(api::Client({.url = "http://" + apis_["paris"], .token = old_token}).status().ok());
 
+  EXPECT_THAT(run(words_to_join("london", file_.secret), false).output, HasSubstr("only the new one admits"));
   std::swap(file_.secret, *file_.other_secret);
+  join("london");
   reload_all();
   ASSERT_TRUE(follows());
   file_.other_secret.reset();

@@ -16,6 +16,9 @@ constexpr Duration kJoinedRemembered = 25h;
 /// Questions can be replayed, and anybody can send what is bounced.
 constexpr Rate kDirectoryAnswerRate{10'000, 10'000};
 
+constexpr const char* kSecretIsOld =
+    "the secret is being rotated, and only the new one admits a relay, by a listed one that has not restarted since";
+
 }  // namespace
 
 Directory::Directory(Context& context, const Watch& watch)
@@ -34,14 +37,14 @@ void Directory::receive(ByteView datagram, const Address& from) {
     if (unopened->question != 0 && from.port != 0 && bounce_budget_.take(kDirectoryAnswerRate, context_.now))
       bounce(*unopened, from, context_.host);
   } else if (const auto* const bounced = std::get_if<joining::Bounce>(&outcome)) {
-    if (bounced->question == asked_) on(joining::Refused{bounced->why});
+    if (bounced->question == asked_) on(*bounced);
   }
   if (envelope == nullptr) return;
   std::visit(
       Overloaded{
           [&](joining::Application& application) { on(*envelope, application); },
           [&](joining::Poll& asked) { on(*envelope, asked); },
-          [&](joining::Introduction& introduction) { members_.hear_of(introduction.member, context_.now); },
+          [&](joining::Introduction& introduction) { if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now); },
           [&](joining::Farewell& farewell) {
             if (farewell.relay != context_.self) members_.note_farewell(farewell.relay);
           },
@@ -59,6 +62,7 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
   std::optional<std::string> objection = application.member.objection_in(mesh);
   if (members_.is_full())
     objection = fmt::format("the mesh has {} joined relays already", joining::Members::kMax);
+  if (!rotation_.is_newest(asked.secret)) objection = kSecretIsOld;
   if (is_joined(context_.self)) objection = "it is a joined relay itself; name one of the mesh file";
   if (objection) return answer(asked, relay.trunk_address, joining::Refused{*std::move(objection)});
   if (mesh.find(mesh.id_for(number_of(relay.id))) != nullptr)
@@ -73,9 +77,14 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
       member != nullptr ? &member->relay : view.mesh->find(std::get<RelayId>(poll.from));
   if (asker == nullptr) return;
   if (member != nullptr) {
+    if (!takes_members_from(asked)) return;
     members_.hear_of(*member, context_.now);
-    if (!is_joined(context_.self) && poll.terms != terms_digest())
+    if (!is_joined(context_.self) && poll.terms != terms_digest()) {
+      if (!rotation_.is_newest(asked.secret) && !rotation_.is_proof(poll.proof) &&
+          !members_.had_joined_by(*member, rotation_.began_at()))
+        return answer(asked, asker->trunk_address, joining::Refused{kSecretIsOld});
       answer(asked, asker->trunk_address, Terms::of(*context_.mesh));
+    }
   }
   if (poll.pages == offered_) return;
   std::array<std::vector<joining::Member>, joining::kPages> pages;
@@ -108,8 +117,11 @@ bool Directory::takes_answer_to(Question question) {
 void Directory::on(Terms terms) {
   if (!is_joined(context_.self) || terms.digest() == terms_digest()) return;
   refusal_.clear();
-  dismissal_ = context_.as_member().objection_in(terms.mesh).value_or("");
-  if (!dismissal_.empty()) return;
+  if (std::optional<std::string> objection = context_.as_member().objection_in(terms.mesh)) {
+    dismissal_ = *std::move(objection);
+    may_drain_first_ = false;
+    return;
+  }
   terms_digest_ = terms.digest();
   next_mesh_ = std::make_shared<const Mesh>(std::move(terms.mesh));
 }
@@ -122,10 +134,20 @@ void Directory::on(const Page& page) {
   }
 }
 
+bool Directory::takes_members_from(const Envelope& envelope) const {
+  return rotation_.is_newest(envelope.secret) || context_.custody.has_had_joined();
+}
+
 void Directory::on(const joining::Refused& refused) {
-  if (std::exchange(refusal_, refused.why) == refused.why) return;
+  if (!is_joined(context_.self)) return;
+  dismissal_ = refused.why;
+  may_drain_first_ = true;
+}
+
+void Directory::on(const joining::Bounce& bounced) {
+  if (std::exchange(refusal_, bounced.why) == bounced.why) return;
   context_.host.log(ControlHost::Severity::kWarning,
-                    fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), refused.why));
+                    fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), bounced.why));
 }
 
 std::uint64_t Directory::terms_digest() {
@@ -141,6 +163,7 @@ std::shared_ptr<const Mesh> Directory::with_members(std::shared_ptr<const Mesh> 
   if (members_.have_changed()) composed_at_ = context_.now;
   // A joined relay goes by what it was told, though it may have heard of other threads since.
   if (!is_joined(context_.self)) terms_digest_.reset();
+  rotation_.follow(*mesh, context_.now);
   mesh = members_.add_to(std::move(mesh));
   if (!mesh->joined().empty()) {
     had_members_at_ = context_.now;
@@ -178,6 +201,7 @@ void Directory::poll(const Relay* source) {
   if (is_joined(context_.self)) {
     asking.from = context_.as_member();
     asking.terms = terms_digest();
+    asking.proof = joining::proof_of_both_secrets(*context_.mesh);
   }
   std::optional<Address> to = source != nullptr ? std::optional(source->trunk_address) : std::nullopt;
   // The listed relays may have moved, or send with a secret that we have yet to be told.

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "control/joining/members.h"
+#include "control/joining/rotation.h"
 #include "control/peers/watch.h"
 
 namespace tw::control {
@@ -28,6 +29,8 @@ class Directory {
   [[nodiscard]] std::shared_ptr<const Mesh> take_mesh() { return std::exchange(next_mesh_, nullptr); }
   /// Why such a file has no place for us. Empty if it has.
   [[nodiscard]] const std::string& dismissal() const { return dismissal_; }
+  /// The others still know us, so we can hand our matches over first.
+  [[nodiscard]] bool may_drain_first() const { return may_drain_first_; }
 
  private:
   void on(const joining::Envelope& asked, const joining::Application& application);
@@ -35,6 +38,9 @@ class Directory {
   void on(joining::Terms terms);
   void on(const joining::Page& page);
   void on(const joining::Refused& refused);
+  void on(const joining::Bounce& bounced);
+  /// A mesh with no joined relays gets none amid a rotation, but by the new secret.
+  [[nodiscard]] bool takes_members_from(const joining::Envelope& envelope) const;
   void answer(const joining::Envelope& asked, const Address& to, joining::Message message);
   /// Whether it answers a poll of ours, and no later one has been answered.
   bool takes_answer_to(Question question);
@@ -47,6 +53,7 @@ class Directory {
   const Watch& watch_;
   joining::EnvelopeReader reader_;
   joining::Members members_;
+  joining::Rotation rotation_{*context_.mesh, context_.now};
   Instant had_members_at_;
   Instant composed_at_ = kLongAgo;
   std::optional<std::uint64_t> terms_digest_;  ///< Of the context's mesh.
@@ -65,6 +72,7 @@ class Directory {
   std::shared_ptr<const Mesh> next_mesh_;
   std::string refusal_;  ///< The last that was logged.
   std::string dismissal_;
+  bool may_drain_first_ = false;
 };
 
 }  // namespace tw::control

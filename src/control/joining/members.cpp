@@ -25,6 +25,12 @@ void Members::note_farewell(RelayId id) {
     changed_ |= !std::exchange(found->second.left, true);
 }
 
+bool Members::had_joined_by(const Member& member, Instant time) const {
+  const auto found = known_.find(member.relay.id);
+  return found != known_.end() && found->second.first_heard_at < time &&
+         found->second.member.relay.trunk_address == member.relay.trunk_address;
+}
+
 void Members::expire(Instant now) {
   std::erase_if(known_, [&](const auto& entry) {
     const bool due = now >= entry.second.heard_at + kJoinedForgottenAfter;

@@ -21,6 +21,8 @@ class Members {
   /// Forgets those of which there has been no word for kJoinedForgottenAfter.
   void expire(Instant now);
 
+  /// At this very address.
+  [[nodiscard]] bool had_joined_by(const Member& member, Instant time) const;
   [[nodiscard]] bool is_full() const { return known_.size() >= kMax; }
   /// Since the last add_to().
   [[nodiscard]] bool have_changed() const { return changed_; }

@@ -55,8 +55,9 @@ struct Poll {
   std::variant<RelayId, Member> from;  ///< A listed relay gets no Terms.
   std::uint64_t terms = 0;
   PageDigests pages{};
+  Secret proof{};  ///< proof_of_both_secrets().
 
-  void fields(auto& io) { io(from, Fixed<8>(terms), pages); }
+  void fields(auto& io) { io(from, Fixed<8>(terms), pages, proof); }
 };
 
 /// What a listed relay's mesh file says, without any joined relays.
