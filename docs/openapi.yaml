@@ -607,7 +607,13 @@ components:
           items:
             type: object
             required: [site, latitude, longitude]
-            properties: {site: {type: string}, latitude: &maybe-number {type: [number, "null"]}, longitude: *maybe-number}
+            properties:
+              site: {type: string}
+              latitude: &maybe-number {type: [number, "null"]}
+              longitude: *maybe-number
+              threads_wanted: *count
+              threads_change: {type: integer}
+              cheapest_to_stop: {type: [string, "null"]}
         certificate:
           type: [object, "null"]
           required: [names, begins_s, expires_s]
@@ -621,6 +627,8 @@ components:
               relay: {type: string}
               site: {type: string}
               entry: {type: boolean}
+              joined: {type: boolean}
+              threads: *count
               up: {type: boolean}
               draining: {type: boolean}
               same_mesh: {type: boolean}

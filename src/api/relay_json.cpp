@@ -61,6 +61,8 @@ Json peers_json(const reply::Status& status, const Mesh& mesh) {
     list.push_back({{"relay", peer.seat.relay},
                     {"site", peer.seat.site},
                     {"entry", is_entry(peer.seat.id, mesh)},
+                    {"joined", is_joined(peer.seat.id)},
+                    {"threads", peer.threads},
                     {"up", peer.up},
                     {"draining", peer.draining},
                     {"same_mesh", peer.same_mesh},
@@ -75,19 +77,23 @@ Json peers_json(const reply::Status& status, const Mesh& mesh) {
   return list;
 }
 
-Json sites_json(const Context& context) {
+Json name_json(RelayId id, const Mesh& mesh) {
+  const Relay* relay = mesh.find(id);
+  return relay != nullptr ? Json(relay->name) : Json();
+}
+
+Json sites_json(const reply::Status& status, const Context& context) {
   Json list = Json::array();
   for (const Site& site : context.mesh.sites) {
     Json& entry = list.emplace_back(Json{{"site", site.name}, {"latitude", nullptr}, {"longitude", nullptr}});
     if (const auto place = context.places.find(site.name); place != context.places.end())
       entry.update({{"latitude", place->second.latitude}, {"longitude", place->second.longitude}});
+    const SiteScale scale = status.scales.contains(site.name) ? status.scales.at(site.name) : SiteScale{};
+    entry.update({{"threads_wanted", scale.threads_wanted},
+                  {"threads_change", std::int64_t{scale.threads_wanted} - scale.joined_threads},
+                  {"cheapest_to_stop", name_json(scale.cheapest_to_stop, context.mesh)}});
   }
   return list;
-}
-
-Json name_json(RelayId id, const Mesh& mesh) {
-  const Relay* relay = mesh.find(id);
-  return relay != nullptr ? Json(relay->name) : Json();
 }
 
 Json trunks_json(const std::vector<Inspection::Trunk>& trunks) {
@@ -206,7 +212,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"recordings_trouble", status.recordings.usage.complaint()},
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},
-          {"sites", sites_json(context)},
+          {"sites", sites_json(status, context)},
           {"peers", peers_json(status, context.mesh)},
           {"counters", counters_json(status, network.counters)}};
 }

@@ -41,8 +41,24 @@ void check_file(const MeshFile& file, Findings& findings) {
   }
 }
 
+/// There may be a thousand, and some are always leaving. So they are summed up by site, by one relay's word.
+void check_joined(const Json& status, Findings& findings) {
+  std::map<std::pair<std::string, std::string_view>, int> counts;
+  for (const Json& peer : status.at("peers")) {
+    if (!peer.value("joined", false) || peer.at("draining") == true) continue;
+    if (peer.at("up") != true) {
+      ++counts[{peer.at("site"), "are not heard"}];
+    } else if (peer.at("spare_cores") == 0) {
+      ++counts[{peer.at("site"), "have no room for the worst failure next to them"}];
+    }
+  }
+  for (const auto& [kind, count] : counts)
+    findings.insert(fmt::format("{} has joined relays that {}: {}", kind.first, kind.second, count));
+}
+
 void check_peers(const Json& status, Findings& findings) {
   for (const Json& peer : status.at("peers")) {
+    if (peer.value("joined", false)) continue;
     if (const std::string mismatch = peer.value("mismatch", ""); !mismatch.empty())
       findings.insert(fmt::format("{}: {}", name_of(peer), mismatch));
     if (peer.at("up") != true) continue;
@@ -68,7 +84,7 @@ void check_trunks(const std::vector<Json>& statuses, Findings& findings) {
   std::map<std::string, std::vector<std::string>> unheard_by;
   for (const Json& status : statuses) {
     for (const Json& peer : status.at("peers")) {
-      if (peer.at("up") != true) unheard_by[name_of(peer)].push_back(name_of(status));
+      if (peer.at("up") != true && !peer.value("joined", false)) unheard_by[name_of(peer)].push_back(name_of(status));
     }
   }
   for (const auto& [relay, listeners] : unheard_by) {
@@ -84,7 +100,7 @@ void check_trunks(const std::vector<Json>& statuses, Findings& findings) {
 void check_standby(const MeshFile& file, const Json& status, Findings& findings) {
   const auto is_entry = [&](const Json& relay) {
     const RelayEntry* const listed = file.find(name_of(relay));
-    return listed != nullptr && listed->entry;
+    return listed != nullptr ? listed->entry : relay.value("entry", false);
   };
   if (is_entry(status)) return;
   double tick_ms = 1000;
@@ -214,6 +230,7 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
     check_stranded(status, findings);
     check_certificate(file, status, findings);
   }
+  if (!statuses.empty()) check_joined(statuses.front(), findings);
   check_copies(file, statuses, findings);
   check_trunks(statuses, findings);
   check_games(statuses, findings);

@@ -30,6 +30,16 @@ std::vector<api::Answer> ask_every_relay(const MeshFile& file, const Target& tar
   return answers;
 }
 
+void print_joined(const api::Json& status) {
+  std::map<std::string, int> by_site;
+  for (const api::Json& peer : status.at("peers")) {
+    if (peer.value("joined", false) && peer.at("up") == true) ++by_site[peer.at("site")];
+  }
+  std::string line;
+  for (const auto& [site, count] : by_site) line += fmt::format("{} {} at {}", line.empty() ? "" : ",", count, site);
+  if (!line.empty()) fmt::print("joined relays:{}\n", line);
+}
+
 std::vector<std::string> find_live_weaknesses(const MeshFile& file, const Target& target) {
   std::vector<std::string> weaknesses;
   std::vector<api::Json> statuses;
@@ -54,6 +64,7 @@ std::vector<std::string> find_live_weaknesses(const MeshFile& file, const Target
   const std::size_t answered = statuses.size() + weaknesses.size();
   if (answered == 0) throw std::runtime_error("no relay answered; --offline checks the file alone");
   fmt::print("{} of {} relays answered\n", answered, answers.size());
+  if (!statuses.empty()) print_joined(statuses.front());
   std::ranges::move(find_weaknesses(file, statuses), std::back_inserter(weaknesses));
   return weaknesses;
 }

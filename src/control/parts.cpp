@@ -186,8 +186,10 @@ reply::Status Parts::status() const {
                             .busy = condition.load.busy_permille / 1000.0,
                             .room = condition.load.room,
                             .spare_millicores = condition.load.spare_millicores(),
-                            .mismatch = foreign_versions.mismatch_of(relay)});
+                            .mismatch = foreign_versions.mismatch_of(relay), .threads = relay.threads});
   }
+  for (std::size_t site = 0; site < view.site_relays.size(); ++site)
+    status.scales[view.mesh->sites[site].name] = scale_of(view, static_cast<SiteIndex>(site));
   return status;
 }
 

@@ -11,6 +11,7 @@
 #include "control/endings/endings.h"
 #include "control/peers/inspection.h"
 #include "exchange/exchange.h"
+#include "mesh/scaling.h"
 #include "protocol/ticket.h"
 #include "recording/requests.h"
 
@@ -210,6 +211,7 @@ struct Status {
     std::uint32_t room = 0;              ///< How many more matches it offers to lead.
     std::uint32_t spare_millicores = 0;  ///< Left after the worst failure next to it.
     std::string mismatch;                ///< How its release differs from ours. Empty if it does not.
+    std::uint8_t threads = 1;
   };
 
   /// Since the relay started.
@@ -232,6 +234,7 @@ struct Status {
   bool draining = false;
   bool drained = false;
   std::string drain_debt{};  ///< What only its disk has, once its seats are gone. If `drained`, it gave up.
+  std::map<std::string, SiteScale> scales{};  ///< By site.
   std::string
       dismissal{};         ///< Why a joined relay has stopped, if the mesh file has no place for it any more.
   bool caught_up = false;  ///< It has every result that the other relays held for it.

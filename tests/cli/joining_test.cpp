@@ -70,6 +70,8 @@ TEST_F(Joining, ARelayLeadsAMatchAndLeavesItWithTicketsThatStillWork) {
     return created.ok() && created.body["seats"][0]["relay"] == "paris";
   }));
   EXPECT_TRUE(can_join(created));
+  EXPECT_THAT(run({"mesh", "check"}).output, HasSubstr("joined relays: 1 at paris\n"));
+  EXPECT_EQ(client("london-1").status().body["sites"][0]["cheapest_to_stop"], "paris");
   EXPECT_EQ(stop("paris"), kSuccess);
   EXPECT_TRUE(eventually([&] { return client("london-1").status().body["peers"].size() == 3; }));
   EXPECT_TRUE(can_join(created));

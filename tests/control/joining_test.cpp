@@ -140,6 +140,30 @@ TEST(JoinedRelays, LearnANewSecretOnlyIfTheyJoinedBeforeTheRotation) {
   }
 }
 
+TEST(JoinedRelays, AsManyAsSitesWantTakeARisingLoadAndAreNotWantedAfterIt) {
+  Plan plan = elastic(0);
+  World world(plan);
+  world.shards().match_cost = 0.02;
+  world.shards().standby_cost = 0.005;
+  std::vector<MatchId> matches;
+  for (int step = 0; step < 30; ++step) {
+    for (const Reply& reply : world.surge("london", 5)) {
+      ASSERT_TRUE(is<reply::Created>(reply)) << matches.size();
+      matches.push_back(std::get<reply::Created>(reply).match);
+    }
+    world.run_for(2s);
+    const reply::Status status = world.status(world.any());
+    for (MockMesh::SitePlan& site : plan)
+      site.joined = std::max<std::size_t>(site.joined, status.scales.at(site.city).threads_wanted);
+    world.rewrite_mesh(plan);
+  }
+  // The matches take 4.5 threads, and the reserve for their site's loss nearly as many.
+  EXPECT_THAT(world.mesh().relays.size(), testing::AllOf(testing::Gt(9), testing::Lt(24)));
+  for (const MatchId& match : matches) world.ask(world.any(), request::End{match});
+  world.run_for(10s);
+  for (const auto& [site, scale] : world.status(world.any()).scales) EXPECT_EQ(scale.threads_wanted, 0) << site;
+}
+
 struct Posted : Outlet {
   ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
     return datagrams.emplace_back(size);

@@ -71,7 +71,7 @@ function relayCard(peers, limit) {
     .slice(0, limit)
     .map(({ peer, rank }) => [
       linkTo("relay", peer.relay),
-      toned(CONDITIONS[rank].tone, CONDITIONS[rank].label),
+      toned(CONDITIONS[rank].tone, `${CONDITIONS[rank].label}${peer.joined ? ", joined" : ""}`),
       ...loadCells(summarise([peer])),
     ]);
   return card(
