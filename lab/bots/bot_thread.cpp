@@ -77,8 +77,10 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     Up label{interfaces[via].host, socket, to, static_cast<std::uint16_t>(*relay)};
     if (cargo) {
       const auto [first, last] = cargo->inputs;
-      label.delivery = {last, id_of(*relay), cargo->authority == thread.setting_.weather.number_shown_by(*relay).value_or(id_of(*relay)),
-                        static_cast<std::uint8_t>(last - first)};
+      label.delivery = {
+          last, id_of(*relay),
+          cargo->authority == thread.setting_.weather.number_shown_by(*relay).value_or(id_of(*relay)),
+          static_cast<std::uint8_t>(last - first)};
     }
     for (const Instant at : interfaces[via].up.pass(acting_at, datagram.size())) {
       if (!thread.up_.push(at + thread.distance(city, *relay), label, datagram)) ++thread.figures_.dropped;

@@ -112,8 +112,8 @@ fs::path LocalMesh::log_of(RelayNumber relay) const {
 
 void LocalMesh::start_all() {
   for (RelayNumber number = 0; number < relays_.size(); ++number) {
- if (relays_[number].stops == 0) start(number);
-}
+    if (relays_[number].stops == 0) start(number);
+  }
 }
 
 void LocalMesh::kill_all() {
@@ -128,12 +128,15 @@ void LocalMesh::kill_all() {
 std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
   const RelayEntry& entry = file_.relays[number];
   std::vector<std::string> words{venue_.programs_folder() / "tidewater", "relay", "--name", entry.name};
-  const auto add = [&](const std::string& option, const std::string& value) { words.insert(words.end(), {option, value}); };
+  const auto add = [&](const std::string& option, const std::string& value) {
+    words.insert(words.end(), {option, value});
+  };
   if (!relays_[number].joined) {
     add("--mesh", dir_ / "mesh.toml");
     return words;
   }
-  for (RelayNumber listed = 0; !relays_[listed].joined; ++listed) add("--join", file_.relays[listed].trunk_address.to_string());
+  for (RelayNumber listed = 0; !relays_[listed].joined; ++listed)
+    add("--join", file_.relays[listed].trunk_address.to_string());
   add("--secret-file", dir_ / "secret");
   add("--site", entry.site);
   add("--threads", std::to_string(entry.threads));
@@ -155,8 +158,7 @@ void LocalMesh::start(RelayNumber number) {
   if (relay.next_disk == Fault::Disk::kEmpty) fs::remove_all(entry.data);
   if (relay.next_disk == Fault::Disk::kOld) copy_disk(folder_of(number) / "old-data", entry.data);
   if (relay.process) relay.earlier_cpu_time += relay.process->cpu_time();
-  relay.process =
-      std::make_unique<Child>(command_of(number), log_of(number), venue_.host(number).netns_fd);
+  relay.process = std::make_unique<Child>(command_of(number), log_of(number), venue_.host(number).netns_fd);
   if (relay.pauses > 0) relay.process->signal_all(SIGSTOP);
   relay.told_to_end = relay.crashed = false;
   relay.next_disk = Fault::Disk::kKeep;

@@ -17,7 +17,8 @@ class Weather {
     bool timed = false;
   };
 
-  explicit Weather(const Scenario& scenario) : line_(scenario.line), lines_(2 * scenario.relays.size()), numbers_(scenario.relays.size()) {
+  explicit Weather(const Scenario& scenario)
+      : line_(scenario.line), lines_(2 * scenario.relays.size()), numbers_(scenario.relays.size()) {
     for (RelayNumber relay = 0; relay < scenario.relays.size(); ++relay)
       line_to(relay).share_allowance(line_from(relay));
     set({}, false);

@@ -43,14 +43,16 @@ ElasticFigures measure_elastic(std::vector<MockMesh::SitePlan> plan, Geography g
   MockMesh world(plan, 1, std::move(geography));
   world.run_for(2 * kChurnGap);
   ElasticFigures figures;
-  std::tie(figures.joined_at_rest, figures.listed_at_rest) = costs_during(world, [&] { world.run_for(kChurnGap); });
+  std::tie(figures.joined_at_rest, figures.listed_at_rest) =
+      costs_during(world, [&] { world.run_for(kChurnGap); });
   std::tie(figures.joined_in_churn, figures.listed_in_churn) = costs_during(world, [&] {
     for (MockMesh::SitePlan& site : std::span(plan).first(kChurnRounds)) {
       const Instant next = world.now() + kChurnGap;
       world.kill(world.relay_at(site.city, site.relays + site.joined++ - 1));
       world.rewrite_mesh(plan);
       const RelayId newcomer = world.mesh().relays.back().id;
-      const Duration took = world.run_until([&] { return is_up_for_all(world, newcomer); }, kChurnGap).value_or(kChurnGap);
+      const Duration took =
+          world.run_until([&] { return is_up_for_all(world, newcomer); }, kChurnGap).value_or(kChurnGap);
       figures.known_to_all_after = std::max(figures.known_to_all_after, took);
       world.run_for(next - world.now());
     }

@@ -87,9 +87,12 @@ bool sweep_churn(std::uint64_t first, std::uint64_t seeds) {
 }
 
 void print(const ElasticFigures& got) {
-  for (const auto& [who, costs] : {std::pair("joined, at rest", got.joined_at_rest), {"listed, at rest", got.listed_at_rest},
-       {"joined, in churn", got.joined_in_churn}, {"listed, in churn", got.listed_in_churn}}) {
-    fmt::print("{:17} {:.0f} datagrams a second, {:.2f}% of a core\n", who, costs.datagrams, 100 * costs.cpu_share);
+  for (const auto& [who, costs] : {std::pair("joined, at rest", got.joined_at_rest),
+                                   {"listed, at rest", got.listed_at_rest},
+                                   {"joined, in churn", got.joined_in_churn},
+                                   {"listed, in churn", got.listed_in_churn}}) {
+    fmt::print("{:17} {:.0f} datagrams a second, {:.2f}% of a core\n", who, costs.datagrams,
+               100 * costs.cpu_share);
   }
   fmt::print("a new relay is up for all within {:.1f} s\n", to_seconds(got.known_to_all_after));
 }
@@ -141,7 +144,8 @@ int run(int argc, char** argv) {
   churn.add_option("--seeds", seeds)->check(CLI::Range(1, 1'000'000));
   churn.callback([&] { held = sweep_churn(launch.seed, seeds); });
 
-  CLI::App& elastic = *app.add_subcommand("elastic", "List one relay at each site, and have the rest come and go");
+  CLI::App& elastic =
+      *app.add_subcommand("elastic", "List one relay at each site, and have the rest come and go");
   elastic.add_option("--relays", launch.relays)->check(CLI::Range(120, 2000));
   elastic.add_option("--threads", launch.threads, "Of each relay")->check(CLI::Range(1, 64));
   elastic.callback([&] {

@@ -132,7 +132,8 @@ struct Scenario {
   Duration warmup{};
 
   std::vector<City> sites;
-  std::vector<RelayPlan> relays;      ///< Site by site, and then likewise the entry relays. The joined ones come last.
+  std::vector<RelayPlan>
+      relays;  ///< Site by site, and then likewise the entry relays. The joined ones come last.
   std::size_t threads_per_relay = 1;  ///< No relay that holds seats has more.
   std::size_t seats = 3;
   Link backbone;

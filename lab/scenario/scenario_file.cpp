@@ -194,7 +194,8 @@ class ScenarioReader {
     RelayPlan plan = *std::ranges::find(scenario_.relays, at, &RelayPlan::site);
     plan.joined = true;
     plan.grown = grown;
-    auto nth = std::ranges::count_if(scenario_.relays, [&](const RelayPlan& relay) { return relay.joined && relay.site == at; });
+    auto nth = std::ranges::count_if(
+        scenario_.relays, [&](const RelayPlan& relay) { return relay.joined && relay.site == at; });
     std::vector<RelayNumber> added;
     for (; count > 0; --count) {
       plan.name = fmt::format("{}-joined-{}", scenario_.site_name(at), ++nth);

@@ -24,7 +24,8 @@ bool Strike::aims_at(RelayNumber relay) const {
 }
 
 bool Strike::touches(RelayNumber relay) const {
-  if (fault->kind == Kind::kSurge || fault->kind == Kind::kReconnect || fault->kind == Kind::kGrow) return false;
+  if (fault->kind == Kind::kSurge || fault->kind == Kind::kReconnect || fault->kind == Kind::kGrow)
+    return false;
   return aims_at(relay) || std::ranges::count(peers, relay) > 0;
 }
 

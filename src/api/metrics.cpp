@@ -213,9 +213,11 @@ void put_sites(Exposition& out, const reply::Status& status, const Mesh& mesh) {
   const std::string own = fmt::format(R"({{site="{}"}})", status.self.site);
   out.family("site_threads_wanted", "gauge", "The threads that its site's joined relays should have in all.");
   out.sample(own, std::uint64_t{scale.threads_wanted});
-  out.family("site_threads_joined", "gauge", "The threads that they have, without those that are down or draining.");
+  out.family("site_threads_joined", "gauge",
+             "The threads that they have, without those that are down or draining.");
   out.sample(own, std::uint64_t{scale.joined_threads});
-  out.gauge("cheapest_to_stop", "1 if it is the joined relay of its site that has the fewest matches to hand over.",
+  out.gauge("cheapest_to_stop",
+            "1 if it is the joined relay of its site that has the fewest matches to hand over.",
             std::uint64_t{is_joined(status.self.id) && scale.cheapest_to_stop == status.self.id ? 1U : 0U});
   out.family("site_rtt_seconds", "gauge", "The round trip to the nearest relay of a site.");
   for (const auto& [label, site] : sites) {

@@ -84,7 +84,8 @@ void check_trunks(const std::vector<Json>& statuses, Findings& findings) {
   std::map<std::string, std::vector<std::string>> unheard_by;
   for (const Json& status : statuses) {
     for (const Json& peer : status.at("peers")) {
-      if (peer.at("up") != true && !peer.value("joined", false)) unheard_by[name_of(peer)].push_back(name_of(status));
+      if (peer.at("up") != true && !peer.value("joined", false))
+        unheard_by[name_of(peer)].push_back(name_of(status));
     }
   }
   for (const auto& [relay, listeners] : unheard_by) {

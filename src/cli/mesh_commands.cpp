@@ -36,7 +36,8 @@ void print_joined(const api::Json& status) {
     if (peer.value("joined", false) && peer.at("up") == true) ++by_site[peer.at("site")];
   }
   std::string line;
-  for (const auto& [site, count] : by_site) line += fmt::format("{} {} at {}", line.empty() ? "" : ",", count, site);
+  for (const auto& [site, count] : by_site)
+    line += fmt::format("{} {} at {}", line.empty() ? "" : ",", count, site);
   if (!line.empty()) fmt::print("joined relays:{}\n", line);
 }
 

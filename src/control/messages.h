@@ -66,7 +66,7 @@ struct Beacon {
   std::string own_site{};                        ///< See RelayCondition.
   std::vector<std::uint32_t> thread_standbys{};  ///< Empty if it has one thread.
   std::vector<std::uint32_t> games_in_play{};    ///< The places in `games` of those that it has seats of.
-  std::vector<RelayId> last_ways_back{};  ///< See Context.
+  std::vector<RelayId> last_ways_back{};         ///< See Context.
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,

@@ -28,10 +28,10 @@ Instant Parts::run() {
 void Parts::follow_directory() {
   directory.beat();
   if (directory.may_drain_first()) {
- drain();
- } else {
- drained |= !directory.dismissal().empty();
- }
+    drain();
+  } else {
+    drained |= !directory.dismissal().empty();
+  }
   if (std::shared_ptr<const Mesh> mesh = directory.take_mesh()) return reload(std::move(mesh), context.games);
   if (!directory.has_news()) return;
   context.mesh = directory.with_members(context.mesh);
@@ -186,7 +186,8 @@ reply::Status Parts::status() const {
                             .busy = condition.load.busy_permille / 1000.0,
                             .room = condition.load.room,
                             .spare_millicores = condition.load.spare_millicores(),
-                            .mismatch = foreign_versions.mismatch_of(relay), .threads = relay.threads});
+                            .mismatch = foreign_versions.mismatch_of(relay),
+                            .threads = relay.threads});
   }
   for (std::size_t site = 0; site < view.site_relays.size(); ++site)
     status.scales[view.mesh->sites[site].name] = scale_of(view, static_cast<SiteIndex>(site));

@@ -146,7 +146,7 @@ inline constexpr Duration kLingerMax = 30s;
 /// every kRefreshPeriod until the result is saved.
 struct Leading {
   Whereabouts whereabouts;
-  bool refresh = false;  ///< Only `head` has changed, so nobody is waiting for it.
+  bool refresh = false;              ///< Only `head` has changed, so nobody is waiting for it.
   std::vector<RelayId> ways_back{};  ///< As in its MatchSpec.
 };
 

@@ -5,8 +5,8 @@
 namespace tw {
 namespace {
 
-/// Of what a site could do, its work and its reserve should come to this. The rest is for the matches that come
-/// while a machine starts.
+/// Of what a site could do, its work and its reserve should come to this. The rest is for the matches that
+/// come while a machine starts.
 constexpr double kFullnessWanted = 0.65;
 
 /// How many threads like its own a relay's work and reserve would fill. Its link or memory may set that.
@@ -15,7 +15,8 @@ double threads_filled(const Relay& relay, const RelayCondition& condition) {
   if (condition.draining) return work / 1000;
   const double reserve = condition.load.reserves.front().millicores;
   // However little it has free, more machines than twice as many would be a guess.
-  return relay.threads * std::min((work + reserve) / std::max(work + condition.load.free_millicores, 1.0), 2.0);
+  return relay.threads *
+         std::min((work + reserve) / std::max(work + condition.load.free_millicores, 1.0), 2.0);
 }
 
 }  // namespace

@@ -28,7 +28,8 @@ struct MatchSpec {
   std::vector<SiteLag> sites;
   std::string pinned_site;                 ///< If not empty, it leads whenever it is up.
   std::vector<std::string> allowed_sites;  ///< If not empty, no other site ever has a seat.
-  std::vector<RelayId> ways_back{};  ///< The listed relays that its first tickets name, unless they lead through entry relays.
+  std::vector<RelayId>
+      ways_back{};  ///< The listed relays that its first tickets name, unless they lead through entry relays.
 
   [[nodiscard]] bool allows(const std::string& site) const {
     return allowed_sites.empty() || std::ranges::count(allowed_sites, site) != 0;

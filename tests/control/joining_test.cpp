@@ -129,7 +129,8 @@ TEST(JoinedRelays, LearnANewSecretOnlyIfTheyJoinedBeforeTheRotation) {
     const auto rotating = std::make_shared<Mesh>(world.mesh());
     rotating->other_secret = derive({}, "new");
     for (const Relay& relay : world.mesh().listed())
-      ASSERT_FALSE(world.machine(relay.id).plane->reload(rotating, world.machine(relay.id).games, world.now()));
+      ASSERT_FALSE(
+          world.machine(relay.id).plane->reload(rotating, world.machine(relay.id).games, world.now()));
     world.rewrite_mesh(elastic(early + 1));
     world.run_for(3s);
     for (std::size_t nth = 1; nth <= early + 1; ++nth) {
@@ -161,7 +162,8 @@ TEST(JoinedRelays, AsManyAsSitesWantTakeARisingLoadAndAreNotWantedAfterIt) {
   EXPECT_THAT(world.mesh().relays.size(), testing::AllOf(testing::Gt(9), testing::Lt(24)));
   for (const MatchId& match : matches) world.ask(world.any(), request::End{match});
   world.run_for(10s);
-  for (const auto& [site, scale] : world.status(world.any()).scales) EXPECT_EQ(scale.threads_wanted, 0) << site;
+  for (const auto& [site, scale] : world.status(world.any()).scales)
+    EXPECT_EQ(scale.threads_wanted, 0) << site;
 }
 
 struct Posted : Outlet {

@@ -17,7 +17,8 @@ constexpr Duration kJoinedRemembered = 25h;
 constexpr Rate kDirectoryAnswerRate{10'000, 10'000};
 
 constexpr const char* kSecretIsOld =
-    "the secret is being rotated, and only the new one admits a relay, by a listed one that has not restarted since";
+    "the secret is being rotated, and only the new one admits a relay, by a listed one that has not "
+    "restarted since";
 
 }  // namespace
 
@@ -40,20 +41,21 @@ void Directory::receive(ByteView datagram, const Address& from) {
     if (bounced->question == asked_) on(*bounced);
   }
   if (envelope == nullptr) return;
-  std::visit(
-      Overloaded{
-          [&](joining::Application& application) { on(*envelope, application); },
-          [&](joining::Poll& asked) { on(*envelope, asked); },
-          [&](joining::Introduction& introduction) { if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now); },
-          [&](joining::Farewell& farewell) {
-            if (farewell.relay != context_.self) members_.note_farewell(farewell.relay);
-          },
-          [](joining::NumberTaken&) {},
-          [&](auto& answered) {
-            if (takes_answer_to(envelope->question)) on(std::move(answered));
-          },
-      },
-      envelope->message);
+  std::visit(Overloaded{
+                 [&](joining::Application& application) { on(*envelope, application); },
+                 [&](joining::Poll& asked) { on(*envelope, asked); },
+                 [&](joining::Introduction& introduction) {
+                   if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now);
+                 },
+                 [&](joining::Farewell& farewell) {
+                   if (farewell.relay != context_.self) members_.note_farewell(farewell.relay);
+                 },
+                 [](joining::NumberTaken&) {},
+                 [&](auto& answered) {
+                   if (takes_answer_to(envelope->question)) on(std::move(answered));
+                 },
+             },
+             envelope->message);
 }
 
 void Directory::on(const Envelope& asked, const joining::Application& application) {

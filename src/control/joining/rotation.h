@@ -1,5 +1,5 @@
-// Who may be told both secrets of a rotation. Whoever has only the old one must not learn the new, unless it is a
-// relay that had joined before the rotation began.
+// Who may be told both secrets of a rotation. Whoever has only the old one must not learn the new, unless it
+// is a relay that had joined before the rotation began.
 #pragma once
 
 #include "mesh/mesh.h"
@@ -28,7 +28,9 @@ class Rotation {
   }
 
   /// Whether a holder of this secret, which the mesh accepts, has nothing to gain from the other.
-  [[nodiscard]] bool is_newest(const Secret& secret) const { return proof_ == Secret{} || (old_ && secret != *old_); }
+  [[nodiscard]] bool is_newest(const Secret& secret) const {
+    return proof_ == Secret{} || (old_ && secret != *old_);
+  }
   [[nodiscard]] bool is_proof(const Secret& proof) const { return secrets_equal(proof, proof_); }
   [[nodiscard]] Instant began_at() const { return began_at_; }
 

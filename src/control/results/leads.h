@@ -64,8 +64,8 @@ class Leads {
   Detours& detours_;
   StandIns stand_ins_{context_, watch_};
   std::map<MatchId, Lead> leads_;
-  std::map<MatchId, RelayId> last_ways_;  ///< Of the few that are down to one.
-  std::set<RelayId> last_way_for_;  ///< The relays that have named us as one.
+  std::map<MatchId, RelayId> last_ways_;        ///< Of the few that are down to one.
+  std::set<RelayId> last_way_for_;              ///< The relays that have named us as one.
   std::map<MatchId, Instant> announce_at_;      ///< Of those that some home has yet to note.
   std::set<std::pair<RelayId, MatchId>> owed_;  ///< See owes_news_to().
   std::vector<MatchId> gathered_;               ///< Those whose refreshes have yet to be sent.
