@@ -51,7 +51,7 @@ class LargeMesh : public Operator {
   /// As the manual says, for a relay whose disk was emptied before the mesh had caught up with a removal.
   void give_up_the_removed() {
     for (const RelayId id : running()) {
-      if (!machine(id).disk.lineage.stranded) continue;
+      if (status(id).awaited.empty()) continue;
       MemoryStore without_layout = machine(id).disk;
       without_layout.lineage = {.refilling = false};
       restart(id, without_layout);
@@ -144,8 +144,10 @@ void go_through_edits(std::size_t relays_per_site, std::uint64_t seeds) {
       world.go_through_an_edit();
       if (edit % 2 == 1) world.heal();
       world.rest(edit % 2 == 1 ? 4s : 1s);
-      world.give_up_the_removed();
     }
+    // Nothing saved needs the operator. Only catching up may, and then the relay says so.
+    EXPECT_TRUE(world.reads_all());
+    world.give_up_the_removed();
     EXPECT_TRUE(world.all_catch_up());
     EXPECT_GT(world.shards().saved().size(), 300);
     EXPECT_TRUE(world.reads_all());

@@ -212,7 +212,7 @@ void check_the_stack() {
   pthread_attr_destroy(&attributes);
   const std::uintptr_t left =
       reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) - reinterpret_cast<std::uintptr_t>(bottom);
-  if (left > size || left < (4 << 20)) throw std::runtime_error("the stack is not within its bounds");
+  if (left > size || left < (7 << 20)) throw std::runtime_error("the stack is not within its bounds");
 }
 
 // NOLINTBEGIN(clang-analyzer-*)
