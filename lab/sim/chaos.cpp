@@ -156,6 +156,7 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool 
   world.run_for(dice.chance(0.1) ? 0ms : 500ms);
 
   disorder.strike_within(1s);
+  const std::uint64_t reorderings = world.tally.faults;
   const Duration length = dice.between(2s, 5s);
   for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) {
     MatchPlan plan = draw_match(dice, layout, length);
@@ -167,9 +168,8 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool 
   std::optional<Service> usual;
   if (dice.chance(0.7)) {
     await_play(world);
-    usual = Service::usual(world);
+    usual = Service::usual(world, reorderings);
   }
-  disorder.strike_within(length);
   if (dice.chance(0.2)) {
     await_play(world);
     for (const auto& machine : world.machines) {
@@ -183,6 +183,7 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool 
     storm.strike_once();
     world.run_for(Watchdog::kResumeMax + 300ms);
   } else {
+    disorder.strike_within(length);  // Beside a single fault it would excuse the second.
     plan_deaths_of_games(world, Dice(~seed), length);
     storm.rage_until(world.timeline.now() + length);
     world.run_for(length);

@@ -154,9 +154,11 @@ Service Service::during(World& world, Duration span) {
   return service;
 }
 
-std::optional<Service> Service::usual(World& world) {
-  const bool settled =
-      world.tally.faults == 0 && std::ranges::all_of(players_of(world), &Player::has_found_match);
+std::optional<Service> Service::usual(World& world, std::uint64_t harmless_faults) {
+  if (world.tally.faults == harmless_faults && world.has_passing_faults())
+    world.run_until([&] { return !world.has_passing_faults(); }, kForGood);
+  const bool settled = world.tally.faults == harmless_faults &&
+                       std::ranges::all_of(players_of(world), &Player::has_found_match);
   // A relay that has yet to join would add to the traffic.
   return settled && std::ranges::all_of(world.machines, &Machine::is_running)
              ? std::optional(during(world, 2 * kWindow))

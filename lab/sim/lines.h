@@ -17,8 +17,9 @@ struct Service {
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);
-  /// The same as a baseline: nothing unless every player is playing.
-  static std::optional<Service> usual(World& world);
+  /// The same as a baseline, once the first `harmless_faults` have ended. Nothing if there have been others,
+  /// or unless every player is playing.
+  static std::optional<Service> usual(World& world, std::uint64_t harmless_faults);
   [[nodiscard]] double all_bytes_per_s() const;
 };
 
