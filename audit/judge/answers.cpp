@@ -105,12 +105,23 @@ bool broke_as_it_was_born(const Case& c) {
          !seen_unfinished && !json::parse(c.match.creation.body).at("whole").get<bool>();
 }
 
+// A fault takes one site at most, and a stall of the machine may seem to take all.
+size_t sites_out_at_most(const Case& c, Span span) {
+  size_t out = 0;
+  for (const Episode& episode : c.episodes) {
+    if (episode.began <= span.ended && span.began <= episode.ended)
+      out += episode.stall ? c.record.sites : episode.faults;
+  }
+  return out;
+}
+
 }  // namespace
 
 void check_creation(Case& c) {
   const Answer& creation = c.match.creation;
   const auto evidence = [&] { return describe(creation); };
-  const bool calm = !c.overlaps_episode({creation.asked - 2s, creation.answered}, is_any);
+  const Span lately{creation.asked - 2s, creation.answered};
+  const bool calm = !c.overlaps_episode(lately, is_any);
   const bool names_a_dropped_site =
       creation.status == 400 && creation.body.find("not a site of this mesh") != std::string::npos &&
       c.overlaps_episode({creation.asked, creation.answered},
@@ -123,9 +134,16 @@ void check_creation(Case& c) {
   c.count("matches");
   const json seats = json::parse(creation.body).at("seats");
   std::set<std::string> sites;
-  for (const json& seat : seats) sites.insert(seat.at("site").get<std::string>());
+  std::set<std::string> relays;
+  for (const json& seat : seats) {
+    sites.insert(seat.at("site").get<std::string>());
+    relays.insert(seat.at("relay").get<std::string>());
+  }
   const size_t least = broke_as_it_was_born(c) ? 1 : calm ? c.seats() : c.match.sites.size() == 3 ? 1 : 2;
-  const bool may_share = !calm && !json::parse(creation.body).at("whole").get<bool>();
+  const size_t allowed = c.match.sites.empty() ? c.record.sites : c.match.sites.size();
+  const bool may_share = !calm && !json::parse(creation.body).at("whole").get<bool>() &&
+                         relays.size() == seats.size() &&
+                         sites.size() + sites_out_at_most(c, lately) >= allowed;
   c.require(
       "seats-on-distinct-sites", (may_share || sites.size() == seats.size()) && sites.size() >= least,
       [&] { return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump()); });

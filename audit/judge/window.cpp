@@ -8,8 +8,6 @@ namespace {
 
 // The relay turns kernel timestamps into its own clock, and its ticks lie on beats of about 2 ms.
 constexpr Time kClockSlack = 3ms;
-// Loopback stamps a datagram as it is sent. A veth with XDP queues it for a thread that may wait for a core.
-constexpr Time kVethTransitMax = 50ms;
 // An earlier input that was lost holds a later one up for as long as it can be open.
 constexpr Time kOpenTimeMax = 1500ms;
 
@@ -120,10 +118,8 @@ void check_within_epoch(Case& c, const Fate& fate, uint32_t epoch, const Reign& 
   if (earliest && was_in_time(c, fate, reign, *earliest)) {
     const Time sent_late = reached(fate, reign) - *earliest;
     const auto told = told_lateness(fate);
-    const Time transit = told ? *told - sent_late : Time{};
-    if (transit > kClockSlack) c.count("inputs that the kernel held up on their way");
-    const bool held_up = c.record.over_veths && told >= kWindow && transit < kVethTransitMax;
-    c.require("in-window-keeps-its-tick", kept_its_tick || held_up, [&] {
+    if (told > sent_late + kClockSlack) c.count("inputs that a relay dates after their sending");
+    c.require("in-window-keeps-its-tick", kept_its_tick, [&] {
       return fmt::format("{} was sent at most {} ms after its tick was due in epoch {}{}", fate.describe(),
                          sent_late / 1ms, epoch,
                          told ? fmt::format("; the relay says {} ms", *told / 1ms) : "");

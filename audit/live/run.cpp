@@ -125,8 +125,7 @@ Record run(const Plan& plan, std::ostream& progress) {
 
   Record record{.sites = plan.shape.sites,
                 .seats = std::min(plan.shape.seats, plan.shape.sites),
-                .first_entry = plan.shape.relays(),
-                .over_veths = plan.shape.xdp};
+                .first_entry = plan.shape.relays()};
   const std::string program = plan.program.empty() ? TIDEWATER_PROGRAM : plan.program;
   Dice dice(plan.seed);
   Network network(plan.shape, dice.bits());

@@ -255,7 +255,6 @@ struct Record {
   uint32_t sites = 0;  // Relay number n is at site n % sites.
   uint32_t seats = 0;
   uint32_t first_entry = UINT32_MAX;  // Relays from this number on are entry relays.
-  bool over_veths = false;
   std::vector<Episode> episodes;
   std::vector<Overflow> overflows;
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.

@@ -82,16 +82,12 @@ TEST_F(Excuses, AnInputThatReachedItsRelaysMachineInTimeIsOwedItsTick) {
   KNOWN_BUG("W6") EXPECT_TRUE(caught);
 }
 
-TEST_F(Excuses, ARelaysOwnTimeOfArrivalCountsOnlyBehindAVethAndOnlyIfItIsNear) {
+TEST_F(Excuses, ARelaysOwnTimeOfArrivalExcusesNothing) {
   refuse(200);
   Connection& player = match_.connections.front();
   player.verdicts.at(198).at += 200ms;
   for (Delivery& delivery : std::span(player.deliveries).subspan(198)) delivery.at += 135ms;
-  player.leads[198] = -160ms;
-  EXPECT_TRUE(breaks(kWindowCheck));
-  record_.over_veths = true;
-  EXPECT_FALSE(breaks(kWindowCheck));
-  for (const Time lead : {-149ms, -200ms}) {
+  for (const Time lead : {-149ms, -160ms, -200ms}) {
     player.leads[198] = lead;
     EXPECT_TRUE(breaks(kWindowCheck));
   }
@@ -137,6 +133,25 @@ TEST_F(Excuses, ARepeatedOrderKeepsItsKeyAcrossTheSwapOfTheSecret) {
   EXPECT_FALSE(breaks("order-keeps-its-key"));
   match_.orders.front().answers.back() = receipt(due(120), 'B');
   EXPECT_TRUE(breaks("order-keeps-its-key"));
+}
+
+TEST_F(Excuses, TwoRelaysOfASiteMayHaveSeatsOnlyWhileAFaultCanHaveTakenEachUnusedSite) {
+  const auto breaks_with = [&](const char* third_relay, uint32_t sites, uint32_t faults) {
+    json created = json::parse(match_.creation.body);
+    created["whole"] = false;
+    created["seats"] = {{{"relay", "relay-a"}, {"site", "site-a"}},
+                        {{"relay", "relay-b"}, {"site", "site-b"}},
+                        {{"relay", third_relay}, {"site", "site-b"}}};
+    match_.creation.body = created.dump();
+    record_.sites = sites;
+    record_.episodes.assign(faults > 0 ? 1 : 0, {.began = -1s, .ended = 1s, .faults = faults});
+    return breaks("seats-on-distinct-sites");
+  };
+  EXPECT_FALSE(breaks_with("relay-e", 3, 1));
+  EXPECT_FALSE(breaks_with("relay-e", 4, 2));
+  EXPECT_TRUE(breaks_with("relay-e", 3, 0));
+  EXPECT_TRUE(breaks_with("relay-e", 4, 1));
+  EXPECT_TRUE(breaks_with("relay-b", 3, 1));
 }
 
 TEST_F(Excuses, AMatchMayBeCreatedWithOneSeatOnlyIfItsGameBrokeAndItWasSavedMeanwhile) {
