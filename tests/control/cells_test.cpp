@@ -89,6 +89,14 @@ TEST(CellBounds, HoldAmongUnequalSitesThroughTheLossOfARelayAndOfTheLargestSite)
   }
 }
 
+TEST(CellBounds, ACellWithASitesOddRelayGetsNoMoreMatchesThanTheOthers) {
+  World world({{"london", 8}, {"amsterdam", 7}, {"paris", 7}});
+  create_everywhere(world, 60);
+  lab::CellBounds bounds;
+  bounds.measure(world);
+  EXPECT_LE(bounds.standbys_ratio, 1.22) << bounds.most_standbys_at;
+}
+
 TEST(CellBounds, RunningMatchesFollowTheirCellsWhenTheFleetGrows) {
   Plan plan{{"london", 2, 2}, {"amsterdam", 2, 2}, {"paris", 2, 2}, {"frankfurt", 1, 2}};
   World world(plan);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/admission/entry_room.h"
+#include "mesh/cells.h"
 
 namespace tw::control {
 namespace {
@@ -18,6 +19,17 @@ constexpr Duration kRefusalLife = 250ms;
 /// A far relay's load may be seconds old, so it is worth asking. But a full mesh must refuse at once.
 constexpr int kLongShotsMax = 2;
 constexpr Duration kRetryAfter = 1s;
+
+/// Threads of a larger cell lead fewer matches each, or one that is alone at its site would stand by for
+/// more.
+double share_of_cells(const Relay& relay, const Cells& cells) {
+  double sum = 0;
+  for (unsigned port = 1; port <= relay.threads; ++port) {
+    const std::span<const Cell* const> its = cells.of({relay.id, static_cast<PortIndex>(port)});
+    sum += its.empty() ? 1 : 1.0 / static_cast<double>(its.front()->relays.size() - its.front()->borrowed);
+  }
+  return sum / relay.threads;
+}
 
 }  // namespace
 
@@ -73,8 +85,8 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
       continue;
     }
     if (!full && relay->name == creation.lobby.preferred_relay) return relay;
-    const std::pair rank(full,
-                         race_time(context_.random(), pinned ? relay->threads : condition.load.room + 1.0));
+    const double room = (condition.load.room + 1.0) * share_of_cells(*relay, *view.cells);
+    const std::pair rank(full, race_time(context_.random(), pinned ? relay->threads : room));
     if (winner == nullptr || rank < best) std::tie(winner, best) = std::pair(relay, rank);
   }
   if (winner != nullptr && best.first) ++creation.long_shots;
