@@ -1,4 +1,5 @@
 // Standbys stay evenly spread, and on few trunks, though every relay places them on the same stale loads.
+#include "mesh/cells.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -49,7 +50,6 @@ class Fleet : public World {
 
   double most_standbys = 0;    ///< That one relay has ever had, over the mean of those that were up.
   std::size_t most_peers = 0;  ///< That one relay has ever had.
-  double mean_peers = 0;       ///< At present.
 
  private:
   void create_beside(RelayId relay) {
@@ -76,11 +76,7 @@ class Fleet : public World {
         mesh().relays, [&](const Relay& relay) { return machine(relay.id).plane != nullptr; });
     const double mean = 2.0 * static_cast<double>(shards().matches().size()) / static_cast<double>(up);
     for (const auto& [relay, count] : standbys) most_standbys = std::max(most_standbys, count / mean);
-    mean_peers = 0;
-    for (const auto& [relay, its] : peers) {
-      most_peers = std::max(most_peers, its.size());
-      mean_peers += static_cast<double>(its.size()) / static_cast<double>(up);
-    }
+    for (const auto& [relay, its] : peers) most_peers = std::max(most_peers, its.size());
   }
 
   std::deque<std::pair<MatchId, RelayId>> playing_;
@@ -89,8 +85,7 @@ class Fleet : public World {
 TEST(Herd, ARelayKeepsFewPeersWhileLoadsWaver) {
   Fleet fleet;
   fleet.play_for(15s);
-  EXPECT_LT(fleet.mean_peers, 14);
-  EXPECT_LT(fleet.most_peers, 20);
+  EXPECT_LE(fleet.most_peers, kPartnersMax);
 }
 
 TEST(Herd, NoneGathersOnARelayThatAPauseEmptiedOrAfterASiteIsLost) {
@@ -101,8 +96,8 @@ TEST(Herd, NoneGathersOnARelayThatAPauseEmptiedOrAfterASiteIsLost) {
     if (fleet.site_of(relay.id) == "frankfurt") fleet.kill(relay.id);
   }
   fleet.play_for(10s);
-  EXPECT_LT(fleet.most_standbys, 2);
-  EXPECT_LT(fleet.mean_peers, 16);
+  EXPECT_LE(fleet.most_standbys, 1.5);
+  EXPECT_LE(fleet.most_peers, kPartnersMax);
 }
 
 }  // namespace
