@@ -12,9 +12,19 @@ install(TARGETS skyline_brawl heavy_brawl DESTINATION lib/tidewater/lib COMPONEN
 
 install(DIRECTORY docs/ DESTINATION share/doc/tidewater COMPONENT relay)
 install(FILES CHANGELOG.md README.md DESTINATION share/doc/tidewater COMPONENT relay)
-install(DIRECTORY scenarios DESTINATION share/tidewater COMPONENT relay)
+install(DIRECTORY scenarios deploy/helm DESTINATION share/tidewater COMPONENT relay)
 install(FILES deploy/alerts.yml deploy/dashboard.json DESTINATION share/tidewater COMPONENT relay)
-install(FILES deploy/tidewater@.service DESTINATION lib/systemd/system COMPONENT relay)
+# A joined relay's unit is a listed one's with another command.
+file(READ deploy/tidewater@.service unit)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS deploy/tidewater@.service)
+string(REGEX REPLACE "^#[^\n]*" "# systemctl enable --now tidewater-joined, with OPTIONS in /etc/tidewater/joined.env."
+  unit "${unit}")
+string(REGEX REPLACE "ExecStart=[^\n]*" "EnvironmentFile=/etc/tidewater/joined.env\nExecStart=tidewater relay $OPTIONS"
+  unit "${unit}")
+string(REPLACE "relay %i" "joined relay" unit "${unit}")
+file(WRITE ${PROJECT_BINARY_DIR}/tidewater-joined.service "${unit}")
+install(FILES deploy/tidewater@.service ${PROJECT_BINARY_DIR}/tidewater-joined.service
+  DESTINATION lib/systemd/system COMPONENT relay)
 install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME tidewater.conf COMPONENT relay)
 install(FILES deploy/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-tidewater.conf COMPONENT relay)
 

@@ -1,0 +1,34 @@
+# Yours, made as docs/containers.md says, with your games in it.
+image: ""
+
+# A Secret with the keys `secret`, `token`, and the API's `tls.crt` and `tls.key`.
+secretName: tidewater
+
+# For example:
+#   - name: frankfurt
+#     id: 1                                 # of its listed relay. Never give it to another.
+#     address: frankfurt.play.example.net   # where players and relays reach that relay's node
+#     nodeSelector: {topology.kubernetes.io/zone: eu-central-1a}
+#     listedNodeSelector: {}                # further labels of the node that has that address
+#     elsewhere: false                      # true if another cluster runs the site
+sites: []
+
+# More of the mesh file: keys such as `seats = 5`, and then tables such as `[[games]]`.
+meshFile: ""
+
+# On the node. A relay uses threads + 1 UDP ports from this one.
+port: 7000
+apiPort: 7080
+
+listed:
+  threads: 3
+  memory: 8Gi
+  storage: 50Gi
+
+joined:
+  threads: 7
+  memory: 16Gi
+  minRelays: 1
+  maxRelays: 20
+  # Prints the address at which players and relays reach the node. Replace it where a node's own address is private.
+  addressCommand: echo "$HOST_IP"
