@@ -23,8 +23,9 @@ class Chart(unittest.TestCase):
         self.folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.hosts = ("127.{}.{}.{}".format(*(os.getpid() % 65536).to_bytes(2, "big"), n) for n in range(2, 255))
         self.token = secrets.token_hex()
-        (self.folder / "token").write_text(self.token)
-        (self.folder / "secret").write_text(secrets.token_hex())
+        for name, text in (("token", self.token), ("secret", secrets.token_hex())):
+            (self.folder / name).touch(0o600)
+            (self.folder / name).write_text(text)
         self.output("openssl", "req", "-x509", "-nodes", "-subj=/CN=test", "-keyout=tls.key", "-out=tls.crt")
 
     def output(self, *command, given=None):
