@@ -10,6 +10,7 @@ struct GameProcesses {
   int deaths = 0;             ///< Each loses every state.
   bool are_slow = false;      ///< Meanwhile a job has its reply only if somebody waits for it.
   bool cannot_start = false;  ///< Meanwhile every job is lost.
+  bool are_starting = false;  ///< Meanwhile no job runs, and one that somebody waits for is lost.
   bool may_hang = false;      ///< Meanwhile a thread waits only for what it cannot come back for.
   int waits = 0;              ///< How often a thread has waited for a job.
 };
@@ -24,7 +25,7 @@ class FallibleHost final : public GameHost {
   }
 
   void run() override {
-    while (!processes_.are_slow && !waiting_.empty()) waiting_.front()->start();
+    while (!processes_.are_slow && !processes_.are_starting && !waiting_.empty()) waiting_.front()->start();
     direct_.run();
   }
 
@@ -41,7 +42,8 @@ class FallibleHost final : public GameHost {
       host_.waiting_.push_back(this);
     }
 
-    bool may_hang() const override { return host_.processes_.may_hang; }
+    bool may_hang() const override { return host_.processes_.may_hang || host_.processes_.are_starting; }
+    bool is_ready(bool /*waits*/) override { return !host_.processes_.are_starting; }
 
     void await() override {
       ++host_.processes_.waits;
@@ -54,7 +56,7 @@ class FallibleHost final : public GameHost {
     void start() {
       if (std::erase(host_.waiting_, this) == 0) return;
       const GameProcesses& processes = host_.processes_;
-      if (processes.cannot_start) return receiver_->take({Fate::kLost});
+      if (processes.cannot_start || processes.are_starting) return receiver_->take({Fate::kLost});
       if (std::exchange(deaths_, processes.deaths) != processes.deaths || !inner_)
         inner_ = host_.direct_.open(game_, kOffBeat);
       inner_->queue(calls_, answer_bytes_max_, *receiver_);

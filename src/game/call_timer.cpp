@@ -31,6 +31,10 @@ bool has_runnable_thread(pid_t process) {
 
 }  // namespace
 
+bool is_stopped(pid_t process) {
+  return std::tolower(state_of(process)) == 't';
+}
+
 Duration read_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
@@ -48,7 +52,7 @@ const CallTimer::Times& CallTimer::look(std::uint32_t count) {
   const char state = state_of(thread_);
   times_.seen += passed;
   times_.charged += state == 'S' && !(has_process_ && has_runnable_thread(thread_)) ? passed : ran;
-  if (state == 'T') times_.stopped += passed;
+  if (std::tolower(state) == 't') times_.stopped += passed;
   return times_;
 }
 

@@ -10,6 +10,9 @@
 
 namespace tw {
 
+/// By a signal or a debugger.
+[[nodiscard]] bool is_stopped(pid_t process);
+
 /// Follows a thread that calls games from outside, by looking at it now and then.
 class CallTimer {
  public:
@@ -17,7 +20,7 @@ class CallTimer {
   struct Times {
     Duration seen{};
     Duration charged{};  ///< Running or asleep.
-    Duration stopped{};  ///< By a signal, and not by a debugger.
+    Duration stopped{};  ///< By a signal or a debugger.
   };
 
   /// If it `has_process` to itself, the clock is that process's, and the other threads work for the call.

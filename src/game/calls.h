@@ -25,7 +25,8 @@ struct Init {
 struct Load {
   StateNumber number = 0;
   ByteView state;
-  void fields(auto& io) { io(number, state); }
+  bool doubts_marks = false;  ///< The states that follow are hashed whole, whatever the game marks.
+  void fields(auto& io) { io(number, state, doubts_marks); }
 };
 
 /// Comes before any other use of a state that an earlier job made.

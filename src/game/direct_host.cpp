@@ -43,7 +43,7 @@ void DirectHost::run() {
     std::atomic<std::uint32_t> answered = 0;
     const Executor::Result result =
         job.slot->executor.execute({ByteView{calls_}.subspan(job.calls_at, job.call_bytes),
-                                    ByteSpan{answers_}.first(job.answer_bytes_max), answered, false, now_});
+                                    ByteSpan{answers_}.first(job.answer_bytes_max), answered, now_});
     const bool failed = result == Executor::Result::kFailed;
     const std::string cause = failed ? Game::last_failure() : std::string();
     const Fate fate = failed                              ? Fate::kConvicted

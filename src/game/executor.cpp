@@ -75,17 +75,15 @@ class Executor::Calls {
     only_.resize(load.state.size());
     std::ranges::copy(load.state, only_.data());
     only_hash_ = {};
+    trusts_marks_ = game_.marks_writes() && job_->trusts_marks && !load.doubts_marks;
     oldest_ = newest_ = load.number;
     return Result::kDone;
   }
 
   Result make(const call::Check& check) {
     checked_hash_ = check.hash;
-    if (!job_->checks_states) return Result::kDone;
-    if (!run_) only_hash_ = {};  // It is as easily damaged as the state.
-    const std::uint32_t hash =
-        run_ ? StateHash::of_whole(game_, state(check.number)) : only_hash_.of(game_, only_);
-    return hash == check.hash ? Result::kDone : Result::kDamaged;
+    if (!job_->checks_states || trusts_marks_) return Result::kDone;
+    return StateHash::of_whole(game_, state(check.number)) == check.hash ? Result::kDone : Result::kDamaged;
   }
 
   Result make(const call::Step& step) {
@@ -95,12 +93,13 @@ class Executor::Calls {
       return Result::kDamaged;
     std::optional<std::uint32_t> hash;
     if (step.in_place) {
-      if (game_.step(only_, *tick, events, only_hash_.marks(game_))) hash = only_hash_.of(game_, only_);
+      if (game_.step(only_, *tick, events, trusts_marks_ ? only_hash_.marks(game_) : ByteSpan{}))
+        hash = trusts_marks_ ? only_hash_.of(game_, only_) : StateHash::of_whole(game_, only_);
       oldest_ = step.number;
     } else {
       if (!run_) begin_run();
-      if (run_->rewind(step.number - 1 - oldest_).value_or(checked_hash_) != checked_hash_)
-        return Result::kDamaged;
+      const std::optional<std::uint32_t> rewound = run_->rewind(step.number - 1 - oldest_);
+      if (job_->checks_states && rewound && rewound != checked_hash_) return Result::kDamaged;
       hash = run_->step(step.number - oldest_, *tick, events);
     }
     newest_ = step.number;
@@ -114,7 +113,7 @@ class Executor::Calls {
   /// has to read the whole state.
   void begin_run() {
     StateBytes first = std::exchange(only_, StateBytes());
-    if (game_.marks_writes() && !job_->checks_states) {
+    if (trusts_marks_) {
       run_ = std::make_unique<StateChanges>(game_, first);
     } else {
       run_ = std::make_unique<StateCopies>(game_, std::move(first));
@@ -140,7 +139,9 @@ class Executor::Calls {
     return text ? give(answer::Outcome{bytes_of(*text)}) : Result::kFailed;
   }
 
-  Result make(const call::Save& save) { return give_state(save.number, state(save.number)); }
+  Result make(const call::Save& save) {
+    return give_state(save.number, run_ ? run_->hashed_state(save.number - oldest_) : ByteView{only_});
+  }
 
   Result make(const call::ForgetBefore& forget) {
     if (run_) run_->forget(forget.number - oldest_);
@@ -173,6 +174,7 @@ class Executor::Calls {
   const Job* job_ = nullptr;
   std::uint32_t answered_ = 0;
   std::uint32_t checked_hash_ = 0;  ///< Of the state that the job goes on from.
+  bool trusts_marks_ = false;
   Instant yields_at_;
   StateBytes only_;  ///< Until there is a run.
   StateHash only_hash_;

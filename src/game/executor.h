@@ -24,10 +24,13 @@ class Executor {
     ByteSpan answers;  ///< Room for the most that the job's owner expects.
     /// The bytes of whole answers so far. It is raised after each call, and so tells which one was fatal.
     std::atomic<std::uint32_t>& answered;
-    /// Other matches have run in this process, so each state from an earlier job is hashed before it is used.
-    bool checks_states = false;
     /// Calls that can wait are left out of a job that has taken long.
     const std::function<Instant()>& now;
+    /// Other matches have run in this process, so states from earlier jobs are compared with their hashes.
+    bool checks_states = false;
+    /// Only the blocks that the game marks are hashed and kept. It is the same for all of a game's jobs, or a
+    /// write that is not marked would give one state two hashes.
+    bool trusts_marks = true;
   };
 
   explicit Executor(const Game& game);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "game/game.h"
 
@@ -56,9 +57,17 @@ class GameHost {
     virtual ~Slot() = default;
     /// Copies the calls. The slot's last job has had its reply.
     virtual void queue(ByteView calls, std::size_t answer_bytes_max, Receiver& receiver) = 0;
-    /// As run(), but it returns only when this slot's job has had its reply.
+    /// As run(), but it returns only when this slot's job has had its reply. The job is lost if its process
+    /// is slower to start than a thread can wait for.
     virtual void await() = 0;
-    /// Its build has failed lately, so the thread's other matches should not wait for its jobs.
+    /// Before its first job. Where a process is slow to start, one match's slots then share one, which starts
+    /// now and lasts as long as any of them.
+    virtual void join(const MatchId& /*match*/) {}
+    /// A job would not have to wait for a process to start. If it would, one is started, and this call
+    /// `waits` for it as long as await() would.
+    [[nodiscard]] virtual bool is_ready(bool /*waits*/) { return true; }
+    /// Its build has failed lately, or its process has yet to start. So the thread's other matches should not
+    /// wait for its jobs.
     [[nodiscard]] virtual bool may_hang() const { return false; }
     /// Its last answers were wrong, and it was not alone. Its owner goes on as after a loss.
     virtual void distrust() = 0;

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <link.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 #include <unwind.h>
@@ -66,6 +67,11 @@ std::array<struct sigaction, NSIG> earlier_actions;
 constinit Supervisor* supervisor = nullptr;
 constinit std::atomic<const Cause*> other_threads_fault = nullptr;
 
+/// In a child, getpid() names the relay.
+pid_t own_id() {
+  return static_cast<pid_t>(syscall(SYS_getpid));
+}
+
 bool is_games_turn() {
   return supervisor != nullptr || (this_caller != nullptr && this_caller->call != nullptr);
 }
@@ -80,7 +86,7 @@ Cause culprit() {
 void fail(const Cause& cause) {
   if (this_caller == nullptr) {
     other_threads_fault = &cause;
-    tgkill(getpid(), getpid(), kOverdueSignal);
+    tgkill(own_id(), own_id(), kOverdueSignal);
     for (;;) pause();
   }
   if (supervisor != nullptr) return supervisor->fail(cause.text());
@@ -150,7 +156,7 @@ void pass_on(int signal, siginfo_t* info, void* context) {
 /// A fault or an abort(), as opposed to somebody's kill(). With no queued signals left, abort() has no
 /// sender.
 bool is_own_doing(const siginfo_t& info) {
-  return info.si_code > 0 || (info.si_code == SI_TKILL && info.si_pid == getpid()) ||
+  return info.si_code > 0 || (info.si_code == SI_TKILL && info.si_pid == own_id()) ||
          (info.si_signo == SIGABRT && info.si_pid == 0);
 }
 

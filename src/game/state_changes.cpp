@@ -54,7 +54,7 @@ std::optional<std::uint32_t> StateChanges::rewind(std::size_t at) {
       marks[change.line / kLinesPerBlock] = 1;
     }
   }
-  return hash_.of(game_, state(at));
+  return hash_.of(game_, state_in(before_));
 }
 
 void StateChanges::note_changes(std::size_t block, Changes& changes) {
@@ -78,8 +78,15 @@ void StateChanges::move_cursor(std::size_t at) {
 
 ByteView StateChanges::state(std::size_t at) {
   if (at < head_) move_cursor(at);
-  return {reinterpret_cast<const std::uint8_t*>(at < head_ ? cursor_.data() : stepped_.data()),
-          game_.table().state_bytes};
+  return state_in(at < head_ ? cursor_ : stepped_);
+}
+
+ByteView StateChanges::hashed_state(std::size_t at) {
+  return at < head_ ? state(at) : state_in(before_);
+}
+
+ByteView StateChanges::state_in(const StateVector<Line>& lines) const {
+  return {reinterpret_cast<const std::uint8_t*>(lines.data()), game_.table().state_bytes};
 }
 
 void StateChanges::forget(std::size_t count) {

@@ -20,6 +20,7 @@ class StateChanges final : public StateRun {
   std::optional<std::uint32_t> rewind(std::size_t at) override;
   void forget(std::size_t count) override;
   ByteView state(std::size_t at) override;
+  ByteView hashed_state(std::size_t at) override;
 
  private:
   using Line = std::array<std::uint64_t, 8>;
@@ -31,13 +32,14 @@ class StateChanges final : public StateRun {
 
   void note_changes(std::size_t block, Changes& changes);
   void move_cursor(std::size_t at);
+  [[nodiscard]] ByteView state_in(const StateVector<Line>& lines) const;
 
   const Game& game_;
   Recycler<Changes> changes_;  ///< For each state, from the one before.
   std::size_t head_ = 0;
   StateVector<Line> stepped_;  ///< State head_.
   StateVector<Line> before_;   ///< The same, but the game does not write to it.
-  StateHash hash_;             ///< Of stepped_.
+  StateHash hash_;  ///< Of before_, so a write that the game leaves unmarked does not pass for damage.
   /// For reading any other state. Readers ask for the sealed and the confirmed one, which are close together.
   StateVector<Line> cursor_;
   std::size_t cursor_at_ = 0;

@@ -18,6 +18,8 @@ class StateRun {
   virtual void forget(std::size_t count) = 0;
   /// Good until the next call of any kind.
   [[nodiscard]] virtual ByteView state(std::size_t at) = 0;
+  /// The same, but without any write that its hash has missed.
+  [[nodiscard]] virtual ByteView hashed_state(std::size_t at) { return state(at); }
 };
 
 }  // namespace tw

@@ -73,6 +73,11 @@ bool ChildProcess::exchange(Duration patience, const Schedule& schedule) {
   return true;
 }
 
+bool ChildProcess::has_news() const {
+  pollfd news{notices_.get(), POLLIN};
+  return end_ || poll(&news, 1, 0) > 0;
+}
+
 void ChildProcess::adopt(const Schedule& schedule) {
   if (process_ == 0 || schedule_ == schedule) return;
   // A child that died while it was idle may have lost its id to another process.

@@ -44,7 +44,10 @@ class ChildProcess {
 
   /// It has been sent everything, and says that it has answered everything.
   [[nodiscard]] bool is_idle() const { return turn_ == Turn::kOurs && unsent_.empty(); }
+  /// If it has no jobs, that can only be that it has started, or ended.
+  [[nodiscard]] bool has_news() const;
   [[nodiscard]] bool has_started() const { return process_ != 0; }
+  [[nodiscard]] pid_t id() const { return process_; }
   [[nodiscard]] std::optional<End> end() const { return end_; }
   [[nodiscard]] int wait_status() const { return wait_status_; }
   [[nodiscard]] std::uint32_t running_slot() const {

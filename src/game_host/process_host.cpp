@@ -75,7 +75,8 @@ struct ProcessHost::Family {
   Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
   Duration job_time{};     ///< A moving mean, of authorities' jobs.
   Duration failed_at = -kProbation;
-  Duration held{};  ///< By its children, in this run().
+  Duration waited_in_vain_at = -kProbation;  ///< For a child to start.
+  Duration held{};                           ///< By its children, in this run().
 };
 
 class ProcessHost::Tenant final : public Slot {
@@ -99,8 +100,20 @@ class ProcessHost::Tenant final : public Slot {
 
   void await() override { host.await(*this); }
 
-  /// One whose calls are slow, but have returned since, would get no answer in time if nobody waited.
+  void join(const MatchId& its_match) override {
+    if (family.spawner.greeting().loading_bytes == 0) return;  // A fork is quick.
+    match = its_match;
+    host.place(*this);
+  }
+
+  bool is_ready(bool waits) override { return host.is_ready(*this, waits); }
+
   bool may_hang() const override {
+    return is_doubted() || (child != nullptr && !child->process.has_started());
+  }
+
+  /// One whose calls are slow, but have returned since, would get no answer in time if nobody waited.
+  [[nodiscard]] bool is_doubted() const {
     return host.now_ < family.failed_at + kProbation && slow_at <= family.failed_at;
   }
 
@@ -127,6 +140,7 @@ class ProcessHost::Tenant final : public Slot {
   Family& family;
   const Group group;
   const std::uint32_t id;
+  std::optional<MatchId> match;  ///< If it is alone only with that match's other slots.
   Child* child = nullptr;
   Receiver* receiver = nullptr;  ///< While it has a job.
   bool keeps_memory = false;     ///< It then stays alone for good.
@@ -194,7 +208,13 @@ void ProcessHost::place(Tenant& tenant) {
     next_return_ = now_ + kProbation / kTenantsMax;
     vacate(tenant);
   }
-  tenant.is_suspect &= alone;
+  if (tenant.match) {
+    const auto own = std::ranges::find_if(family.children, [&](const Child& child) {
+      return !child.tenants.empty() && child.tenants.front()->match == tenant.match;
+    });
+    if (own != family.children.end()) return (tenant.child = &*own)->tenants.push_back(&tenant);
+  }
+  tenant.is_suspect &= alone && family.spawner.greeting().loading_bytes == 0;  // Or the spare will do.
   const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
   const bool is_light = family.job_time < kLightJob;
   const int beats = is_light ? kBeatsPerLightChild : 1;
@@ -215,7 +235,7 @@ void ProcessHost::vacate(Tenant& tenant) {
   Child* const child = std::exchange(tenant.child, nullptr);
   if (child == nullptr) return;
   std::erase(child->tenants, &tenant);
-  if (child->tenancy != Tenancy::kShared) return dismiss(*child);
+  if (child->tenancy != Tenancy::kShared && child->tenants.empty()) return dismiss(*child);
   for (Child::Job& job : child->jobs) {
     if (job.tenant == &tenant) job.tenant = nullptr;
   }
@@ -229,7 +249,8 @@ void ProcessHost::run() {
   for (Child* const child : busy_) child->family.held = {};
   for (Child* const child : busy_) {
     // One that is late already has the core no more, and one that delays only itself has less of it.
-    const bool is_doubted = child->tenants.size() == 1 && child->tenants.front()->may_hang();
+    const bool is_doubted = (child->tenants.size() == 1 || child->tenancy != Tenancy::kShared) &&
+                            child->tenants.front()->is_doubted();
     const Duration share = child->is_late ? Duration{} : is_doubted ? kHoldMax / 5 : kHoldMax;
     const Duration began = now_;
     attend(*child, began + std::min(share, kHoldMax - child->family.held), core);
@@ -238,10 +259,36 @@ void ProcessHost::run() {
   tidy();
 }
 
-void ProcessHost::await(const Tenant& tenant) {
+bool ProcessHost::is_ready(Tenant& tenant, bool waits) {
+  now_ = read_clock();
+  Family& family = tenant.family;
+  const bool may_wait = waits && (!on_wait_ || now_ >= family.waited_in_vain_at + kProbation);
+  const Duration deadline = now_ + (!may_wait ? Duration{} : on_wait_ ? kGameCallTimeMax : kProbation);
+  for (int losses = 0;; tidy()) {
+    if (tenant.receiver == nullptr) place(tenant);
+    Child& child = *tenant.child;
+    ChildProcess& process = child.process;
+    if (process.has_started() && (!child.jobs.empty() || !process.has_news())) return true;
+    process.exchange(std::clamp(deadline - now_, Duration{}, kHoldMax), {}) ? take_answers(child, {})
+                                                                            : examine(child);
+    now_ = read_clock();
+    if (tenant.child != nullptr && process.has_started()) return true;
+    if (now_ >= deadline || (tenant.child == nullptr && ++losses == kLossesMax)) break;
+    if (on_wait_) on_wait_();
+  }
+  if (may_wait) family.waited_in_vain_at = now_;
+  tidy();
+  return false;
+}
+
+void ProcessHost::await(Tenant& tenant) {
   run();
   if (tenant.receiver == nullptr) return;
   const Duration began = now_;
+  if (!is_ready(tenant, true) && tenant.receiver != nullptr) {
+    std::ranges::find(tenant.child->jobs, &tenant, &Child::Job::tenant)->tenant = nullptr;
+    tenant.reply({Fate::kLost});
+  }
   for (Core core; tenant.receiver != nullptr;) {
     attend(*tenant.child, now_ + kHoldMax, core);
     if (tenant.receiver != nullptr && on_wait_ && now_ < began + 3 * kGameCallTimeMax) on_wait_();
@@ -273,10 +320,11 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     const mailbox::Label& label = parcel->label;
     if (child.jobs.empty() || label.slot != child.jobs.front().slot ||
         label.answer_bytes > std::min(label.size, child.jobs.front().answer_bytes_max))
-      return lose(child, true);
+      return blame(child);
     Tenant* const tenant = child.jobs.front().tenant;
     if (tenant != nullptr && label.keeps_memory != 0 && !std::exchange(tenant->keeps_memory, true))
       child.family.spawner.count_slot_that_keeps_memory();
+    if (label.keeps_memory != 0 && label.kind == Kind::kDone) child.family.spawner.weigh(process.id(), now_);
     waited -= Duration{label.took_ns};
     Reply reply{.answers = parcel->content.first(label.answer_bytes),
                 .took = Duration{label.took_ns},
@@ -286,7 +334,8 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
       reply.cause = text_of(parcel->content.subspan(label.answer_bytes));
       return lose(child, true, tenant, reply);
     }
-    if (label.kind != Kind::kDone && label.kind != Kind::kEmpty) return lose(child, true);
+    if (label.kind != Kind::kDone && label.kind != Kind::kEmpty)
+      return reply.alone ? blame(child) : lose(child, true);
     child.jobs.pop_front();
     Duration& mean = child.family.job_time;
     if (child.group != kOffBeat) mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
@@ -295,10 +344,11 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     if (tenant != nullptr) tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
   }
   if (process.end() == ChildProcess::End::kDied) {
-    lose(child, true, child.running(),
-         {.fate = Fate::kConvicted, .cause = describe_death(process.wait_status()), .alone = true});
+    blame(child, describe_death(process.wait_status()));
+  } else if (process.end() == ChildProcess::End::kKilled) {
+    lose(child, false);
   } else if (process.end() || (process.is_idle() && !child.jobs.empty())) {
-    lose(child, process.end() != ChildProcess::End::kKilled);
+    blame(child);
   }
 }
 
@@ -308,21 +358,25 @@ void ProcessHost::examine(Child& child) {
   if (times.stopped > kGameCallTimeMax / 2 ||
       (!process.has_started() && now_ > child.idle_since + kProbation))
     return lose(child, false);
+  if (!process.has_started() && now_ > child.idle_since + kGameCallTimeMax)
+    child.family.spawner.end_if_stopped();
   if (!process.is_in_call()) {
     // Copying large states takes a while, but not so long.
-    if (times.charged > (child.tenancy == Tenancy::kShared ? 1 : 20) * kGameCallTimeMax)
-      lose(child, true, child.running());
+    if (times.charged > (child.tenancy == Tenancy::kShared ? 1 : 20) * kGameCallTimeMax) blame(child);
   } else if (child.tenancy == Tenancy::kShared) {
     // The others do not wait for the verdict. A call that is merely not being run has no charge.
     const bool delays_others =
         child.tenants.size() > 1 && times.seen > kGameCallTimeMax / 2 && times.charged > kHoldMax / 5;
-    if (delays_others || times.charged > kGameCallTimeMax) lose(child, true, child.running());
+    if (delays_others || times.charged > kGameCallTimeMax) blame(child);
   } else if (times.charged > 2 * kGameCallTimeMax) {  // It has blocked the signal.
-    const std::string cause = fmt::format("a call did not return within {} ms", to_ms(kGameCallTimeMax));
-    lose(child, true, child.running(), {.fate = Fate::kConvicted, .cause = cause, .alone = true});
+    blame(child, fmt::format("a call did not return within {} ms", to_ms(kGameCallTimeMax)));
   } else if (times.charged >= kGameCallTimeMax) {
     process.interrupt();
   }
+}
+
+void ProcessHost::blame(Child& child, std::string_view cause) {
+  lose(child, true, child.running(), {.fate = Fate::kConvicted, .cause = cause, .alone = true});
 }
 
 void ProcessHost::lose(Child& child, bool is_games_fault, Tenant* culprit, const Reply& conviction) {

@@ -25,7 +25,8 @@ class ProcessHost final : public GameHost {
   };
 
   /// `on_wait` is called every few milliseconds while Slot::await() waits for a slow child, but no longer
-  /// than a call can last.
+  /// than a call can last. A thread that gives one has others to serve, and so waits no longer than that
+  /// for a child to start.
   explicit ProcessHost(std::function<void()> on_wait = {});
   ~ProcessHost() override;
 
@@ -44,14 +45,16 @@ class ProcessHost final : public GameHost {
   Child& start_child(Family& family, spawning::Tenancy tenancy, Group group);
   void place(Tenant& tenant);
   void vacate(Tenant& tenant);
-  void await(const Tenant& tenant);
+  [[nodiscard]] bool is_ready(Tenant& tenant, bool waits);
+  void await(Tenant& tenant);
   /// Until it has answered everything or has ended, or else until the deadline.
   void attend(Child& child, Duration deadline, Core& core);
   void take_answers(Child& child, Duration waited);
   void examine(Child& child);
+  /// Convicts the slot that was running, if it was alone.
+  void blame(Child& child, std::string_view cause = "a call damaged its process");
   /// `culprit` is the slot that was running, if the fault may be its own.
-  void lose(Child& child, bool is_games_fault, Tenant* culprit = nullptr,
-            const Reply& conviction = {Fate::kLost});
+  void lose(Child& child, bool is_games_fault, Tenant* culprit = nullptr, const Reply& conviction = {});
   void dismiss(Child& child);
   void tidy();
 

@@ -12,9 +12,11 @@
 
 #include "base/wire.h"
 #include "crypto/keys.h"
+#include "game/call_timer.h"
 #include "game/loading.h"
 #include "game/module_copy.h"
 #include "game_host/build.h"
+#include "net/process_tree.h"
 
 // NOLINTNEXTLINE: the linker chooses these names.
 extern "C" const std::uint8_t _binary_tw_spawner_start[], _binary_tw_spawner_end[];
@@ -163,8 +165,24 @@ bool Spawner::request(Tenancy tenancy, const ChildFiles& files) {
   const auto send = [&] { return sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) > 0; };
   if (send()) return true;
   if (errno != EPIPE && errno != ECONNRESET && process_ != 0) return false;
-  stop();
+  if (process_ != 0 && kill(process_, SIGKILL) == 0) dead_.push_back(process_);
+  process_ = 0;
+  std::erase_if(dead_, [](pid_t dead) { return waitpid(dead, nullptr, WNOHANG) != 0; });
   return start() == 0 && send();
+}
+
+void Spawner::end_if_stopped() {
+  const std::scoped_lock lock(mutex_);
+  if (process_ != 0 && is_stopped(process_)) kill(process_, SIGKILL);
+}
+
+void Spawner::weigh(pid_t child, Duration now) {
+  if (now < next_weighing_.load()) return;
+  const std::uint64_t bytes = net::private_memory_of(child);
+  // The kernel walks all the child's pages for that, so it gets a thousandth of the time.
+  next_weighing_ = now + 1000 * std::min(read_clock() - now, kGameCallTimeMax / 5);
+  kept_bytes_ = std::max(bytes, (3 * kept_bytes_ + bytes) / 4);
+  review_tenancy();
 }
 
 void Spawner::count_slot() {
@@ -182,7 +200,7 @@ void Spawner::count_slot_that_keeps_memory() {
 void Spawner::review_tenancy() {
   const bool alone =
       !greeting_.can_share || is_large_state(greeting_.state_bytes) || 8 * slots_that_keep_memory_ > slots_;
-  process_bytes = alone ? kChildBytes + greeting_.loading_bytes : 0;
+  process_bytes = alone ? kChildBytes + std::max(greeting_.loading_bytes, kept_bytes_.load()) : 0;
 }
 
 }  // namespace tw

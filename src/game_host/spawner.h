@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "base/time.h"
 #include "game/game.h"
 #include "game/spawning.h"
 #include "net/descriptor.h"
@@ -24,11 +25,15 @@ class Spawner : public Build {
   /// Asks for a child, and does not wait for it. A spawner that has died is started again first. False if it
   /// cannot be asked just now.
   [[nodiscard]] bool request(spawning::Tenancy tenancy, const spawning::ChildFiles& files);
+  /// For when a child is slow to come. The next request then starts another.
+  void end_if_stopped();
 
   /// Whether so many of the build's matches have needed a process of their own that each should start in one.
   [[nodiscard]] bool runs_matches_alone() const { return process_bytes != 0; }
   void count_slot();
   void count_slot_that_keeps_memory();
+  /// Of a child whose game keeps memory. Now and then it reads how much, for the build's process_bytes.
+  void weigh(pid_t child, Duration now);
 
  private:
   /// Returns an errno.
@@ -41,9 +46,12 @@ class Spawner : public Build {
   spawning::Greeting greeting_;
   std::atomic<std::uint64_t> slots_ = 0;
   std::atomic<std::uint64_t> slots_that_keep_memory_ = 0;
+  std::atomic<std::uint64_t> kept_bytes_ = 0;  ///< It rises at once, and falls slowly.
+  std::atomic<Duration> next_weighing_{};
 
   std::mutex mutex_;  ///< For the rest.
   pid_t process_ = 0;
+  std::vector<pid_t> dead_;  ///< A debugger can keep them from being reaped.
   net::Descriptor socket_;
   net::Descriptor lifeline_;
   net::Descriptor loading_output_;

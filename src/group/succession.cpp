@@ -60,6 +60,7 @@ RelayId Follower::authority() const {
 
 void Follower::poll(const Moment& moment) {
   next_poll_ = moment.now + timing::kProgressMax;
+  elected_ = false;
   if (group_.log().seating().seats.empty() || group_.log().closed()) return;
 
   review_doubts(moment);
@@ -350,7 +351,8 @@ void Follower::campaign(Candidate& candidate, const Moment& moment) {
   const bool has_won = has_quorum();
   if (has_won) {
     elected_ = moment.now >= free_at();
-    next_poll_ = std::min(next_poll_, free_at());
+    // Its seat may not be ready to take office yet.
+    next_poll_ = std::min(next_poll_, std::max(free_at(), moment.now + 1ns));
     if (elected_) return;
   }
   if (candidate.repeater.is_due(moment)) {

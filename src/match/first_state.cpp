@@ -5,9 +5,7 @@
 namespace tw {
 
 FirstState::FirstState(const HostedGame& hosted, const GameSetup& setup)
-    : hosted_(hosted),
-      calls_(encode(call::Any{call::Init{encode(setup)}})),
-      slot_(hosted.host->open(*hosted.game, hosted.group)) {}
+    : hosted_(hosted), calls_(encode(call::Any{call::Init{encode(setup)}})), slot_(hosted.open()) {}
 
 bool FirstState::poll() {
   const std::size_t room = std::max<std::size_t>(hosted_.game->table().state_bytes, TW_OUTCOME_BYTES_MAX);

@@ -30,9 +30,13 @@ class HostedStates::JobWriter {
     add(call::Step{number, in_place, ticks.read<ByteView>()}, TW_EVENTS_PER_TICK_MAX * sizeof(tw_game_event));
   }
 
+  /// It can take a few more states.
+  [[nodiscard]] bool has_room() const { return answer_bytes_max < GameHost::kJobBytesMax / 2; }
+
   Bytes& calls = buffer();
   std::size_t answer_bytes_max = 0;
   StateNumber first_step;
+  bool holds_all = true;  ///< If not, the slot has only the state that the job has reached.
 
  private:
   static Bytes& buffer() {
@@ -56,6 +60,17 @@ HostedStates HostedStates::copy_of(std::size_t at) const {
   return copy;
 }
 
+void HostedStates::keep_every_state() {
+  if (!is_large_state(state_bytes())) history_.keep_all_saved();
+}
+
+bool HostedStates::has_every_state() const {
+  bool has = history_.keeps_all_saved();
+  for (StateNumber each = history_.oldest(); has && each <= made_; ++each)
+    has = history_.saved(each) != nullptr;
+  return has;
+}
+
 void HostedStates::drop_after(std::size_t at) {
   await();
   made_ = number(at);
@@ -64,7 +79,11 @@ void HostedStates::drop_after(std::size_t at) {
 
 HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
   JobWriter job((is_resident_ ? made_ : history_.checkpoint().number) + 1);
-  if (is_resident_) {
+  if (has_every_state()) {
+    job.first_step = made_ + 1;
+    job.holds_all = false;
+    job.add(call::Load{used, *history_.saved(used), true});
+  } else if (is_resident_) {
     job.add(call::ForgetBefore{history_.oldest()});
     job.add(call::Check{used, history_.facts(used).hash});
   } else {
@@ -82,11 +101,16 @@ void HostedStates::write_restoration(JobWriter& job) const {
 }
 
 void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* questions) const {
-  if (wants_checkpoint()) job.add(call::Save{history_.oldest()}, state_bytes());
+  const bool keeps_all = history_.keeps_all_saved();
+  if (!keeps_all && wants_checkpoint()) job.add(call::Save{history_.oldest()}, state_bytes());
+  for (StateNumber each = history_.oldest(); keeps_all && each <= made_ && job.has_room(); ++each) {
+    if (history_.saved(each) == nullptr) job.add(call::Save{each}, state_bytes());
+  }
   Reader ticks(history_.ticks_after(made_));
-  for (StateNumber next = made_ + 1; next <= history_.newest(); ++next) {
+  for (StateNumber next = made_ + 1; next <= history_.newest() && (!keeps_all || job.has_room()); ++next) {
     if (questions != nullptr && history_.newest() > made_ + 1) job.add(call::Yield{});
-    job.add_step(next, in_place, ticks);
+    job.add_step(next, in_place || !job.holds_all, ticks);
+    if (keeps_all && (!in_place || next == history_.newest())) job.add(call::Save{next}, state_bytes());
     if (questions == nullptr) continue;
     job.add(call::IsOver{next});
     for (std::uint32_t left = questions->viewers; left != 0; left &= left - 1) {
@@ -104,13 +128,18 @@ bool HostedStates::wants_checkpoint() const {
 }
 
 void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
-  job_ = {job.first_step, keeps_plan};
+  job_ = {job.first_step, keeps_plan, job.holds_all};
   was_left_asking_ = false;
   if (std::max(job.calls.size(), job.answer_bytes_max) > GameHost::kJobBytesMax)
     return take({GameHost::Fate::kLost});
-  if (!slot_) slot_ = hosted_->host->open(game(), hosted_->group);
+  if (!slot_) slot_ = hosted_->open();
   if (std::exchange(is_distrusted_, false)) slot_->distrust();
   slot_->queue(job.calls, job.answer_bytes_max, *this);
+}
+
+bool HostedStates::is_ready(bool waits) {
+  if (!slot_) slot_ = hosted_->open();
+  return slot_->is_ready(waits);
 }
 
 void HostedStates::queue_steps(Questions questions) {
@@ -131,6 +160,7 @@ bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answe
   if (is_answered()) return true;
   if (!is_busy() && std::exchange(was_left_asking_, false) && last_job_failed_ && failure_) return false;
   for (int tries = 0; tries < GameHost::kLossesMax && !is_busy(); ++tries) {
+    if (wait == Wait::kAlways && !is_ready(true)) break;
     JobWriter job = begin_job(used);
     write(job);
     queue(job, true);
@@ -215,8 +245,10 @@ void HostedStates::take(const GameHost::Reply& reply) {
     fail({Failure::Kind::kDiverged});
   }
   is_distrusted_ = verdict != Verdict::kSound && !reply.alone;
-  is_resident_ = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
-  losses_ = is_resident_ || last_job_failed_ ? 0 : losses_ + 1;
+  const bool is_done = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
+  is_resident_ = is_done && job_->holds_all;
+  losses_ = is_done || last_job_failed_ ? 0 : losses_ + 1;
+  if (verdict != Verdict::kSound) history_.unsave_after(made_);
   if (!job_->keeps_plan) history_.drop_after(made_);
   job_.reset();
 }

@@ -46,6 +46,10 @@ class HostedStates final : GameHost::Receiver {
   /// Before any use but state() and copies. It may be called again.
   void run_in(const HostedGame& hosted);
   [[nodiscard]] HostedStates copy_of(std::size_t at) const;
+  /// For a game that has diverged, whose states could not be made again. Each is now fetched as it is made,
+  /// and each job brings the one that it uses. A large state would cost too much, and has a process to
+  /// itself.
+  void keep_every_state();
 
   /// Of those that have been made.
   [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
@@ -63,6 +67,8 @@ class HostedStates final : GameHost::Receiver {
   /// That job has had no reply yet.
   [[nodiscard]] bool is_busy() const { return job_.has_value(); }
   void await(Wait wait = Wait::kAlways);
+  /// See GameHost::Slot for these two.
+  [[nodiscard]] bool is_ready(bool waits = false);
   [[nodiscard]] bool may_hang() const { return slot_ && slot_->may_hang(); }
 
   [[nodiscard]] std::uint32_t hash(std::size_t at) const { return history_.facts(number(at)).hash; }
@@ -92,6 +98,7 @@ class HostedStates final : GameHost::Receiver {
   struct Job {
     StateNumber next_step = 0;
     bool keeps_plan = false;  ///< If it is lost.
+    bool holds_all = true;    ///< It leaves the slot with all the states.
   };
 
   explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}
@@ -109,6 +116,7 @@ class HostedStates final : GameHost::Receiver {
   void write_restoration(JobWriter& job) const;
   void write_steps(JobWriter& job, bool in_place, const Questions* questions) const;
   [[nodiscard]] bool wants_checkpoint() const;
+  [[nodiscard]] bool has_every_state() const;
   void queue(const JobWriter& job, bool keeps_plan);
   /// Runs a job that uses that state, and again while it is lost, until `is_answered`.
   bool ask(StateNumber used, const auto& write, const auto& is_answered, Wait wait = Wait::kAlways);

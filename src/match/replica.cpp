@@ -41,6 +41,7 @@ class UnsteppedTicks {
   /// False if the host cannot run the game.
   [[nodiscard]] bool step(const std::function<void()>& stepped) {
     auto& [ledger, state, fit] = replica_;
+    if (ledger.diverged()) state.keep_every_state();
     if (!state.step_in_place() && state.failure()->kind == HostedStates::Failure::Kind::kUnavailable)
       return false;
     for (std::size_t at = 1; at <= count_; ++at) {

@@ -21,6 +21,9 @@ class Rollback {
     queued_until_ = std::min(queued_until_, tick - 1);
   }
 
+  /// See HostedStates.
+  void keep_every_state() { states_.keep_every_state(); }
+
   [[nodiscard]] Tick oldest() const { return oldest_; }
   /// The first tick that a replay would step.
   [[nodiscard]] Tick first_wrong() const { return right_until_ + 1; }

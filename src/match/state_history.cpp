@@ -27,11 +27,11 @@ void StateHistory::add(const tw_tick& tick) {
 void StateHistory::drop_after(StateNumber number) {
   entries_.pop_back(newest() - number);
   ticks_.resize(ticks_end(number));
-  if (next_checkpoint_.number > number) next_checkpoint_ = {};
+  unsave_after(number);
 }
 
 void StateHistory::forget_before(StateNumber number) {
-  if (awaits_checkpoint() && next_checkpoint_.number <= number) move_checkpoint();
+  move_checkpoint(number);
   entries_.pop_front(number - oldest_);
   oldest_ = number;
 }
@@ -39,25 +39,33 @@ void StateHistory::forget_before(StateNumber number) {
 StateHistory StateHistory::of(StateNumber number) const {
   StateHistory copy;
   copy.oldest_ = number;
-  copy.checkpoint_ =
-      awaits_checkpoint() && next_checkpoint_.number <= number ? next_checkpoint_ : checkpoint_;
+  copy.checkpoint_ = saved_after(number) == later_.begin() ? checkpoint_ : saved_after(number)[-1];
   copy.ticks_.assign(ticks_after(copy.checkpoint_.number).data(), ticks_after(number).data());
   copy.entries_.push_back() = {copy.ticks_.size(), {.hash = facts(number).hash}};
   return copy;
 }
 
 void StateHistory::save(StateNumber number, ByteView state) {
-  next_checkpoint_ = {number, std::make_shared<const Bytes>(state.begin(), state.end())};
-  if (number == oldest_) move_checkpoint();
+  if (!keeps_all_saved_) later_.clear();
+  later_.insert(saved_after(number), {number, std::make_shared<const Bytes>(state.begin(), state.end())});
+  move_checkpoint(oldest_);
 }
 
 const Bytes* StateHistory::saved(StateNumber number) const {
   if (number == checkpoint_.number) return checkpoint_.state.get();
-  return number == next_checkpoint_.number ? next_checkpoint_.state.get() : nullptr;
+  const auto found = std::ranges::find(later_, number, &Checkpoint::number);
+  return found != later_.end() ? found->state.get() : nullptr;
 }
 
-void StateHistory::move_checkpoint() {
-  checkpoint_ = std::exchange(next_checkpoint_, {});
+std::vector<StateHistory::Checkpoint>::const_iterator StateHistory::saved_after(StateNumber number) const {
+  return std::ranges::upper_bound(later_, number, {}, &Checkpoint::number);
+}
+
+void StateHistory::move_checkpoint(StateNumber until) {
+  const auto kept = saved_after(until);
+  if (kept == later_.begin()) return;
+  checkpoint_ = kept[-1];
+  later_.erase(later_.begin(), kept);
   const std::size_t spent = ticks_end(checkpoint_.number);
   ticks_.erase(ticks_.begin(), ticks_.begin() + static_cast<std::ptrdiff_t>(spent));
   for (std::size_t at = checkpoint_.number - oldest_; at < entries_.size(); ++at)

@@ -45,9 +45,13 @@ class StateHistory {
 
   /// It becomes the checkpoint once no earlier state is wanted.
   void save(StateNumber number, ByteView state);
-  /// Null unless that state is the checkpoint, or the last that was saved.
+  void unsave_after(StateNumber number) { later_.erase(saved_after(number), later_.end()); }
+  /// From now on a state that is saved does not replace the last.
+  void keep_all_saved() { keeps_all_saved_ = true; }
+  [[nodiscard]] bool keeps_all_saved() const { return keeps_all_saved_; }
+  /// Null unless that state is the checkpoint, or has been saved and is still kept.
   [[nodiscard]] const Bytes* saved(StateNumber number) const;
-  [[nodiscard]] bool awaits_checkpoint() const { return next_checkpoint_.state != nullptr; }
+  [[nodiscard]] bool awaits_checkpoint() const { return !later_.empty(); }
   [[nodiscard]] const Checkpoint& checkpoint() const { return checkpoint_; }
   /// Those that lead on from the checkpoint or from a state that is kept. Each follows its length.
   [[nodiscard]] ByteView ticks_after(StateNumber number) const {
@@ -67,13 +71,16 @@ class StateHistory {
   [[nodiscard]] std::size_t ticks_end(StateNumber number) const {
     return entries_[number - oldest_].ticks_end;
   }
-  void move_checkpoint();
+  /// The first of later_ that follows that state.
+  [[nodiscard]] std::vector<Checkpoint>::const_iterator saved_after(StateNumber number) const;
+  void move_checkpoint(StateNumber until);
 
   StateNumber oldest_ = 0;
+  bool keeps_all_saved_ = false;
   Recycler<Entry> entries_;
   Bytes ticks_;
   Checkpoint checkpoint_;
-  Checkpoint next_checkpoint_;  ///< After the oldest, if it has a state.
+  std::vector<Checkpoint> later_;  ///< After the oldest, in order.
 };
 
 }  // namespace tw

@@ -24,6 +24,14 @@ Duration cpu_time_of_reaped_children(pid_t process) {
   return (user + system) * (Duration{1s} / sysconf(_SC_CLK_TCK));
 }
 
+std::uint64_t mapped_bytes(pid_t process, std::string_view figure) {
+  std::ifstream figures(fmt::format("/proc/{}/smaps_rollup", process));
+  std::uint64_t kib = 0;
+  for (std::string word; figures >> word && word != figure;) continue;
+  figures >> kib;
+  return kib * 1024;
+}
+
 }  // namespace
 
 std::vector<pid_t> descendants_of(pid_t process) {
@@ -52,14 +60,12 @@ Duration cpu_time_of_descendants(pid_t process) {
 
 std::uint64_t memory_of_descendants(pid_t process) {
   std::uint64_t total = 0;
-  for (const pid_t descendant : descendants_of(process)) {
-    std::ifstream figures(fmt::format("/proc/{}/smaps_rollup", descendant));
-    std::uint64_t kib = 0;
-    for (std::string word; figures >> word && word != "Pss:";) continue;
-    figures >> kib;
-    total += kib * 1024;
-  }
+  for (const pid_t descendant : descendants_of(process)) total += mapped_bytes(descendant, "Pss:");
   return total;
+}
+
+std::uint64_t private_memory_of(pid_t process) {
+  return mapped_bytes(process, "Private_Dirty:");
 }
 
 }  // namespace tw::net

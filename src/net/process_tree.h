@@ -15,5 +15,7 @@ namespace tw::net {
 [[nodiscard]] Duration cpu_time_of_descendants(pid_t process);
 /// Resident bytes. A page that several processes share is divided among them.
 [[nodiscard]] std::uint64_t memory_of_descendants(pid_t process);
+/// Bytes that it has written, and shares with no other.
+[[nodiscard]] std::uint64_t private_memory_of(pid_t process);
 
 }  // namespace tw::net

@@ -40,14 +40,17 @@ std::optional<std::uint64_t> number_in(const fs::path& path, std::string_view ke
   return file >> number ? std::optional(number) : std::nullopt;
 }
 
-/// With its descendants', any of which may end meanwhile.
-std::uint64_t anonymous_bytes(const fs::path& proc, const std::string& process) {
-  std::uint64_t bytes = kKib * number_in(proc / process / "status", "RssAnon:").value_or(0);
+/// With its descendants', any of which may end meanwhile. A spawner's children are forks, whose figures count
+/// its assets again. The exact share, in smaps_rollup, would cost a walk over every child's page tables.
+std::uint64_t anonymous_bytes(const fs::path& proc, const std::string& process, std::uint64_t inherited = 0) {
+  const std::uint64_t resident = kKib * number_in(proc / process / "status", "RssAnon:").value_or(0);
+  const std::uint64_t shared = process == "self" ? 0 : resident;
+  std::uint64_t bytes = resident - std::min(resident, inherited);
   std::error_code error;
   for (fs::directory_iterator task(proc / process / "task", error); task != fs::directory_iterator();
        task.increment(error)) {
     std::ifstream children(task->path() / "children");
-    for (std::string child; children >> child;) bytes += anonymous_bytes(proc, child);
+    for (std::string child; children >> child;) bytes += anonymous_bytes(proc, child, shared);
   }
   return bytes;
 }

@@ -42,7 +42,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       group_(group),
       epoch_(group.epoch()),
       accession_{accession_of(group), group.last_authority().id.relay},
-      referee_({*charter.game, context.host.game_host(), beat_of(inheritance.clock, moment.now)},
+      referee_({*charter.game, context.host.game_host(), beat_of(inheritance.clock, moment.now), charter.id},
                std::move(inheritance.replica), succession_of(group, state, inheritance.kept.all()),
                inheritance.clock, moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),

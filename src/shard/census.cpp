@@ -27,10 +27,10 @@ double size_of(const Seat& seat, SeatMeter& meter) {
 void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
                  report::Load& load) {
   const auto share = [&](Duration time) { return std::chrono::duration<double>(time) / period; };
-  load.memory_booked = matches.memory_booked();
   matches.for_each_seated([&](LocalMatch& local) {
     Seat& seat = *local.seat;
     SeatMeter& meter = local.meter;
+    matches.book(meter);
     const Duration turns = std::exchange(meter.turns, {});
     const Duration replay = std::exchange(meter.replay, {});
     const Role role = role_of(seat, now);
@@ -54,6 +54,7 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     sum.time += share(turns + replay) - saved;
     game.replaying += saved;
   });
+  load.memory_booked = matches.memory_booked();
 }
 
 }  // namespace tw

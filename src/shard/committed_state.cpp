@@ -35,7 +35,12 @@ double lot_of(SeatToken token) {
 
 void CommittedState::found(Bytes state) {
   replica_ = {Ledger(charter_.spec.setup.players.size(), charter_.game->table().tick_rate), std::move(state)};
+  note_seeded();
+}
+
+void CommittedState::note_seeded() {
   seeded_ = true;
+  if (charter_.game->process_bytes() > 0) own_process_ = hosted_game().open();
 }
 
 void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
@@ -52,7 +57,7 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   broken_ = !reader.ok() || replica_.ledger.players().size() != players || players > table.players_max;
   index_ = snapshot.index;
   next_turn_ = index_ + kRecordsPerBatch;
-  seeded_ = true;
+  note_seeded();
   adopted_at_ = now;
   begin_checking_after(replica_.ledger.sealed());
   fetch_.reset();
@@ -134,9 +139,20 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
   return replay_some(records_max, now);
 }
 
+bool CommittedState::can_step(Replica& replica, bool waits) {
+  if (own_process_) static_cast<void>(own_process_->is_ready(false));  // The last may have died.
+  if (!seeded_ || !replica.fit) return true;
+  replica.state.run_in(hosted_game());
+  return replica.state.is_ready(waits);
+}
+
 bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
   if (broken_) return false;
   fetch_.reset();
+  if (!can_step(replica_, false)) {
+    next_turn_ = log().committed() + 1;
+    return false;
+  }
   const auto records = std::clamp<std::int64_t>(kJobTime / step_time_, 1, records_max);
   advance_to(std::min(log().committed(), index_ + records), now);
   return !broken_ && index_ < log().committed();
@@ -220,6 +236,7 @@ void CommittedState::advance_to(LogIndex index, Instant now) {
 
 std::optional<Replica> CommittedState::inherit(Instant now) {
   catch_up_fully(now);
+  if (index_ < log().committed()) return std::nullopt;
   // Each state is fetched so that its next slot has no ticks to step again.
   static_cast<void>(replica_.state.state());
   Replica replica = replica_;
@@ -230,6 +247,7 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
 
 bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) {
   if (after >= through) return !broken_;
+  if (!can_step(replica, true)) return false;
   const Instant start = context_.host.now();
   const Tick first = replica.ledger.sealed();
   for (LogIndex index = after + 1; index <= through && !broken_;) {

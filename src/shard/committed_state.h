@@ -59,7 +59,8 @@ class CommittedState {
   bool replay_some(std::int64_t records_max, Instant now);
   /// Replays all that is committed, however short of time the shard is.
   void catch_up_fully(Instant now);
-  /// What a successor starts from: a replica with every record in the log. Nothing if broken().
+  /// What a successor starts from: a replica with every record in the log. Nothing if broken(), or if the
+  /// game's process has yet to start.
   [[nodiscard]] std::optional<Replica> inherit(Instant now);
 
   // As the authority.
@@ -84,9 +85,14 @@ class CommittedState {
 
  private:
   [[nodiscard]] const Log& log() const { return group_.log(); }
-  [[nodiscard]] HostedGame hosted_game() const { return {*charter_.game, context_.host.game_host()}; }
+  [[nodiscard]] HostedGame hosted_game() const {
+    return {*charter_.game, context_.host.game_host(), GameHost::kOffBeat, charter_.id};
+  }
   /// Whether it does without replay for now.
   bool keep_warm(Instant now);
+  void note_seeded();
+  /// See GameHost::Slot::is_ready().
+  [[nodiscard]] bool can_step(Replica& replica, bool waits);
   [[nodiscard]] bool take_checkpoint();
   void advance_to(LogIndex index, Instant now);
   void begin_checking_after(Tick tick) { checked_after_ = std::max(checked_after_, tick); }
@@ -95,7 +101,7 @@ class CommittedState {
   void testify();
   void hear(SeatId seat, const checkpoint::Verified& said);
   [[nodiscard]] bool is_verified() const { return final_tick_ == replica_.ledger.sealed(); }
-  /// False if a record is malformed.
+  /// False if that leaves it broken(), or if the game's process has yet to start.
   [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
 
   ShardContext& context_;
@@ -118,6 +124,8 @@ class CommittedState {
   std::optional<std::uint64_t> outcome_hash_;
   std::vector<Testimony> testimony_;
   Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
+  /// Has no jobs. It keeps the match's process while replicas come and go, so that no takeover waits for one.
+  std::unique_ptr<GameHost::Slot> own_process_;
 };
 
 }  // namespace tw

@@ -105,14 +105,20 @@ class MatchTable {
   void limit_memory(std::uint64_t bytes) { memory_limit_ = bytes; }
   [[nodiscard]] std::uint64_t memory_booked() const { return memory_booked_; }
 
+  /// Also again, since what a game keeps in its processes shows only as it runs.
+  void book(SeatMeter& meter) {
+    memory_booked_ -= std::exchange(meter.bytes, seat_bytes(*meter.game, meter.group_size));
+    memory_booked_ += meter.bytes;
+  }
+
   Seat& add_seat(LocalMatch& local, ShardContext& context, std::shared_ptr<const Game> game, Random& random,
                  Instant now) {
     SeatToken token{};
     while (token == SeatToken{} || by_token_.contains(token))
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
     by_token_[token] = &local;
-    local.meter = {.game = game.get(), .bytes = seat_bytes(*game, context.mesh().seats)};
-    memory_booked_ += local.meter.bytes;
+    local.meter = {.game = game.get(), .group_size = static_cast<std::uint8_t>(context.mesh().seats)};
+    book(local.meter);
     local.seat =
         std::make_unique<Seat>(context, local.match, local.links, local.kept, std::move(game), token, now);
     return *local.seat;

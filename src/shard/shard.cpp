@@ -91,7 +91,9 @@ class Shard::Parts {
   /// A new match, until its game has made its first state.
   struct Birth {
     Birth(order::Found its_order, std::shared_ptr<const Game> its_game, GameHost& host)
-        : order(std::move(its_order)), game(std::move(its_game)), first({*game, host}, order.spec.setup) {}
+        : order(std::move(its_order)),
+          game(std::move(its_game)),
+          first({*game, host, GameHost::kOffBeat, order.match}, order.spec.setup) {}
 
     order::Found order;
     std::shared_ptr<const Game> game;

@@ -60,8 +60,9 @@ void Broadcast::tend(Instant now, Instant deadline, double time_share) {
   time_share_ = time_share;
   began_ = std::min(began_, now);
   if (const std::optional<Bytes> key = intake.take_key()) start(*key);
-  if (key_ && capture()) reveal();
-  for (int records = 0; records < kRecordsPerVisitMax && (records == 0 || host_.now() < deadline);
+  const bool is_ready = !key_ || key_->replica.state.is_ready();
+  if (key_ && is_ready && capture()) reveal();
+  for (int records = 0; is_ready && records < kRecordsPerVisitMax && (records == 0 || host_.now() < deadline);
        ++records) {
     const std::optional<Bytes> payload = intake.take_record();
     if (!payload) break;

@@ -165,13 +165,15 @@ TEST_F(Neighbourhood, OnlyTheMatchThatFailsEnds) {
     for (const char* const setup : {"hang 5", "locked-hang 5", "sleep 5"})
       EXPECT_THAT(play(setup), HasSubstr("did not return within 50 ms"));
     EXPECT_EQ(play("exit 5"), "step called exit(3)");
+    EXPECT_EQ(play("write 5"), "a call damaged its process");
   }
 }
 
 TEST_F(Neighbourhood, WhatOneMatchLeavesInItsProcessReachesNoOther) {
   for (const char* const size : kSizes) {
     use(VANDAL_MODULE, size);
-    for (const char* const setup : {"global 5", "local 5", "kept-pointer 5"}) EXPECT_EQ(play(setup), "");
+    for (const char* const setup : {"global 5", "local 5", "kept-pointer 5", "close 5"})
+      EXPECT_EQ(play(setup), "");
 #ifndef TW_SANITIZED  // They have a heap of their own, and their own idea of the stack.
     for (const char* const setup : {"asset 5", "mapped 5", "heap 5", "unset-pointer 5"})
       EXPECT_EQ(play(setup), "");
@@ -180,6 +182,22 @@ TEST_F(Neighbourhood, WhatOneMatchLeavesInItsProcessReachesNoOther) {
 }
 
 #ifndef TW_SANITIZED
+TEST(ProcessHost, ALargerBlockHoldsNothingThatAnotherMatchWrotePastItsOwn) {
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  ProcessHost host;
+  Batch batch(host);
+  batch.add(*game, 1, "overrun-heap 1");
+  batch.add(*game, 2, "far-heap 1");
+  batch.play_until(6);
+  EXPECT_EQ(host.counters().lost, 0U);
+}
+
+TEST_F(Neighbourhood, AMatchFindsNothingOfAnothersInTheHeap) {
+  use(VANDAL_MODULE, "1000");
+  EXPECT_EQ(play("stale-heap 5"), "");
+  EXPECT_EQ(counters_.lost, 0U);
+}
+
 TEST_F(Neighbourhood, AssetsThatAThreadLoadedAreAsSafe) {
   use(VANDAL_MODULE, "1000 thread");
   EXPECT_EQ(play("asset 5"), "");
@@ -202,6 +220,14 @@ TEST_F(Neighbourhood, ALeakMeetsALimit) {
   EXPECT_EQ(play("leak 2"), "step aborted");
 }
 #endif
+
+TEST_F(Neighbourhood, AWriteThatIsNotMarkedCostsNoChild) {
+  for (const char* const size : {"2000 marks", "20000 marks"}) {
+    use(VANDAL_MODULE, size);
+    EXPECT_EQ(play("unmarked 2"), "");
+    EXPECT_EQ(counters_.lost, 0U) << size;
+  }
+}
 
 TEST_F(Neighbourhood, ACallHasNoSocketOrTokenAndCanGetNone) {
   setenv("TIDEWATER_TOKEN", "for the test", 1);  // NOLINT(concurrency-mt-unsafe)
@@ -267,6 +293,29 @@ TEST(ProcessHost, ABuildWhoseMatchesAllWriteGlobalsGetsAProcessForEach) {
   EXPECT_GT(game->process_bytes(), 0U);
   EXPECT_GT(net::memory_of_descendants(getpid()), 10 * 4096U);
   EXPECT_GE(net::cpu_time_of_descendants(getpid()), host.counters().cpu / 4);
+}
+
+TEST(ProcessHost, WhatAMatchWritesToItsGlobalsIsBooked) {
+  const auto game = load_build(VANDAL_MODULE, "1006").game;
+  ProcessHost host;
+  Batch batch(host);
+  batch.add(*game, 1, "scratch 1");
+  batch.play_until(40);
+  for (std::uint32_t tick = 41; tick < 3000 && game->process_bytes() < 30 << 20; ++tick) {
+    batch.play_until(tick);
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_GE(game->process_bytes(), 30U << 20);
+}
+
+TEST(ProcessHost, AMatchCannotTellOneChildFromTheNext) {
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& match = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1, "pid 1");
+  batch.play_until(5);
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  batch.play_until(10);
+  EXPECT_EQ(match.fault, std::nullopt);
 }
 
 TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {

@@ -15,6 +15,7 @@ constexpr std::uint32_t kRunStateBytes = 3 * TW_BLOCK_BYTES + 7;
 constexpr std::uint32_t kViewBytes = 24;
 std::int64_t steps_made = 0;
 std::uint8_t drift = 0;  ///< A game that reads it is not deterministic.
+bool forgets_a_mark = false;
 std::uint8_t* last_stepped = nullptr;
 
 std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* events, std::uint8_t* written) {
@@ -27,6 +28,7 @@ std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* even
     bytes[at] = static_cast<std::uint8_t>(3 * bytes[at] + sum);
     if (written != nullptr) written[at / TW_BLOCK_BYTES] = 1;
   }
+  if (forgets_a_mark) ++bytes[TW_BLOCK_BYTES + 100];
   events[0] = {.size = 1, .bytes = {bytes[0]}};
   return 1;
 }
@@ -60,6 +62,7 @@ class SharedHost final : public GameHost {
   int damaged = 0;
   bool alone = false;
   bool spoils_answers = false;
+  bool trusts_marks = false;
 
  private:
   struct OnlySlot final : Slot {
@@ -73,8 +76,8 @@ class SharedHost final : public GameHost {
     void await() override {
       ++host.jobs;
       std::atomic<std::uint32_t> answered;
-      const Executor::Result result =
-          executor.execute({calls, answers, answered, true, [] { return Instant{}; }});
+      const Executor::Result result = executor.execute(
+          {calls, answers, answered, [] { return Instant{}; }, !host.alone, host.trusts_marks});
       host.damaged += result == Executor::Result::kDamaged ? 1 : 0;
       if (result != Executor::Result::kDone) return receiver->take({Fate::kLost});
       if (host.spoils_answers && !host.alone) answers[answered - 1] ^= 1;
@@ -93,7 +96,10 @@ class SharedHost final : public GameHost {
 /// The parameter says whether the game marks its writes.
 class HostedRun : public testing::TestWithParam<bool> {
  protected:
-  HostedRun() { drift = 0; }
+  HostedRun() {
+    drift = 0;
+    forgets_a_mark = false;
+  }
 
   /// As a beat does.
   static void play_through(Rollback& rollback, const Ledger& ledger, Tick head) {
@@ -204,6 +210,19 @@ TEST_P(HostedRun, TakesNoCheckpointThatLacksItsTicksHash) {
   EXPECT_TRUE(shared_.alone);
 }
 
+TEST_P(HostedRun, AWriteThatIsNotMarkedIsNotTakenForDamage) {
+  forgets_a_mark = true;
+  shared_.trusts_marks = true;
+  Rollback rollback({game_, shared_}, Tick{}, first_);
+  for (Tick head{5}; head < Tick{60}; ++head) {
+    play_through(rollback, ledger_, head);
+    ASSERT_EQ(StateHash::of_whole(game_, rollback.state(head).value()), rollback.hash(head));
+    rollback.change(head - 3);
+  }
+  EXPECT_EQ(shared_.damaged, 0);
+  EXPECT_FALSE(shared_.alone);
+}
+
 TEST_P(HostedRun, DoesNotGoOnFromStatesThatCameOutDifferently) {
   Rollback rollback({game_, fallible_}, Tick{}, first_);
   play_through(rollback, ledger_, Tick{5});
@@ -211,6 +230,41 @@ TEST_P(HostedRun, DoesNotGoOnFromStatesThatCameOutDifferently) {
   drift = 1;
   EXPECT_FALSE(rollback.replay(ledger_, Tick{6}));
   EXPECT_EQ(rollback.take_failure().kind, HostedStates::Failure::Kind::kDiverged);
+}
+
+TEST_P(HostedRun, LosesNoStateOfAGameThatIsKnownToDiverge) {
+  Rollback rollback({game_, fallible_}, Tick{}, first_);
+  play_through(rollback, ledger_, Tick{5});
+  rollback.keep_every_state();
+  forgets_a_mark = true;
+  for (Tick head{6}; head < Tick{60}; ++head) {
+    ++drift;
+    rollback.change(head - 2);
+    play_through(rollback, ledger_, head);
+    rollback.forget_before(head - 4);
+    ++processes_.deaths;
+    ++drift;
+    for (const Tick tick : {head - 4, head}) {
+      const ByteView kept = rollback.state(tick).value();
+      const Bytes state(kept.begin(), kept.end());
+      EXPECT_TRUE(head < Tick{10} || StateHash::of_whole(game_, state) == rollback.hash(tick));
+      EXPECT_TRUE(std::ranges::equal(rollback.view(tick, 0).value(), ByteView{state}.first(kViewBytes)));
+    }
+  }
+}
+
+TEST_P(HostedRun, AStandbysWriteThatIsNotMarkedHasOneHashWhereverItRuns) {
+  forgets_a_mark = true;
+  HostedStates states(first_);
+  states.run_in({game_, shared_});
+  for (Tick tick{1}; tick < Tick{10}; ++tick) {
+    shared_.alone = tick > Tick{5};
+    states.plan(ledger_.tick(tick));
+    ASSERT_TRUE(states.step_in_place());
+    states.forget(1);
+    EXPECT_EQ(states.hash(0), StateHash::of_whole(game_, plain_state(tick)));
+  }
+  EXPECT_EQ(shared_.damaged, 0);
 }
 
 TEST_P(HostedRun, BlamesNobodyWhileItsHostCannotStartAndGoesOnAfterwards) {

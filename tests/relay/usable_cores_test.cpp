@@ -56,7 +56,7 @@ TEST_F(UsableMemory, IsWhatItAndItsDescendantsHoldAndTheMachineHasLeft) {
   write("proc/self/task/8/children", "11 12 ");
   write("proc/11/status", "RssAnon: 20 kB\n");
   write("proc/11/task/11/children", "13 ");
-  write("proc/13/status", "RssAnon: 3 kB\n");
+  write("proc/13/status", "RssAnon: 23 kB\n");  // A fork, which shares its spawner's 20.
   const Memory memory = usable_memory(root).value_or(Memory{});
   EXPECT_EQ(memory.used, 723U << 10);
   EXPECT_EQ(memory.limit, 5723U << 10);

@@ -18,6 +18,25 @@ TEST(Divergence, InTheLastTicksIsMarkedInTheResult) {
   EXPECT_THAT(unmarked, testing::IsEmpty());
 }
 
+TEST(Divergence, AMatchOutlivesTheProcessesThatRunItsGame) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(2));
+    fault::diverge(story);
+    story.run_for(1s);
+    for (int round = 0; round < 5; ++round) {
+      for (const auto& machine : story.machines) fault::kill_games(story, machine->node(), 20ms);
+      EXPECT_LE(story.during(story.dice.between(300ms, 700ms), *match.players[0]).longest_gap, 100ms);
+    }
+    match.end();
+    ASSERT_TRUE(story.run_until([&] { return match.result().has_value(); }, 5s));
+    EXPECT_EQ(match.result()->reason, EndReason::kEndedByBackend);
+    EXPECT_TRUE(match.result()->diverged);
+    story.conclude();
+  }
+}
+
 TEST(Divergence, AMatchOutlivesTheDrainOfOneAuthorityAfterAnother) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);

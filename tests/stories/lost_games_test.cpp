@@ -85,6 +85,24 @@ TEST(LostGames, DelayButDoNotSpoilABirthAFirstViewOrAnOutcome) {
   }
 }
 
+TEST(LostGames, ThatTakeLongToLoadAgainCostATakeoverOnlyTime) {
+  for (const Duration loading : {100ms, 700ms, 3000ms}) {
+    SCOPED_TRACE(to_ms(loading));
+    Story story;
+    Fixture& match = story.play(with_rewinds());
+    for (const auto& machine : story.machines) {
+      GameProcesses& processes = machine->game_processes;
+      ++processes.deaths;
+      processes.are_starting = true;
+      story.begin_fault("a module loads again", loading, [&processes] { processes.are_starting = false; });
+    }
+    fault::crash(story, match.authority(), kForGood);
+    EXPECT_LE(story.during(loading + 2s, *match.players[0]).longest_gap, loading + 500ms);
+    story.expect_smooth_play(*match.players[0]);
+    expect_an_ordinary_end(story, match);
+  }
+}
+
 TEST(LostGames, ThatCannotStartAgainSendTheMatchToAnotherRelay) {
   Story story;
   Fixture& match = story.play(with_rewinds());

@@ -29,7 +29,8 @@ extern char end;
 namespace tw::child::call_heap {
 namespace {
 
-constexpr std::size_t kBytes = 16 << 20;
+/// Zeroing more for each job costs as much as a process for each match.
+constexpr std::size_t kBytes = 2 << 20;
 
 /// Blocks take a power of two bytes with their head, so that one which is freed can serve any other of its
 /// size.
@@ -44,7 +45,8 @@ struct Head {
 struct Heap {
   ByteSpan memory;
   std::size_t used = 0;
-  std::size_t dirty = 0;
+  std::size_t dirty = 0;  ///< As far as this job has used it.
+  std::size_t own = 0;    ///< Beyond here may lie what another match wrote past its blocks.
   std::atomic<std::size_t> blocks = 0;
   std::array<Head*, std::bit_width(kBytes)> freed{};
   bool is_open = false;
@@ -83,6 +85,7 @@ void* allocate(std::size_t size, std::size_t alignment = sizeof(Head)) {
     const std::size_t at = (heap.used + sizeof(Head) + unit - 1) / unit * unit - sizeof(Head);
     const std::size_t used = at + std::bit_ceil(size + sizeof(Head));
     if (used >= kBytes) return give_up(), nullptr;
+    if (used > heap.own) std::ranges::fill(heap.memory.first(used).subspan(std::exchange(heap.own, used)), 0);
     head = reinterpret_cast<Head*>(&heap.memory[at]);
     heap.used = used;
   }
@@ -131,7 +134,8 @@ void hide_blocks(bool hidden) {
 }
 
 void wipe() {
-  if (heap.is_open) std::memset(heap.memory.data(), 0, std::exchange(heap.dirty, 0));
+  heap.own = std::exchange(heap.dirty, 0);
+  if (heap.is_open) std::memset(heap.memory.data(), 0, heap.own);
 }
 
 }  // namespace tw::child::call_heap

@@ -12,7 +12,7 @@ namespace tw::child::call_heap {
 void open(void (*outgrown)());
 void begin_call();
 void end_call();
-/// Zeroes what calls have left in it.
+/// No block that is allocated afterwards holds anything that earlier calls wrote.
 void wipe();
 
 /// While this is set, each block gets a hidden mapping for good.

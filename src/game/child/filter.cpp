@@ -1,5 +1,6 @@
 #include "game/child/filter.h"
 
+#include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/seccomp.h>
 #include <sched.h>
@@ -11,6 +12,7 @@
 
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <sstream>
 #include <system_error>
 
@@ -20,7 +22,7 @@ namespace tw::child {
 namespace {
 
 constexpr const char* kAllowed =
-    "read write readv writev pread64 lseek fstat close pipe2 eventfd2 poll ppoll select pselect6 "
+    "read write readv writev pread64 lseek fstat pipe2 eventfd2 poll ppoll select pselect6 "
     "epoll_create1 epoll_ctl epoll_wait epoll_pwait "
     "brk mmap munmap mremap mprotect madvise mincore membarrier "
     "futex exit set_robust_list rseq arch_prctl sched_yield sched_getaffinity getcpu "
@@ -29,11 +31,25 @@ constexpr const char* kAllowed =
     "rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait sigaltstack "
     "getpid gettid getuid geteuid getrandom getrusage sysinfo uname";
 
-/// Stands for the process's id until that is known. No real one is so large.
+/// These stand for the process's id and its last descriptor until those are known. No real one is so large.
 constexpr std::uint32_t kOwnId = 0x7477'7069;
+constexpr std::uint32_t kLastKeptFile = 0x7477'6664;
 
 void require(bool succeeded, const char* what) {
   if (!succeeded) throw std::system_error(errno, std::generic_category(), what);
+}
+
+/// Leaves no number free below the last, which it returns.
+int fill_descriptors() {
+  int last = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd"))
+    last = std::max(last, std::stoi(entry.path().filename()));
+  int filled = 0;
+  while (filled < last) {
+    filled = open("/", O_PATH);
+    require(filled >= 0, "cannot open a file");
+  }
+  return filled;
 }
 
 }  // namespace
@@ -50,6 +66,7 @@ Filter::Filter() {
   add(SCMP_ACT_TRAP, "exit_group");
   add(SCMP_ACT_ERRNO(ENOSYS), "clone3");  // Its flags cannot be seen. The C library then uses clone.
   add(SCMP_ACT_ALLOW, "clone", {{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD}});
+  add(SCMP_ACT_ALLOW, "close", {{0, SCMP_CMP_GT, kLastKeptFile}});
   add(SCMP_ACT_ALLOW, "prlimit64", {{2, SCMP_CMP_EQ, 0}});
   add(SCMP_ACT_ALLOW, "prctl", {{0, SCMP_CMP_EQ, PR_SET_NAME}});
   // So SIGKILL always comes from outside.
@@ -64,7 +81,9 @@ Filter::Filter() {
 }
 
 void Filter::apply() {
+  const int last_file = fill_descriptors();
   for (sock_filter& instruction : program_) {
+    if (instruction.k == kLastKeptFile) instruction.k = last_file;
     if (instruction.k == kOwnId) instruction.k = getpid();
   }
   __user_cap_header_struct self{_LINUX_CAPABILITY_VERSION_3, 0};

@@ -7,9 +7,9 @@
 
 namespace tw::child {
 
-/// It can use memory, clocks, threads and the files that it has open. It cannot open a file or a socket,
-/// start a process, or signal or inspect another: those fail with EPERM. An exit raises SIGSYS, so that it is
-/// reported.
+/// It can use memory, clocks, threads and the files that it has open. It cannot close those, open a file or a
+/// socket, start a process, or signal or inspect another: those fail with EPERM. An exit raises SIGSYS, so
+/// that it is reported.
 class Filter {
  public:
   /// Compiling takes longer than a fork, so the spawner does it once.

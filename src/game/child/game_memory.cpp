@@ -92,6 +92,8 @@ void GameMemory::note_loaded() {
     }
     if (!rest.empty()) sealed_.push_back(rest);
   }
+  // A block that survey() freed would be handed out again on its thread, though it lies in the sealed heap.
+  sealed_.reserve(sealed_.size() + 1);
 }
 
 void GameMemory::survey() {

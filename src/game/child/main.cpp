@@ -11,6 +11,7 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -33,6 +34,8 @@ using namespace spawning;
 constexpr std::size_t kGrowthBytesMax = std::size_t{1} << 30;
 /// The spawner keeps its children's descriptors from here up, clear of any that the module has opened.
 constexpr int kFirstChildFile = 512;
+
+constinit pid_t shown_id = 0;
 
 void hold_lifeline(int lifeline) {
   TW_CHECK(fcntl(lifeline, F_SETOWN, getpid()) == 0 && fcntl(lifeline, F_SETSIG, SIGKILL) == 0 &&
@@ -210,6 +213,7 @@ class Spawner {
       if (!was_loaded) load();
       limit_memory(was_loaded ? loaded_bytes_ : own_bytes("VmData"));
       filter_.apply();
+      shown_id = relay_;
     } catch (const std::exception& error) {
       fmt::print(stderr, "tidewater: a game's process could not start: {}\n", error.what());
       _exit(EXIT_FAILURE);
@@ -222,6 +226,7 @@ class Spawner {
   }
 
   const std::string options_;
+  const pid_t relay_ = getppid();
   GameMemory memory_;
   Filter filter_;
   std::optional<Game> game_;
@@ -233,6 +238,12 @@ class Spawner {
 
 }  // namespace
 }  // namespace tw::child
+
+/// A match moves between its relay's children, so a call must find nothing that tells them apart. It can
+/// signal no other process by then, so the relay's id is safe with it.
+extern "C" [[gnu::visibility("default")]] pid_t getpid() noexcept {
+  return tw::child::shown_id != 0 ? tw::child::shown_id : static_cast<pid_t>(syscall(SYS_getpid));
+}
 
 #ifdef TW_SANITIZED
 // The spawner's other thread holds nothing when it forks, so a child may start threads.

@@ -23,7 +23,6 @@ mailbox::Shared& map_mailbox(int file) {
   void* const memory =
       mmap(random_address(), sizeof(mailbox::Shared), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   TW_CHECK(memory != MAP_FAILED);
-  close(file);
   return *static_cast<mailbox::Shared*>(memory);
 }
 
@@ -55,7 +54,7 @@ Worker::Worker(const Game& game, GameMemory* memory, spawning::Tenancy tenancy,
 }
 
 void Worker::serve() {
-  notify(Notice::Kind::kStarted, getpid());
+  notify(Notice::Kind::kStarted, gettid());
   for (ByteView stream;;) {
     std::uint8_t* const inbox = inbox_.bytes().data();
     if (!stream.empty() && stream.data() != inbox) std::memmove(inbox, stream.data(), stream.size());
@@ -79,12 +78,15 @@ void Worker::run_job(const mailbox::Parcel& job) {
   answered_.store(0, std::memory_order_relaxed);
   slot_ = job.label.slot;
   shared_.running.store(*slot_, std::memory_order_relaxed);
-  if (is_shared_) memory_->wipe();
+  if (is_shared_) {
+    memory_->wipe();
+    call_heap::wipe();
+  }
   const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
   Executor& executor = executors_.try_emplace(*slot_, game_).first->second;
-  switch (executor.execute({job.content, answers, answered_, is_shared_ && !is_hidden, now})) {
+  switch (executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden})) {
     case Executor::Result::kDone:
       return answer(Kind::kDone);
     case Executor::Result::kEmpty:

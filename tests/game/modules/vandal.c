@@ -1,7 +1,8 @@
 /* A game in which a match's setup, "DEED TICK", names harm that it does to its process. Every match uses a
  * global table, an asset on the heap, thread-local data and a few short-lived blocks, so damage to any of
  * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
- * writes, or "thread" if it is to load its assets on one. */
+ * writes, "thread" if it is to load its assets on one, "runtime" if it is to leave one running, or "slow" if
+ * loading is to take long. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -29,6 +30,7 @@ typedef struct {
 
 static tw_game table;
 static uint64_t global_asset[kWords];
+char scratch[32 << 20];
 static uint64_t* heap_asset;
 static uint64_t* mapped_asset;
 static _Thread_local uint64_t local_asset = 5;
@@ -96,6 +98,23 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
   if (is(state, "crash") || is(state, "locked-crash")) __builtin_trap();
   for (volatile int spins = is(state, "hang") || is(state, "locked-hang"); spins;) continue;
   if (is(state, "sleep")) sleep(100);
+  for (int file = 3; is(state, "close") && file < 1024; ++file) close(file);
+  for (int file = 3; is(state, "write") && file < 1024; ++file) (void)!write(file, "nonsense", 8);
+  if (is(state, "overrun-heap") || is(state, "far-heap")) {
+    volatile char* volatile block = malloc(is(state, "far-heap") ? 4000 : 200);
+    if (is(state, "far-heap") && block[2000] != 0) abort();  // NOLINT(clang-analyzer-*)
+    free((void*)block);
+    if (is(state, "overrun-heap")) memset((char*)block, 0x41, 8000);  // NOLINT(clang-analyzer-*)
+  }
+  if (is(state, "scratch")) memset(scratch + (tick->number % 32 << 20), 1, 1 << 20);
+  if (is(state, "pid")) state->words[2] += (uint64_t)getpid();
+  if (is(state, "clock")) state->words[2] += __builtin_ia32_rdtsc();
+  if (is(state, "unmarked")) state->words[2] += ++((uint8_t*)state)[table.state_bytes - 1];
+  if (is(state, "stale-heap")) {
+    volatile char* volatile block = malloc(200);
+    if (state->at == tick->number && block[100] != 0) abort();  // NOLINT(clang-analyzer-*)
+    free((void*)block);
+  }
   if (is(state, "slow")) usleep(5000);
   if (is(state, "mapped")) memset(mapped_asset, 1, sizeof global_asset);
   if (is(state, "exit")) exit(3);
@@ -136,6 +155,7 @@ static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   *other = tick->input_count > 0 ? tick->inputs[0].seq : 0;
   for (int word = 0; word < kWords; ++word)
     state->words[word] = state->words[word] * 3 + global_asset[word] + heap_asset[word] + *one - *other;
+  if (state->at == 0) one[12] = other[12] = ~UINT64_C(0);
   free((void*)one);
   free((void*)other);
   state->tick = tick->number;
@@ -172,8 +192,15 @@ static void* load_assets(void* unused) {
   return unused;
 }
 
+static void* idle(void* unused) {
+  while (unused == NULL) pause();
+  return unused;
+}
+
 const tw_game* tw_game_entry(const char* options) {
   pthread_t loader;
+  if (strstr(options, "slow") != NULL) usleep(500000);
+  if (strstr(options, "runtime") != NULL) pthread_create(&loader, NULL, idle, NULL);
   if (strstr(options, "thread") != NULL && pthread_create(&loader, NULL, load_assets, NULL) == 0) {
     pthread_join(loader, NULL);
   } else {

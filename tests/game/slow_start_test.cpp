@@ -1,0 +1,87 @@
+// A thread goes on while one of its children cannot run.
+#include <gtest/gtest.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
+#include "net/process_tree.h"
+#include "tests/game/hosted.h"
+
+namespace tw {
+namespace {
+
+/// Each has a build of its own, and so knows that build's spawner.
+class SlowStart : public testing::Test {
+ protected:
+  void load(const char* module, const char* options) {
+    const std::vector<pid_t> earlier = net::descendants_of(getpid());
+    game_ = load_build(module, options).game;
+    for (const pid_t process : net::descendants_of(getpid())) {
+      if (std::ranges::count(earlier, process) == 0) spawner_ = process;
+    }
+    ASSERT_TRUE(game_ && spawner_ != 0);
+  }
+
+  [[nodiscard]] HostedStates blank_states(const MatchId& match = {}) {
+    HostedStates states(Bytes(game_->table().state_bytes));
+    states.run_in({*game_, host_, 0, match});
+    return states;
+  }
+
+  std::shared_ptr<const Game> game_;
+  pid_t spawner_ = 0;
+  ProcessHost host_;
+};
+
+TEST_F(SlowStart, ASpawnerThatIsStoppedIsReplacedAndNobodyWaitsForIt) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1101"));
+  kill(spawner_, SIGSTOP);
+  waitpid(spawner_, nullptr, WUNTRACED);
+  FirstState first({*game_, host_}, {.players = {{}}});
+  EXPECT_FALSE(first.poll());
+  while (!first.poll()) std::this_thread::sleep_for(100us);
+  EXPECT_FALSE(first.refusal);
+}
+
+TEST_F(SlowStart, AThreadWithOthersToServeDoesNotWaitForAModuleToLoad) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1000 slow runtime"));
+  int waits = 0;
+  ProcessHost host([&] { ++waits; });
+  HostedStates states(Bytes(game_->table().state_bytes));
+  states.run_in({*game_, host});
+  EXPECT_FALSE(states.view(0, 0));
+  EXPECT_EQ(states.take_failure().kind, HostedStates::Failure::Kind::kUnavailable);
+  waits = 0;
+  states.plan({.number = 1});
+  states.queue_steps({});
+  states.await();
+  EXPECT_EQ(waits, 0) << "It has waited in vain once";
+  while (!states.is_ready()) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(states.view(0, 0));
+  EXPECT_EQ(host.counters().lost, 0U);
+}
+
+TEST_F(SlowStart, AModuleWithThreadsIsLoadedOnceForAllOfAMatchsSlots) {
+  ASSERT_NO_FATAL_FAILURE(load(WRECKER_MODULE, "runtime-for-slots"));
+  const MatchId match{{1}};
+  const auto kept = HostedGame(*game_, host_, GameHost::kOffBeat, match).open();
+  const std::uint64_t started = host_.counters().started;
+  for (int copy = 0; copy < 3; ++copy) EXPECT_TRUE(blank_states(match).view(0, 0));
+  EXPECT_EQ(host_.counters().started, started);
+  EXPECT_TRUE(blank_states(MatchId{{2}}).view(0, 0));
+  EXPECT_EQ(host_.counters().started, started + 1);
+}
+
+TEST_F(SlowStart, AChildThatADebuggerStopsIsReplaced) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1102"));
+  HostedStates states = blank_states();
+  ASSERT_TRUE(states.is_over(0));
+  const pid_t child = net::descendants_of(spawner_).at(0);
+  if (ptrace(PTRACE_ATTACH, child, nullptr, nullptr) != 0) GTEST_SKIP() << "this machine allows no debugger";
+  waitpid(child, nullptr, 0);
+  EXPECT_TRUE(states.view(0, 0));
+  EXPECT_EQ(host_.counters().lost, 1U);
+  waitpid(child, nullptr, 0);
+}
+
+}  // namespace
+}  // namespace tw
