@@ -73,7 +73,8 @@ class Planner {
 
   [[nodiscard]] bool has_large_site(const Region& region) const;
   [[nodiscard]] CellShape shape_for(std::size_t region) const;
-  /// The other sites with seats whose distance from these is known, the nearest on average first.
+  /// The other sites with seats, by their longest round trip to these, since a takeover waits for that one.
+  /// Those at no known distance are left out.
   [[nodiscard]] std::vector<std::pair<int, SiteIndex>> sites_near(const Region& sites) const;
   [[nodiscard]] const Relay* find_lender(const Cell& cell, Need need) const;
   [[nodiscard]] Effect as_member(const Cell& cell, const Relay& lender) const;
@@ -172,10 +173,9 @@ std::vector<std::pair<int, SiteIndex>> Planner::sites_near(const Region& sites) 
   for (const Region& region : regions_) {
     for (const SiteIndex other : region) {
       if (std::ranges::count(sites, other) != 0) continue;
-      int sum_ms = 0;
-      for (const SiteIndex site : sites) sum_ms += distances_.between(site, other);
-      const int mean_ms = sum_ms / static_cast<int>(sites.size());
-      if (mean_ms < SiteDistances::kUnknown) near.emplace_back(mean_ms, other);
+      int longest_ms = 0;
+      for (const SiteIndex site : sites) longest_ms = std::max(longest_ms, distances_.between(site, other));
+      if (longest_ms < SiteDistances::kUnknown) near.emplace_back(longest_ms, other);
     }
   }
   std::ranges::stable_sort(near, {}, &std::pair<int, SiteIndex>::first);

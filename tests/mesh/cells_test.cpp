@@ -193,6 +193,20 @@ TEST(Cells, AmongEqualSitesHaveOneThreadOfEachAndStayOnTheirContinent) {
   }
 }
 
+TEST(Cells, BorrowWhereTheirLongestLinkStaysShortest) {
+  Fleet fleet;
+  fleet.mesh.seats = 5;
+  for (const int x_ms : {0, 1, 59}) fleet.add_site(x_ms, 0, 1, 1);
+  for (int site = 0; site < 5; ++site) fleet.add_site(-70, site, 1, 1);  // Nearer on average.
+  for (int site = 0; site < 5; ++site) fleet.add_site(30, 100 + site, 1, 1);
+  const auto cells = fleet.plan();
+  const Cell& cell = *cells->of(fleet.threads().front()).front();
+  ASSERT_EQ(cell.relays.size(), 5);
+  for (const Relay* const a : cell.relays) {
+    for (const Relay* const b : cell.relays) EXPECT_LT(cells->distances().between(a->site, b->site), 110);
+  }
+}
+
 TEST(Cells, AreTheSameWhateverTheOrderOfSitesInTheFile) {
   for_each_seed(10, [](Dice& dice) {
     Fleet fleet = random_fleet(dice);
