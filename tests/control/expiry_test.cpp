@@ -161,6 +161,7 @@ TEST(Expiry, NorDoTwoSuchRelaysThatJoinByReloadsSomeSecondsApart) {
   for (const RelayId id : world.running()) {
     // Only the newcomers refuse, until their `layout` is deleted.
     EXPECT_EQ(world.offer_mesh(id).has_value(), id >= world.relay_at("frankfurt"));
+    EXPECT_TRUE(is<reply::Saved>(world.ask(world.relay_at("london"), request::ReadResult{match})));
     EXPECT_FALSE(world.offer_mesh(id, true));
     world.run_for(1s);
     EXPECT_FALSE(is<reply::Expired>(world.ask(id, request::ReadResult{match})));
@@ -279,12 +280,13 @@ TEST(Expiry, AFewSitesThatAreCutOffWithAShortRetentionCostTheOthersNothing) {
   world.restart(apart.back(), disk);
   world.run_for(5s);
   ASSERT_TRUE(world.machine(apart.back()).disk.copies().at(match).expired());
-  // That relay alone asks for a line. This mesh never had the retention, so its `layout` is deleted instead.
+  // That relay alone asks for a line. This mesh never had the retention, so in the end its `layout` goes.
   world.rewrite_retention(0);
-  for (const RelayId id : all) EXPECT_FALSE(world.offer_mesh(id, id == apart.back()));
+  for (const RelayId id : all) EXPECT_EQ(world.offer_mesh(id).has_value(), id == apart.back());
   for (const RelayId id : all) world.machine(id).out_of_reach.clear();
   world.run_for(30s);
   EXPECT_EQ(world.relays_that_give(match), all.size());
+  EXPECT_FALSE(world.offer_mesh(apart.back(), true));
 }
 
 TEST(Expiry, ARelayThatSleptThroughALengtheningCostsTheOthersNothing) {

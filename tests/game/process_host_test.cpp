@@ -321,9 +321,10 @@ TEST(ProcessHost, AMatchCannotTellOneChildFromTheNext) {
 TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
   ProcessHost host;
   Batch batch(host);
+  const Batch::Match& sound = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1);
+  batch.play_until(1);
   for (std::uint64_t seed = 0; seed < 8; ++seed)
     batch.add(*load_build(VANDAL_MODULE, "1004").game, seed, "sleep 1");
-  const Batch::Match& sound = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1);
   const auto convicted = [&] {
     return std::ranges::count_if(batch.matches, [](auto& one) { return one.fault.has_value(); });
   };
@@ -331,6 +332,7 @@ TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
   for (; convicted() == 0; ++turns) batch.advance(~0U);
   // A verdict takes five looks at the call, however slow the machine, and a turn has one but for its first.
   EXPECT_GT(turns, 3) << "No batch waits for a verdict";
+  EXPECT_GT(sound.tick, 3U) << "Nor does another build's match";
   while (convicted() < 8 || sound.tick <= 20) batch.advance(~0U);
   for (const Batch::Match& match : batch.matches)
     EXPECT_THAT(match.fault.value_or("sound"), HasSubstr(&match == &sound ? "sound" : "did not return"));
@@ -408,6 +410,18 @@ TEST(ProcessHost, TellsOfAWaitThatDragsOn) {
   states.plan({.number = 1});
   EXPECT_FALSE(states.step());
   EXPECT_GE(told, 3);
+}
+
+/// Or a relay whose thread is held for good would keep its support.
+TEST(ProcessHost, DoesNotTellOfAWaitForEver) {
+  int told = 0;
+  ProcessHost host([&] { ++told; });
+  Batch batch(host);
+  HostedStates& states = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1, "slow 1").states;
+  for (std::uint32_t tick = 1; tick <= 200; ++tick) states.plan({.number = tick});
+  told = 0;
+  EXPECT_TRUE(states.step());
+  EXPECT_LE(told, 16) << "Every 10 ms for 150 ms, of a wait of a second";
 }
 
 TEST(ProcessHost, ChildrenDieWithTheirRelayEvenIfTheyAreStopped) {
