@@ -37,7 +37,7 @@ class LyingHost final : public GameHost {
       spoil(calls);
       std::atomic<std::uint32_t> answered;
       const Executor::Result result =
-          executor.execute({calls, answers, answered, true, [] { return Instant{}; }});
+          executor.execute({calls, answers, answered, [] { return Instant{}; }, true, false});
       answers.resize(answered);
       spoil(answers);
       const Fate fate = result == Executor::Result::kDone ? Fate::kDone : Fate::kLost;

@@ -44,11 +44,10 @@ void DirectHost::run() {
     const Executor::Result result =
         job.slot->executor.execute({ByteView{calls_}.subspan(job.calls_at, job.call_bytes),
                                     ByteSpan{answers_}.first(job.answer_bytes_max), answered, now_});
-    const bool failed = result == Executor::Result::kFailed;
-    const std::string cause = failed ? Game::last_failure() : std::string();
-    const Fate fate = failed                              ? Fate::kConvicted
-                      : result == Executor::Result::kDone ? Fate::kDone
-                                                          : Fate::kLost;
+    const std::string cause = result == Executor::Result::kFailed ? Game::last_failure() : std::string();
+    const Fate fate = result == Executor::Result::kDone    ? Fate::kDone
+                      : result == Executor::Result::kEmpty ? Fate::kLost
+                                                           : Fate::kConvicted;
     const Instant end = now_();
     job.receiver->take({fate, ByteView{answers_}.first(fate == Fate::kLost ? 0 : answered.load()), cause,
                         end - std::exchange(start, end), true});

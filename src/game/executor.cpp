@@ -55,6 +55,8 @@ class Executor::Calls {
   template <class Call>
   Result make_if_held(const Call& call) {
     if (!run_ && only_.empty()) return Result::kEmpty;
+    // A step in place has forgotten it already.
+    if (std::is_same_v<Call, call::ForgetBefore> && call.number < oldest_) return Result::kDone;
     const StateNumber used = call.number - (std::is_same_v<Call, call::Step> ? 1 : 0);
     return oldest_ <= used && used <= newest_ ? make(call) : Result::kDamaged;
   }

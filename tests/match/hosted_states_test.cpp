@@ -267,6 +267,15 @@ TEST_P(HostedRun, AStandbysWriteThatIsNotMarkedHasOneHashWhereverItRuns) {
   EXPECT_EQ(shared_.damaged, 0);
 }
 
+TEST_P(HostedRun, AViewBetweenAStepInPlaceAndItsForgettingCostsNoChild) {
+  HostedStates states(first_);
+  states.run_in({game_, shared_});
+  states.plan(ledger_.tick(Tick{1}));
+  ASSERT_TRUE(states.step_in_place());
+  EXPECT_TRUE(states.view(1, 0));
+  EXPECT_EQ(shared_.damaged, 0);
+}
+
 TEST_P(HostedRun, BlamesNobodyWhileItsHostCannotStartAndGoesOnAfterwards) {
   Rollback rollback({game_, fallible_}, Tick{}, first_);
   play_through(rollback, ledger_, Tick{5});
