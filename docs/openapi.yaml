@@ -565,12 +565,14 @@ components:
         link:
           type: object
           description: The relay's own link. See congestion.md.
-          required: [use_bytes_per_s, limit_bytes_per_s, share, queueing_ms]
+          required: [use_bytes_per_s, limit_bytes_per_s, share, queueing_ms, use_datagrams_per_s, limit_datagrams_per_s]
           properties:
             use_bytes_per_s: *count
             limit_bytes_per_s: *count
             share: {type: number}
             queueing_ms: *count
+            use_datagrams_per_s: *count
+            limit_datagrams_per_s: *count
         memory:
           type: object
           description: What its seats have booked, and may book. See sizing.md.

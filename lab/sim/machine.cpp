@@ -239,7 +239,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   ShardThread(Machine& machine, Process& process, PortIndex port)
       : Thread(machine, process, port),
         shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s,
-                machine.around_.trunks_apart},
+                machine.around_.trunks_apart, machine.around_.datagrams_per_s},
                process.control->view(), machine.around_.games, *this),
         relays_known_(process.control->view()->mesh->relays.size()) {}
 

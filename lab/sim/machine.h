@@ -58,6 +58,7 @@ class Machine : public Host {
     GameList games;
     std::uint64_t egress_bytes_per_s = 0;
     bool trunks_apart = false;
+    std::uint64_t datagrams_per_s = 0;
   };
 
   /// It is node `node`, and relay `mesh->relays[node]`.

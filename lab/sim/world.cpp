@@ -64,10 +64,15 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
   network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram, timeline.now()); };
   for (std::size_t index = 0; index < mesh->relays.size(); ++index) {
     const auto node = static_cast<Node>(index);
-    auto machine = std::make_unique<Machine>(
-        Machine::Surroundings{
-            timeline, network, *this, mesh, {game}, layout.egress_bytes_per_s, layout.trunks_apart},
-        node, dice.next());
+    auto machine = std::make_unique<Machine>(Machine::Surroundings{timeline,
+                                                                   network,
+                                                                   *this,
+                                                                   mesh,
+                                                                   {game},
+                                                                   layout.egress_bytes_per_s,
+                                                                   layout.trunks_apart,
+                                                                   layout.datagrams_per_s},
+                                             node, dice.next());
     machine->clock.offset = dice.between({}, 1000h);
     machine->clock.drift_ppm =
         static_cast<std::int64_t>(dice.below(2 * layout.drift_ppm_max + 1)) - layout.drift_ppm_max;

@@ -92,6 +92,10 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("link_use_bytes_per_second", "What it would send if it thinned no frames.", link.use);
   out.gauge("link_limit_bytes_per_second", "What its link was found or set to carry; 0 if no limit is near.",
             link.limit);
+  out.gauge("link_use_datagrams_per_second", "What it needs, in and out together, to thin no frames.",
+            link.datagrams);
+  out.gauge("link_limit_datagrams_per_second",
+            "What it was found or set to be allowed; 0 if no limit is near.", link.datagram_limit);
   out.gauge("link_use_ratio", "Its use of that limit. Above 1 it thins frames.", link.share);
   out.gauge("link_queueing_seconds", "The delay that all its paths have in common.",
             to_seconds(link.queueing));

@@ -31,10 +31,9 @@ Json threads_json(const std::vector<report::Load>& shards) {
 }
 
 Json link_json(const LinkFigures& link) {
-  return {{"use_bytes_per_s", link.use},
-          {"limit_bytes_per_s", link.limit},
-          {"share", to_thousandths(link.share)},
-          {"queueing_ms", to_ms(link.queueing)}};
+  return {{"use_bytes_per_s", link.use},           {"limit_bytes_per_s", link.limit},
+          {"share", to_thousandths(link.share)},   {"queueing_ms", to_ms(link.queueing)},
+          {"use_datagrams_per_s", link.datagrams}, {"limit_datagrams_per_s", link.datagram_limit}};
 }
 
 Json games_json(const GameList& games) {

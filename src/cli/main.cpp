@@ -102,6 +102,7 @@ void add_join_options(CLI::App& relay, toml::table& options) {
   add("--tls-certificate", text, "For the API. SIGHUP reads it again");
   add("--tls-key", text, "Likewise");
   add("--egress-mbit-s", double{}, "What its link can carry");
+  add("--datagrams-s", std::int64_t{}, "How many datagrams its machine is allowed, in and out together");
   add("--io", text, "sockets or xdp [sockets]");
   add("--interface", text, "For xdp");
 }

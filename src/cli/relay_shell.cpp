@@ -57,6 +57,7 @@ RelayProcess::Settings settings_of(const RelayEntry& relay, Watcher& watcher) {
           .trunk_bind = relay.trunk_bind,
           .data = relay.data,
           .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
+          .datagrams_per_s = relay.datagrams_s,
           .xdp_interface = relay.xdp_interface,
           .cpus = relay.cpus,
           .recordings_bytes = std::uint64_t{relay.recordings_mib} << 20,

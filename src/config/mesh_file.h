@@ -83,6 +83,7 @@ struct RelayEntry {
   std::filesystem::path data;
   std::uint32_t recordings_mib = kRecordingsMibDefault;
   double egress_mbit_s = 0;
+  std::uint32_t datagrams_s = 0;
   std::string xdp_interface;  ///< Empty for ordinary sockets.
   /// DNS names in lower case, where the file gives them. `address` and `trunk_address` then have only a port.
   std::string address_name{};

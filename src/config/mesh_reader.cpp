@@ -213,6 +213,7 @@ RelayEntry read_machine(const TomlTable& table) {
   relay.entry = table.flag("entry", false);
   read_addresses(table, relay);
   relay.egress_mbit_s = table.number("egress_mbit_s", 0, 1e6, 0);
+  relay.datagrams_s = static_cast<std::uint32_t>(table.integer("datagrams_s", 0, 1'000'000'000, 0));
   relay.xdp_interface = read_xdp_interface(table);
   return relay;
 }
@@ -233,6 +234,7 @@ RelayEntry read_relay(const TomlTable& table) {
                     "data",
                     "recordings_mib",
                     "egress_mbit_s",
+                    "datagrams_s",
                     "io",
                     "interface",
                     "entry",

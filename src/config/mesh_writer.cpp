@@ -69,6 +69,7 @@ void put_relay(TomlText& out, const RelayEntry& relay) {
   if (relay.recordings_mib != kRecordingsMibDefault)
     out.put("recordings_mib", std::int64_t{relay.recordings_mib});
   if (relay.egress_mbit_s != 0) out.put("egress_mbit_s", relay.egress_mbit_s);
+  if (relay.datagrams_s != 0) out.put("datagrams_s", std::int64_t{relay.datagrams_s});
   if (!relay.xdp_interface.empty()) {
     out.put("io", "xdp");
     out.put("interface", relay.xdp_interface);

@@ -49,7 +49,7 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
                         .limited = load.link_limit_found,
                         .full = load.link_limit_met,
                         .busy = load.busy};
-  if (load.link_probing) return;
+  if (load.link_probing || load.allowance_probing) return;
   const Link link = whole_link();
   follow(link);
 
@@ -65,10 +65,21 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
   const double rate = target(link);
   const Duration rush =
       link.limited || now < full_at_ + kRushOfTakeovers ? kRushOnAFullLink : kRushOfTakeovers;
-  if (rate == 0 || now < took_over_at_ + rush || now < probed_at_ + pause(link)) return;
-  probed_at_ = now;
-  proven_before_ = link.limited ? link.proven : rate;
-  const order::ProbeLink order{(rate - link.use) / static_cast<double>(shards_.size())};
+  if (now < took_over_at_ + rush) return;
+  const bool bytes_are_due = rate > 0 && now >= probed_at_ + pause(link);
+  const bool is_their_turn = !bytes_are_due || !last_order_.for_datagrams;
+  if (load.allowance_wants_probe && is_their_turn) {
+    // Or this report was made before the last order came.
+    if (now > probed_at_ + report::kLoadPeriod) order_all({.for_datagrams = true});
+  } else if (bytes_are_due) {
+    probed_at_ = now;
+    proven_before_ = link.limited ? link.proven : rate;
+    order_all({(rate - link.use) / static_cast<double>(shards_.size())});
+  }
+}
+
+void LinkProber::order_all(const order::ProbeLink& order) {
+  last_order_ = order;
   for (std::size_t shard = 1; shard <= shards_.size(); ++shard)
     context_.host.order(static_cast<PortIndex>(shard), order);
 }

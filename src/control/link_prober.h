@@ -27,6 +27,7 @@ class LinkProber {
   };
 
   [[nodiscard]] Link whole_link() const;
+  void order_all(const order::ProbeLink& order);
   void follow(const Link& link);
   /// The rate to try, or 0 if there is no call for a probe.
   [[nodiscard]] double target(const Link& link) const;
@@ -39,6 +40,7 @@ class LinkProber {
   std::vector<std::uint64_t> takeovers_;  ///< Likewise.
   Instant took_over_at_ = kLongAgo;
   Instant full_at_ = kLongAgo;
+  order::ProbeLink last_order_;
   Instant probed_at_ = kLongAgo;
   /// The expected traffic as it was a moment ago, which shows how fast it grows.
   double expected_lately_ = 0;

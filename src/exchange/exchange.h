@@ -83,6 +83,7 @@ struct Drain {
 /// Try for a moment whether the relay's link carries so much more from this shard. Its Load tells.
 struct ProbeLink {
   double extra_bytes_per_s = 0;
+  bool for_datagrams = false;  ///< In place of that, try for as many more datagrams as it can afford.
 };
 
 /// Take no seat with which the shard's seats would be booked at more than this. See seat_bytes().
@@ -278,6 +279,10 @@ struct Load {
   /// was found or told to be allowed. The latter is 0 while none is known.
   std::uint64_t datagram_use = 0;
   std::uint64_t datagram_limit = 0;
+  double padding_share = 0;            ///< Of the datagrams that it has lately sent and received.
+  bool allowance_wants_probe = false;  ///< For this and the next two, see Allowance.
+  bool allowance_probing = false;
+  std::optional<double> datagrams_proven_ahead{};
   std::uint64_t memory_booked = 0;  ///< For all its seats, in bytes.
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;

@@ -27,16 +27,21 @@ class Liveness {
   /// At the start of each turn, once its datagrams are read. Says whether any pair's seats should look again.
   [[nodiscard]] bool review(const Moment& moment);
 
-  /// Just before the trunks are flushed: calls `send(peer, pulse)` for each that is due.
-  void send_pulses(Instant now, const auto& send) {
+  /// Just before the trunks are flushed: calls `send(peer, pulse)` for each that is due, if
+  /// `can_leave(peer)`.
+  void send_pulses(Instant now, const auto& send, const auto& can_leave) {
     for (PeerHealth* const pair : pairs_) {
-      if (pair->is_idle()) continue;
+      if (pair->is_idle() || !can_leave(pair->peer())) continue;
       if (const std::optional<Pulse> pulse = pair->pulse(now, stall_)) send(pair->peer(), *pulse);
     }
   }
 
   /// The peers that were not idle at the last review.
   [[nodiscard]] const std::vector<Peer>& active() const { return active_; }
+  [[nodiscard]] bool hears_all() const {
+    return std::ranges::none_of(pairs_,
+                                [](const PeerHealth* pair) { return !pair->is_idle() && pair->is_silent(); });
+  }
   /// The longest that this thread has lately gone between two turns.
   [[nodiscard]] Duration stall() const { return stall_; }
   /// What it has lately gone between turns again and again, if that shows it to be starved of CPU. Otherwise

@@ -47,7 +47,8 @@ ControlThread::ControlThread(Setup setup)
     const Shard::Settings settings{.port = static_cast<PortIndex>(shards_.size() + 1),
                                    .seed = fresh_secret(),
                                    .egress_bytes_per_s = (setup.egress_bytes_per_s + threads - 1) / threads,
-                                   .trunks_apart = setup.trunks_apart};
+                                   .trunks_apart = setup.trunks_apart,
+                                   .datagrams_per_s = (setup.datagrams_per_s + threads - 1) / threads};
     shards_.push_back(std::make_unique<ShardThread>(settings, plane_.view(), setup.games, std::move(port),
                                                     doorbell_, setup.watcher, port_->address()));
     if (!cpus_.empty()) shards_.back()->pin(cpus_.at(shards_.size() - 1));

@@ -23,6 +23,7 @@ class ControlThread final : private ControlHost {
     std::shared_ptr<const Mesh> mesh;
     GameList games;
     std::uint64_t egress_bytes_per_s = 0;
+    std::uint64_t datagrams_per_s = 0;
     bool trunks_apart = false;
     std::vector<int> cpus;
     bool real_time = false;  ///< Its shards may take precedence.

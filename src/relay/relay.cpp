@@ -71,6 +71,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
       .mesh = std::move(mesh),
       .games = std::move(games),
       .egress_bytes_per_s = settings.egress_bytes_per_s,
+      .datagrams_per_s = settings.datagrams_per_s,
       .trunks_apart = net::are_on_different_interfaces(self->address, self->trunk_address),
       .cpus = settings.cpus,
       .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};

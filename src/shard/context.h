@@ -55,7 +55,7 @@ struct ShardContext {
   BeatLoads beat_loads{};
 
   void flush_trunks(Instant now) {
-    if (!egress.is_trunk_flush_due(now)) return;
+    if (now < egress.trunks.rested_at()) return;
     transport.send_pulses(now);
     egress.trunks.flush(now);
   }

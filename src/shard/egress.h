@@ -41,12 +41,6 @@ class Egress final : public Downlink {
   [[nodiscard]] bool admits_frames(Duration waited) const {
     return budgets.admits_frames(bytes_sent(), waited);
   }
-  /// On a full link, or with many peers, trunks wait a little so that fewer datagrams carry the same
-  /// messages.
-  [[nodiscard]] bool is_trunk_flush_due(Instant now) const {
-    return now >= trunks.rested_at() &&
-           (!budgets.paces_frames() || now >= trunks.flushed_at() + kFullLinkFlushPeriod);
-  }
   /// To players and on trunks, with IP and UDP headers.
   [[nodiscard]] std::uint64_t bytes_sent() const {
     return links.bytes_sent() + trunks.bytes_sent() +
@@ -83,14 +77,14 @@ class Egress final : public Downlink {
   bool congested = false;
   /// And it has not got over that yet, so no match should move here.
   bool short_of_link = false;
+  /// Probes have lately met the relay's allowance of datagrams, so a loss is no sign of a bad line.
+  bool padded_to_allowance = false;
   /// By the matches' own account, which leaves IP and UDP headers out.
   std::uint64_t frame_bytes = 0;
   /// Each datagram to or from a player is an occasion to fetch a little of the next match.
   Lookahead lookahead;
 
  private:
-  static constexpr Duration kFullLinkFlushPeriod = 6ms;
-
   /// What is going to the players behind one shard.
   struct Bundle {
     Path way;  ///< That of any of them.

@@ -16,8 +16,8 @@ namespace tw {
 /// thinned: each repeats the inputs of those before it.
 class Governor {
  public:
-  Governor(ShardContext& context, MatchTable& matches, std::uint64_t egress_bytes_per_s, Instant now)
-      : context_(context), matches_(matches), link_(context, egress_bytes_per_s, now), period_start_(now) {}
+  Governor(ShardContext& context, MatchTable& matches, const LinkGovernor::Told& told, Instant now)
+      : context_(context), matches_(matches), link_(context, told, now), period_start_(now) {}
 
   /// How one turn of the shard went.
   struct Turn {
@@ -28,14 +28,17 @@ class Governor {
   /// Reviews the load and reports it, once each report::kLoadPeriod.
   void account(const Turn& turn, Instant now);
 
-  void note_read(std::size_t datagrams) { read_ += datagrams; }
+  void note_read(std::size_t datagrams) {
+    read_ += datagrams;
+    link_.note_read(datagrams);
+  }
   /// One of those has proved to be another relay's.
   void note_from_trunk() { ++from_trunks_; }
 
   /// The thread is short of time, and would not be but for junk.
   [[nodiscard]] bool is_flooded() const;
 
-  void probe_link(const order::ProbeLink& order) { link_.probe(order.extra_bytes_per_s); }
+  void probe_link(const order::ProbeLink& order) { link_.probe(order); }
 
   [[nodiscard]] MatchClock clock_for_new_match(std::int64_t tick_rate, Instant now);
 

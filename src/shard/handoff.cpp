@@ -159,7 +159,7 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
   const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
   if (starves_players(service) || loses_frames(service)) return true;
-  if (now_ < blames_no_line_until_) return false;
+  if (now_ < blames_no_line_until_ || context_.egress.padded_to_allowance) return false;
   // A full link shows the first signs of a bad line, and a pinned match does not move for load.
   if (line_ != Line::kBad && context_.egress.congested && membership_.is_pinned_here()) return false;
   if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;

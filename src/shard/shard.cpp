@@ -69,7 +69,7 @@ class Shard::Parts {
         ways_in_(context_, matches_),
         ingress_(context_, matches_, ways_in_, moment_, Random(derive(settings.seed, "ingress"))()),
         scheduler_(context_, matches_, ingress_, moment_),
-        governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
+        governor_(context_, matches_, {settings.egress_bytes_per_s, settings.datagrams_per_s}, moment_.now),
         spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
         company_{.self = {view->self, settings.port}} {
     context_.wills.set_secret(context_.mesh().secret);

@@ -22,6 +22,7 @@ class Shard {
     Secret seed{};                         ///< Fresh for each run of the process.
     std::uint64_t egress_bytes_per_s = 0;  ///< This shard's budget toward players; 0 for none.
     bool trunks_apart = false;             ///< Trunks and players use different network interfaces.
+    std::uint64_t datagrams_per_s = 0;     ///< Its part of the relay's allowance; 0 if that is not known.
   };
 
   Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,

@@ -31,13 +31,14 @@ class ShardTransport final : public Transport {
   /// Pulses come last, so that they ride on whatever else is going.
   void send_pulses(Instant now) {
     egress_.couriers.expire(now);
-    liveness.send_pulses(now, [&](Peer to, Pulse pulse) {
+    const auto send = [&](Peer to, Pulse pulse) {
       egress_.couriers.review(peer(to), *view_, now, [this, to](Peer hop, between::Knock knock) {
         egress_.send_by(hop, to, Traffic::kLiveness, knock);
       });
       pulse.link_full = egress_.short_of_link;
       egress_.send(to, Traffic::kLiveness, pulse);
-    });
+    };
+    liveness.send_pulses(now, send, [&](Peer to) { return !egress_.trunks.is_resting(to, now); });
   }
 
   /// `hop` is the shard that it came from last.

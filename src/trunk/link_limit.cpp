@@ -48,7 +48,7 @@ constexpr double kGrowth = 0.002;
 /// The demand wavers, and frames are not thinned for that.
 constexpr double kOvershoot = 0.05;
 /// A limit that is not used is not tried. Frames may have been thinned for want of time.
-constexpr double kUsedToGrow = 0.85;
+constexpr double kUsedToGrow = 0.7;
 /// Times what the link carried when it was last full.
 constexpr double kLifted = 1.3;
 /// Time for a probe, if the relay can make one.

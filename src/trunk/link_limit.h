@@ -46,6 +46,8 @@ class LinkLimit {
   /// The most that the link is known to carry.
   [[nodiscard]] double proven() const;
   [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
+  /// The limit comes from what the link is carrying just now.
+  [[nodiscard]] bool is_being_measured() const { return probe_ || spell_; }
   /// The demand. Under a limit, all that is sent if that is more. Padding does not count.
   [[nodiscard]] double use() const { return use_; }
   [[nodiscard]] Duration queueing() const { return at(0).queueing; }

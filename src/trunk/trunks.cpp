@@ -7,18 +7,12 @@
 namespace tw {
 namespace {
 
-/// A flush sends each peer a datagram that is not full. One of those in this time is borne, and so a shard
-/// with dozens of peers flushes less often, where it would otherwise send as many datagrams as its players.
-constexpr Duration kPartDatagramPeriod = 100us;
-constexpr Duration kRestSaved = 20ms;
-constexpr Duration kRestMax = 8ms;
-/// A network may be short of datagrams rather than bytes. So a shard with a crowd of peers rests this many
-/// times as long, once one in so many of its trunks has a queue or a loss.
-constexpr int kStrainedRests = 3;
-constexpr std::size_t kCrowd = 12;
-constexpr std::size_t kOneTroubledIn = 8;
-constexpr Evidence kTrouble{12ms, 0.04};
-constexpr Duration kStrainLasts = 2s;
+/// What flushes have not used of their budget is kept for this long, which covers an election.
+constexpr Duration kRestSaved = 40ms;
+/// Just under half a shard's beat.
+constexpr Duration kRestUnit = 1ms;
+constexpr int kRestBits = 4;
+static_assert(DatagramBudget::kRestMax / kRestUnit < 1 << kRestBits);
 
 constexpr std::size_t kRunsRemembered = 3;
 constexpr std::size_t kRunsRetiredMax = 1024;
@@ -32,7 +26,7 @@ constexpr std::size_t kHeaderBytes = 17;
 /// A joined relay's header is longer, by the rest of its id.
 constexpr std::size_t kLowIdBytes = (kJoinedIdLowBits + 7) / 8;
 constexpr int kFlagBits = 6;
-constexpr std::uint64_t kDatagramsPerRunMax = std::uint64_t{1} << (40 - kFlagBits);
+constexpr std::uint64_t kDatagramsPerRunMax = std::uint64_t{1} << (40 - kFlagBits - kRestBits);
 constexpr std::size_t kPayloadBytesMax =
     kDatagramBytesMax - kHeaderBytes - TrunkReceipt::kBytesMax - kTagBytes;
 constexpr std::size_t kLengthBytesMax = 2;
@@ -54,6 +48,8 @@ Secret channel_key(const Secret& secret, Peer from, Peer to, std::uint64_t run) 
 
 }  // namespace
 
+const std::size_t Trunks::kEmptyBytes = kPacketHeaderBytes + kHeaderBytes + kTagBytes;
+
 /// In the clear. After any life and any receipt, the payload is a row of messages, each after its length, or
 /// else an empty message and then one Piece.
 struct Trunks::Header {
@@ -66,7 +62,8 @@ struct Trunks::Header {
   void fields(auto& io) {
     const auto bit = [](bool flag, int place) { return flag ? kDatagramsPerRunMax << place : 0; };
     std::uint64_t packed = number | bit(flags.asks, 0) | bit(flags.answers, 1) | bit(flags.padding, 2) |
-                           bit(flags.greets, 3) | bit(flags.names_life, 4) | bit(is_joined(from.relay), 5);
+                           bit(flags.greets, 3) | bit(flags.names_life, 4) | bit(is_joined(from.relay), 5) |
+                           flags.rest * bit(true, kFlagBits);
     const auto is_set = [&](int place) { return (packed & bit(true, place)) != 0; };
     RelayId sender = number_of(from.relay);
     auto low_bits = static_cast<std::uint64_t>(from.relay);
@@ -77,6 +74,7 @@ struct Trunks::Header {
       number = packed % kDatagramsPerRunMax;
       from.relay = is_set(5) ? joined_id(sender, low_bits) : sender;
       flags = {is_set(0), is_set(1), is_set(2), is_set(3), is_set(4)};
+      flags.rest = static_cast<std::uint8_t>(packed / bit(true, kFlagBits));
     }
   }
   [[nodiscard]] std::size_t bytes() const { return kHeaderBytes + extra_header_bytes(from); }
@@ -116,6 +114,13 @@ struct Trunks::Outbound {
   Instant asked_at{};    ///< When the datagram arrived that `owed` confirms.
   Instant owed_since{};  ///< And the first that it stands for.
   Flow flow{};
+  Duration rest{};  ///< As the peer last asked.
+  Instant flushed_at = kLongAgo;
+
+  /// Beats are not exact, so a rest may be cut short, and is then made up.
+  [[nodiscard]] bool is_resting(Instant now) const {
+    return rest > Duration{} && now < flushed_at + rest - kRestUnit;
+  }
 };
 
 Trunks::Trunks(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet, Life life)
@@ -209,12 +214,25 @@ void Trunks::flush(Instant now) {
   now_ = now;
   const std::uint64_t before = datagrams_sent();
   std::erase_if(waiting_, [&](Outbound* channel) {
+    if (channel->is_resting(now)) return false;
     emit_last(*channel);
     return !(channel->listed = channel->owed.has_value());
   });
-  const int rests = now < strained_until_ ? kStrainedRests : 1;
-  const Duration earned = rests * kPartDatagramPeriod * static_cast<Duration::rep>(datagrams_sent() - before);
-  rested_at_ = std::min(std::max(rested_at_, now - kRestSaved) + earned, now + rests * kRestMax);
+  const std::uint64_t sent = datagrams_sent() - before;
+  datagrams_.partial += sent;
+  const std::chrono::duration<double> earned(static_cast<double>(sent) / partial_per_s_);
+  rested_at_ = std::min(std::max(rested_at_, now - kRestSaved) + std::chrono::duration_cast<Duration>(earned),
+                        now + DatagramBudget::kRestMax);
+}
+
+bool Trunks::is_resting(Peer to, Instant now) const {
+  const auto found = outbound_.find(to.key());
+  return found != outbound_.end() && found->second->is_resting(now);
+}
+
+void Trunks::keep_to(const DatagramBudget& budget) {
+  partial_per_s_ = budget.partial();
+  rest_asked_ = static_cast<std::uint8_t>((budget.rest_asked() + kRestUnit - 1us) / kRestUnit);
 }
 
 /// Only these datagrams ask for receipts and carry them, since only now is the time known.
@@ -229,6 +247,7 @@ void Trunks::emit_last(Outbound& channel) {
   const bool clocked = self_.port != kControlPort;
   const bool has_news = !batch.payload.empty() || (clocked && channel.flow.needs_receipt());
   if (!has_news && (!channel.owed || now_ < channel.owed_since + kReceiptWaitMax)) return;
+  channel.flushed_at = std::max(now_, channel.flushed_at + channel.rest);
   emit(
       channel, batch,
       {.asks = has_news && clocked && channel.flow.wants_receipt(now_), .answers = channel.owed.has_value()});
@@ -247,6 +266,7 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   if (is_news && channel.life != channel.introduced) reopen(channel, channel.introduced);
   if (channel.sealer.next_number() == kDatagramsPerRunMax) reopen(channel, channel.life);
   flags.names_life = !channel.accepted;
+  flags.rest = rest_asked_;
   // The life takes room that is otherwise kept for a receipt, which can wait for another datagram.
   if (flags.names_life && batch.payload.size() + sizeof(Life) > payload_bytes_max(self_))
     flags.answers = false;
@@ -280,14 +300,11 @@ std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
     if (!evidence) continue;
     witnesses_.push_back(channel.get());
     testimonies_.push_back(*evidence);
+    common.ask_for_rest |= channel->rest > Duration{};
     common.of_several_relays |= channel->to.relay != witnesses_.front()->to.relay;
   }
   if (witnesses_.empty()) return std::nullopt;
-  const std::size_t troubled = std::ranges::count_if(testimonies_, [](const Evidence& evidence) {
-    return evidence.queueing > kTrouble.queueing || evidence.loss > kTrouble.loss;
-  });
-  if (witnesses_.size() > kCrowd && troubled * kOneTroubledIn >= witnesses_.size())
-    strained_until_ = now + kStrainLasts;
+  common.trunks = witnesses_.size();
   // Not the least of many: a trunk that opened while the link was full takes that queue for its route.
   const auto lower_quartile = testimonies_.begin() + (std::ssize(testimonies_) - 1) / 4;
   std::ranges::nth_element(testimonies_, lower_quartile, {}, &Evidence::queueing);
@@ -298,16 +315,21 @@ std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
 }
 
 void Trunks::pad(std::size_t bytes) {
-  for (std::size_t refusals = 0; bytes >= payload_bytes_max(self_) && refusals < witnesses_.size();) {
+  pad(bytes / payload_bytes_max(self_), payload_bytes_max(self_));
+}
+
+void Trunks::pad(std::size_t datagrams, std::size_t payload_bytes) {
+  for (std::size_t refusals = 0; datagrams > 0 && refusals < witnesses_.size();) {
     Outbound& channel = *witnesses_[padded_++ % witnesses_.size()];
     if (channel.flow.figures().queueing > kQueueToPadMax) {
       ++refusals;
       continue;
     }
     refusals = 0;
-    padding_.payload.resize(payload_bytes_max(self_));
+    padding_.payload.resize(payload_bytes);
     emit(channel, padding_, {.padding = true});
-    bytes -= payload_bytes_max(self_);
+    ++datagrams_.padding;
+    --datagrams;
   }
 }
 
@@ -347,9 +369,12 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   if (!contents.ok() || !unpack(channel, has_messages ? contents.rest() : ByteView{})) return std::nullopt;
   if (stale) return Delivery{header.from, delivered_, header.run, restarted};
   ++channel->arrived;
+  ++datagrams_.received;
+  datagrams_.padding_received += header.flags.padding ? 1 : 0;
   if (self_.port == kControlPort) return Delivery{header.from, delivered_};
 
   Outbound& back = *outbound(header.from);
+  if (missing >= 0) back.rest = std::min(header.flags.rest * kRestUnit, DatagramBudget::kRestMax);
   back.flow.hear(missing, arrival);
   if (receipt && receipt->run == static_cast<std::uint8_t>(back.run)) {
     back.flow.confirm(*receipt, header.run, arrival);

@@ -11,6 +11,7 @@
 #include "base/traffic.h"
 #include "crypto/cipher.h"
 #include "mesh/mesh.h"
+#include "trunk/datagram_budget.h"
 #include "trunk/flow.h"
 
 namespace tw {
@@ -61,6 +62,10 @@ class Trunks {
   [[nodiscard]] Instant flushed_at() const { return now_; }
   /// Until then another flush would be one too many.
   [[nodiscard]] Instant rested_at() const { return rested_at_; }
+  /// That peer is short of datagrams, and the next flush will pass it over.
+  [[nodiscard]] bool is_resting(Peer to, Instant now) const;
+  /// Spaces flushes so that they send no more than the budget, and asks every peer to do likewise.
+  void keep_to(const DatagramBudget& budget);
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
   std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);
@@ -75,16 +80,29 @@ class Trunks {
   struct Testimony {
     Evidence evidence;
     bool of_several_relays = false;
+    std::size_t trunks = 0;
+    bool ask_for_rest = false;  ///< Any of their peers.
   };
   /// Once each review of the link. Nothing if no trunk has been.
   [[nodiscard]] std::optional<Testimony> testify(Instant now);
   /// Sends about so many bytes that mean nothing, spread over the trunks that last testified and have no
   /// queue.
   void pad(std::size_t bytes);
+  /// The same with so many datagrams of kEmptyBytes each, which counts all headers.
+  void pad_with_empty(std::size_t datagrams) { pad(datagrams, 0); }
+  static const std::size_t kEmptyBytes;
 
   /// UDP payload.
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   [[nodiscard]] std::uint64_t datagrams_sent() const { return datagrams_sent_; }
+  /// Since the start.
+  struct Datagrams {
+    std::uint64_t partial = 0;  ///< Sent by flushes.
+    std::uint64_t padding = 0;
+    std::uint64_t received = 0;
+    std::uint64_t padding_received = 0;  ///< Among those.
+  };
+  [[nodiscard]] const Datagrams& datagrams() const { return datagrams_; }
 
  private:
   struct Outbound;
@@ -107,9 +125,11 @@ class Trunks {
     bool padding = false;  ///< The rest of the payload means nothing.
     bool greets = false;   ///< The payload is a Greeting.
     bool names_life = false;
+    std::uint8_t rest = 0;  ///< That its sender asks for, in units of kRestUnit.
   };
 
   Outbound* outbound(Peer to);
+  void pad(std::size_t datagrams, std::size_t payload_bytes);
   void reopen(Outbound& channel, Life life);
   void emit(Outbound& channel, Batch& batch, Flags flags);
   void emit_last(Outbound& channel);
@@ -139,7 +159,9 @@ class Trunks {
   Bytes header_;
   Instant now_ = kLongAgo;  ///< As of the last flush.
   Instant rested_at_ = kLongAgo;
-  Instant strained_until_ = kLongAgo;
+  double partial_per_s_ = DatagramBudget::kPartialMax;
+  std::uint8_t rest_asked_ = 0;
+  Datagrams datagrams_;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t datagrams_sent_ = 0;
 };

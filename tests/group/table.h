@@ -175,7 +175,8 @@ class Table {
       }
     }
     if (chair.leader() != nullptr && chair.ticking) lead(chair);
-    chair.liveness.send_pulses(now, [&](Peer to, const Pulse& pulse) { chair.post(to, pulse); });
+    chair.liveness.send_pulses(
+        now, [&](Peer to, const Pulse& pulse) { chair.post(to, pulse); }, [](Peer /*to*/) { return true; });
   }
 
   void lead(Chair& chair) const {

@@ -285,7 +285,7 @@ TEST_F(Trunk, APortWithDozensOfPeersFlushesLessOften) {
   EXPECT_NEAR(flushes_in_a_second(40), 250, 10);
 }
 
-/// A port that has something for each of its peers on every beat. They confirm it, 1 ms away.
+/// A port and its peers, which have something for each other every millisecond.
 class Crowd {
  public:
   explicit Crowd(std::uint8_t size) {
@@ -295,53 +295,63 @@ class Crowd {
       peers_.emplace_back(Peer{RelayId{id}, 1}).trunks.set_mesh(mesh);
   }
 
-  /// While so many of the peers are behind a queue.
-  int flushes_in_a_second(std::size_t queued) {
-    int flushes = 0;
-    for (int beat = 0; beat < 500; ++beat, now_ += 2ms) {
-      for (std::size_t index = 0; index < peers_.size(); ++index)
+  struct Second {
+    double out = 0;
+    double in = 0;
+    std::size_t messages_in = 0;
+  };
+  /// With so many of the peers.
+  Second second(std::size_t count, double room, bool troubled = false) {
+    Second sum;
+    for (int turn = 0; turn < 1000; ++turn, now_ += 1ms) {
+      budget_.review({.partial = last_.out, .peers = count, .troubled = troubled, .room = room}, 1ms);
+      hub_.trunks.keep_to(budget_);
+      for (std::size_t index = 0; index < count; ++index)
         hub_.trunks.send({static_cast<RelayId>(2 + index), 1}, Bytes{1});
-      if (beat % 12 == 0) static_cast<void>(hub_.trunks.testify(now_));
-      if (now_ < hub_.trunks.rested_at()) continue;
-      hub_.trunks.flush(now_);
-      ++flushes;
-      for (std::size_t index = 0; index < peers_.size(); ++index)
-        answer(peers_[index], now_ + (index < queued ? 20ms : 1ms));
-      hub_.sent.clear();
+      if (now_ >= hub_.trunks.rested_at()) hub_.trunks.flush(now_);
+      for (std::size_t index = 0; index < count; ++index) answer(peers_[index], sum);
+      sum.out += static_cast<double>(std::exchange(hub_.sent, {}).size());
     }
-    return flushes;
+    return last_ = sum;
   }
 
  private:
-  void answer(Port& peer, Instant arrival) {
+  void answer(Port& peer, Second& sum) {
     for (Bytes datagram : hub_.sent) peer.trunks.receive(datagram, now_);
     peer.trunks.send(kAlice, Bytes{1});
     peer.trunks.flush(now_);
-    for (Bytes& datagram : std::exchange(peer.sent, {})) hub_.trunks.receive(datagram, arrival);
+    for (Bytes& datagram : std::exchange(peer.sent, {})) {
+      ++sum.in;
+      if (const auto delivery = hub_.trunks.receive(datagram, now_))
+        sum.messages_in += delivery->messages.size();
+    }
   }
 
   Port hub_{kAlice};
   std::deque<Port> peers_;
+  DatagramBudget budget_;
+  Second last_;
   Instant now_;
 };
 
-TEST(TrunkCrowd, IsFlushedAThirdAsOftenWhileAnEighthOfItQueues) {
-  Crowd crowd(16);
-  EXPECT_EQ(crowd.flushes_in_a_second(0), 500);
-  EXPECT_EQ(crowd.flushes_in_a_second(1), 500);
-  crowd.flushes_in_a_second(2);
-  EXPECT_NEAR(crowd.flushes_in_a_second(2), 10'000.0 / 3 / 16, 5);
-  EXPECT_LT(crowd.flushes_in_a_second(0), 250) << "the queues may have gone only because of the rest";
-  crowd.flushes_in_a_second(0);
-  crowd.flushes_in_a_second(0);
-  EXPECT_EQ(crowd.flushes_in_a_second(0), 500);
+TEST(TrunkCrowd, KeepsWithinOnePortsRoomBothWaysAndLosesNoMessage) {
+  Crowd crowd(6);
+  for (const double room : {20'000, 9000, 5000, 2500, 1600}) {
+    crowd.second(6, room);
+    const Crowd::Second second = crowd.second(6, room);
+    EXPECT_LE(second.out + second.in, 1.01 * room);
+    EXPECT_GE(second.out + second.in, 0.6 * room);
+    EXPECT_NEAR(static_cast<double>(second.messages_in), 6000, 50);
+  }
+  EXPECT_NEAR(crowd.second(6, 0).out, 6 * 125, 10) << "no message waits for over 8 ms";
+  EXPECT_NEAR(crowd.second(6, HUGE_VAL).in, 6000, 60) << "the rests end with their cause";
 }
 
-TEST(TrunkCrowd, TwelvePeersAreNoneHoweverManyQueue) {
-  Crowd few(12);
-  few.flushes_in_a_second(0);
-  few.flushes_in_a_second(12);
-  EXPECT_EQ(few.flushes_in_a_second(12), 500);
+TEST(TrunkCrowd, CostsLittleMoreInTroubleThanInHealthHoweverManyPeersThatBrings) {
+  Crowd crowd(9);
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(crowd.second(3, HUGE_VAL).out, 3000);
+  for (int count = 0; count < 3; ++count) EXPECT_LT(crowd.second(9, HUGE_VAL, true).out, 1.3 * 3000);
+  EXPECT_GT(crowd.second(9, HUGE_VAL).out, 8900);
 }
 
 }  // namespace

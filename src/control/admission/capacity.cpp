@@ -126,7 +126,10 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.peak = std::lerp(lane.peak + seats.all - booked(lane.last).all, lane.essential, kPeakFading);
   lane.peak = std::min(lane.peak, kPeakMax * lane.essential);
   if (lane.essential > kBusyOpen) lane.peak = std::max(lane.peak, lane.essential);
-  strain_.note(port - 1U, std::max(lane.essential, lane.link_share), load, context_.now);
+  const double datagram_share = load.datagram_limit > 0 ? static_cast<double>(load.datagram_use) /
+                                                              static_cast<double>(load.datagram_limit)
+                                                        : 0;
+  strain_.note(port - 1U, std::max({lane.essential, lane.link_share, datagram_share}), load, context_.now);
   lane.last = std::move(load);
   lane.reported_at = context_.now;
   lane.ordered = 0;
@@ -278,8 +281,13 @@ double Capacity::unproven() {
 bool Capacity::is_ahead_of_probe() const {
   double unproven = 0;
   bool probing = false;
+  double fresh_datagrams = 0;  // For each thread.
+  for (const auto& [game, size] : fresh_)
+    fresh_datagrams +=
+        size * price_of(game, {}, kUsualPlayers).leading.datagrams / static_cast<double>(lanes_.size());
   for (const Lane& lane : lanes_) {
     const report::Load& load = lane.last;
+    if (fresh_datagrams >= load.datagrams_proven_ahead.value_or(Resources::kUnlimited)) return true;
     probing = probing || (load.link_probing && !load.link_limit_found);
     unproven += static_cast<double>(load.link_use_bytes_per_s) + load.link_use_coming(lane.ordered) -
                 static_cast<double>(load.link_proven_bytes_per_s);

@@ -129,8 +129,9 @@ void Costs::note(const report::Load& load) {
       costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
   if (seats > 0) {
+    // A probe's padding takes time too, which is not the matches'.
     packets_.note(untimed * seats / (seats + kEmptyPackets * empty), seats, threads_,
-                  weight_of(seats, seats_if_full));
+                  weight_of(seats, seats_if_full) * std::pow(1 - load.padding_share, 4));
   }
   mean_busy_ = std::lerp(mean_busy_, load.busy, kSmoothing / threads_);
 

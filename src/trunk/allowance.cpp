@@ -1,0 +1,147 @@
+#include "trunk/allowance.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace tw {
+namespace {
+
+// In reviews, of which there are 40 a second.
+constexpr int kReviewsRising = 14;
+constexpr int kReviewsAtTop = 6;
+constexpr int kReviewsToDrain = 12;
+constexpr int kReviewsBetweenMin = 20;
+constexpr int kReviewsBetweenMax = 2400;
+constexpr double kReviewsToBeUsual = 16;
+
+/// Beyond what is usual.
+constexpr Evidence kSignOfALimit{5ms, 0.03};
+constexpr double kSameAllowance = 1.1;
+constexpr double kRetriedUpTo = 1.2;
+/// Too little for LinkLimit to act on, but an allowance that drops is passed by no more than it loses.
+constexpr double kLossToExplain = 0.005;
+/// Any machine is allowed the first, and less padding than the second would show nothing.
+constexpr double kPlayersWorthProbing = 3000;
+constexpr double kPaddingWorthSending = 300;
+/// A finding that no probe can reach must not last for good. It rises, and is met again when players who had
+/// fallen off by this factor come back.
+constexpr double kRegrowth = 1.2;
+constexpr double kRisePerSecond = 0.0001;
+
+/// A loss is counted over some tens of datagrams, so the usual one strays by up to about its square root.
+bool is_troubled(const Evidence& evidence, const Evidence& usual) {
+  return evidence.queueing > 2 * usual.queueing + kSignOfALimit.queueing ||
+         evidence.loss > usual.loss + 0.7 * std::sqrt(usual.loss) + kSignOfALimit.loss;
+}
+
+}  // namespace
+
+void Allowance::review(const Reading& reading, Duration elapsed) {
+  last_ = reading;
+  is_unexplained_ = reading.was_full || (is_unexplained_ && reading.has_limit);
+  std::shift_right(offered_.begin(), offered_.end(), 1);
+  offered_[0] = reading.offered;
+  std::shift_right(queueing_.begin(), queueing_.end(), 1);
+  queueing_[0] = reading.evidence.value_or(usual_).queueing;
+  found_ *= 1 + kRisePerSecond * to_seconds(elapsed);
+  if (findings_ > 0 && kRegrowth * reading.players < players_probed_) players_probed_ = reading.players;
+
+  if (!reading.evidence) probe_.reset();
+  if (probe_ && reading.evidence) return follow_probe(*reading.evidence);
+  reviews_since_probe_ = std::min(reviews_since_probe_ + 1, 2 * kReviewsBetweenMax);
+  if (is_suspected() && reviews_since_probe_ > 2 * kReviewsBetweenMin) findings_ = 0;
+  if (findings_ == 0 && reviews_since_probe_ >= 2 * reviews_between_probes_)
+    reviews_between_probes_ = kReviewsBetweenMin;
+  if (!reading.evidence) return;
+  usual_.loss += (reading.evidence->loss - usual_.loss) / kReviewsToBeUsual;
+  usual_.queueing += (reading.evidence->queueing - usual_.queueing) / static_cast<int>(kReviewsToBeUsual);
+}
+
+bool Allowance::wants_probe() const {
+  if (probe_ || !last_.evidence || last_.affordable < kPaddingWorthSending) return false;
+  const double growth_borne = last_.affordable * (last_.peers_are_short ? 0.1 : 0.4);
+  if (is_suspected() || last_.players > std::max(players_probed_ + growth_borne, kPlayersWorthProbing))
+    return true;
+  if (proven_ahead().value_or(1) <= 0) return true;
+  if (reviews_since_probe_ < reviews_between_probes_) return false;
+  return findings_ > 0 ? last_.use + last_.affordable > found_
+                       : is_unexplained_ || usual_.loss > kLossToExplain;
+}
+
+double Allowance::found_with_players() const {
+  return had_players_ ? found() : 0;
+}
+
+std::optional<double> Allowance::proven_ahead() const {
+  if (found() > 0 || last_.players < kPlayersWorthProbing) return std::nullopt;
+  if (is_suspected()) return 0;
+  return last_.peers_are_short || is_unexplained_ ? std::optional(players_proven_ - last_.players)
+                                                  : std::nullopt;
+}
+
+void Allowance::probe() {
+  if (probe_ || !last_.evidence || is_troubled(*last_.evidence, usual_)) return;
+  // It goes little past a finding, since players share the drops.
+  const double top =
+      findings_ > 0 ? std::min(last_.affordable, kRetriedUpTo * found_ - last_.use) : last_.affordable;
+  if (last_.affordable >= kPaddingWorthSending)
+    probe_ = {.from = last_.use, .top = std::max(top, kPaddingWorthSending)};
+}
+
+double Allowance::padding() const {
+  if (!probe_ || probe_->carried > 0) return 0;
+  return probe_->top * std::min(probe_->reviews + 1, kReviewsRising) / kReviewsRising;
+}
+
+void Allowance::follow_probe(const Evidence& evidence) {
+  Probe& probe = *probe_;
+  probe.troubled = is_troubled(evidence, usual_) ? probe.troubled + 1 : 0;
+  ++probe.reviews;
+  if (probe.carried > 0) {
+    if (probe.troubled == 0) return conclude_probe(probe.carried);
+    // The trouble was not the padding's, so nothing has been learned.
+    if (probe.reviews < kReviewsToDrain) return;
+    probe_.reset();
+    reviews_since_probe_ = 0;
+    return;
+  }
+  // A loss too small to stand out in one review may still do so in the mean of those near the top.
+  probe.loss += (evidence.loss - probe.loss) / kReviewsAtTop;
+  if (probe.troubled >= 2 || probe.loss > 2 * usual_.loss + kSignOfALimit.loss) {
+    // The evidence is of the four reviews before the last two, which is a tenth of a second.
+    const double offered = std::reduce(offered_.begin() + 2, offered_.end()) / 4;
+    const double queued = std::max(to_seconds(queueing_.front() - queueing_.back()), 0.0) / 0.1;
+    // An allowance that drops lets a burst through first, so the loss shows only about half of the excess.
+    const double kept = std::pow(1 - std::max(evidence.loss - usual_.loss, 0.0), 2);
+    probe.carried = std::max(offered * kept / (1 + queued), probe.from);
+    probe.reviews = 0;
+  } else if (probe.troubled == 0 && probe.reviews >= kReviewsRising + kReviewsAtTop) {
+    conclude_probe(0);
+  }
+}
+
+/// `carried` is 0 if it met no limit.
+void Allowance::conclude_probe(double carried) {
+  const Probe probe = *std::exchange(probe_, std::nullopt);
+  reviews_since_probe_ = 0;
+  reviews_between_probes_ = std::min(3 * reviews_between_probes_, kReviewsBetweenMax);
+  players_probed_ = last_.players;
+  if (carried == 0) {
+    if (probe.loss < kSignOfALimit.loss || !last_.was_full) {
+      players_proven_ = last_.players + probe.top / 2;
+      is_unexplained_ = false;
+    }
+    if (findings_ > 1 && probe.loss > kLossToExplain + usual_.loss) return;
+    const double tried = last_.use + probe.top;
+    if (is_suspected() || tried > kSameAllowance * found_) findings_ = 0;
+    found_ = std::max(found_, tried * (1 - kSignOfALimit.loss));
+    return;
+  }
+  found_ = findings_ > 0 ? std::min(std::midpoint(found_, carried), kSameAllowance * carried) : carried;
+  had_players_ = last_.players > kPlayersWorthProbing;
+  if (++findings_ == 1) reviews_between_probes_ = kReviewsBetweenMin;
+}
+
+}  // namespace tw

@@ -1,0 +1,77 @@
+// Finds how many datagrams a second one shard may exchange, where a network counts those and not their bytes.
+//
+// A probe adds empty datagrams to the trunks, at a rate whose bytes the link is known to carry. If all paths
+// then show a queue or a loss, which ends with the padding, what got through is the shard's part of the
+// allowance. A relay's shards probe together.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "trunk/flow.h"
+
+namespace tw {
+
+/// All rates are in datagrams a second, in and out together.
+class Allowance {
+ public:
+  struct Reading {
+    double offered = 0;            ///< Since the last review, with all padding.
+    double use = 0;                ///< Smoothed, and without padding.
+    double players = 0;            ///< The part of that which grows with the matches.
+    double affordable = 0;         ///< The most padding that it could add.
+    bool was_full = false;         ///< The link has lately been short of bytes or datagrams.
+    bool has_limit = false;        ///< And is still thought to be.
+    bool peers_are_short = false;  ///< Of datagrams. Their machines are probably like this one.
+    std::optional<Evidence> evidence;
+  };
+  /// Once each review of the link.
+  void review(const Reading& reading, Duration elapsed);
+
+  /// Its players have used up much of what the last probe proved, or there is trouble to explain, or a
+  /// finding to try again.
+  [[nodiscard]] bool wants_probe() const;
+  void probe();
+  [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
+  [[nodiscard]] double padding() const;
+
+  /// 0 until two probes in a row have met it.
+  [[nodiscard]] double found() const { return findings_ > 1 ? found_ : 0; }
+  /// The same, but 0 if trunks alone met it, which does not show that players count towards it.
+  [[nodiscard]] double found_with_players() const;
+  /// While none is found but one seems near: how far the players may grow before the next probe.
+  [[nodiscard]] std::optional<double> proven_ahead() const;
+  [[nodiscard]] bool was_met() const { return findings_ > 0 || (probe_ && probe_->carried > 0); }
+
+ private:
+  struct Probe {
+    double from = 0;  ///< The use, which was borne.
+    double top = 0;   ///< Of the padding.
+    double loss = 0;  ///< Smoothed.
+    int reviews = 0;
+    int troubled = 0;    ///< Reviews in a row.
+    double carried = 0;  ///< Set once it has met a limit, and stopped padding.
+  };
+
+  /// One probe has met a limit, which a stall of the host would explain too.
+  [[nodiscard]] bool is_suspected() const { return findings_ == 1; }
+  void follow_probe(const Evidence& evidence);
+  void conclude_probe(double carried);
+
+  Reading last_;
+  Evidence usual_;                   ///< Between probes.
+  std::array<double, 6> offered_{};  ///< The newest first.
+  std::array<Duration, 5> queueing_{};
+  double found_ = 0;
+  int findings_ = 0;
+  double players_probed_ = 0;
+  double players_proven_ = 0;
+  bool had_players_ = false;
+  bool is_unexplained_ =
+      false;  ///< The link has been full, and no probe has shown that it was not of datagrams.
+  int reviews_since_probe_ = 0;
+  int reviews_between_probes_ = 0;
+  std::optional<Probe> probe_;
+};
+
+}  // namespace tw
