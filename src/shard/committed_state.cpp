@@ -178,6 +178,7 @@ bool CommittedState::keep_warm(Instant now) {
       return false;
     const Duration age = Duration{1s} * (log().committed() - index_) / charter_.game->table().tick_rate;
     fetch_ = std::make_unique<CheckpointFetch>(now - age);
+    step_time_ = std::max(step_time_, kJobTime);  // It will be out of date, so one record measures it again.
     if (checked_after_ < replica_.ledger.sealed()) testify();
   }
   const SeatId authority = group_.last_authority().id;
