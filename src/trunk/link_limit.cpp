@@ -123,7 +123,8 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   // A standby may have a single busy trunk. No probe can then show that its link has widened again.
   const bool cannot_probe = probe_ && !reading.evidence;
   if (probe_ && !seen) probe_.reset();
-  if (probe_) return follow_probe(loss, now);
+  // Padding leaves in bursts, and a datagram that was overtaken counts as lost until the next review.
+  if (probe_) return follow_probe(lossy_reviews_ > 1 ? loss : 0, now);
   const bool flooded = std::min(at(0).queueing, at(1).queueing) > kQueueFull && queueing() > kQueueFlooded;
   if (standing_queue() > kQueueFull || flooded || lossy_reviews_ >= kLossyReviewsToStand)
     return back_off(reading, loss, now);
