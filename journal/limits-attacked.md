@@ -68,3 +68,7 @@ highest head that a predecessor can have shown, if that is more. That tick has n
 
 The journal set this aside because it names a tick that was never stepped. That is a price, and no proof. The price is that `final_tick` would stop meaning the game's last tick, in results, recordings and `tidewater replay`, where 0.5.0's users rely on it.
 Today's client gets the state and its tick, and `tidewater/client.h` says that the flag may be missing. So the change would gain it nothing but the flag, and is not made.
+
+**A sound game lost the flag too,** in three of five runs of the audit, and I first took that for F118. The record showed a match that had finished, across a takeover. A successor that inherits the sealed final tick used to
+conclude in its first record. Since [games run in child processes](game-processes.md) the outcome can come later, and a frame confirmed that tick meanwhile. Its gate now stays shut until the result has committed.
+`SoundFinalState.*` lacked the flag at 26 of its 30 moments of death before, and at none since.

@@ -27,7 +27,9 @@ class Gate {
   };
 
   Gate(Tick least_head, const Ledger& inherited)
-      : least_head_(least_head), to_confirm_(inherited.sealed(), inherited.next_event()) {}
+      : least_head_(least_head),
+        inherited_the_end_(inherited.awaits_result()),
+        to_confirm_(inherited.sealed(), inherited.next_event()) {}
 
   void written(LogIndex index, std::uint32_t seated, const Ledger& ledger) {
     // Players learn that a tick is the last as it is confirmed, so it waits for the result.
@@ -49,6 +51,7 @@ class Gate {
 
   /// The newest head up to `head` that may be published, or tick 0 if none may.
   [[nodiscard]] Tick publishable(Tick head) const {
+    if (inherited_the_end_ && !committed_.concluded) return Tick{};
     head = std::min(head, committed_.horizon);
     return head < least_head_ ? Tick{} : head;
   }
@@ -62,6 +65,8 @@ class Gate {
 
  private:
   Tick least_head_;
+  /// It has no earlier tick to confirm than the final one, so every frame waits for the result.
+  bool inherited_the_end_;
   std::pair<Tick, EventNumber> to_confirm_;
   Mark committed_;
   std::vector<Mark> pending_;

@@ -166,6 +166,23 @@ TEST_F(LoneFinalState, IsFlaggedThoughItWasConfirmedBeforeTheFault) {
   KNOWN_BUG("F118") EXPECT_TRUE(guest().saw_final);
 }
 
+/// The final tick is sealed before the result, which waits for the standbys to compare it.
+TEST(SoundFinalState, IsFlaggedWheneverItsAuthorityDiesBetweenTheLastTickAndTheResult) {
+  for (Duration after{}; after < 120ms; after += 4ms) {
+    Stage stage;
+    const MatchId match = stage.open(stage.lobby(1));
+    stage.run_for(1s);
+    const Node authority = stage.seat(match, 0);
+    for (const std::size_t rank : {1, 2}) fault::kill_games(stage, stage.seat(match, rank), 300ms);
+    stage.machines[authority]->ask(request::End{match}, [](const Reply& /*reply*/) {});
+    stage.run_for(after);
+    fault::crash(stage, authority, kForGood);
+    ASSERT_TRUE(stage.saves(stage.seat(match, 1), match));
+    ASSERT_TRUE(stage.run_until([&] { return stage.guests[0].closed.has_value(); }, 5s));
+    EXPECT_TRUE(stage.guests[0].saw_final) << to_ms(after);
+  }
+}
+
 /// With a late player, the record that concludes the match also seals several ticks.
 TEST(SpectatorsFinalState, IsThatOfTheLastTickOfABrokenGame) {
   for (std::uint32_t fails_at = 240; fails_at < 244; ++fails_at) {
