@@ -124,6 +124,24 @@ TEST(Loss, OfTwoCandidatesThatSplitTheVotesTheLaterInOrderYields) {
   EXPECT_EQ(table[2].group.epoch(), Epoch{2});
 }
 
+TEST(Loss, OfTwoCandidatesThatDisagreeOnTheLastAuthorityOnlyOneYields) {
+  Table table(3, 20ms);
+  table.isolate(1);
+  table.run(2s);
+  ASSERT_THAT(table.serving(), ElementsAre(2));
+  table[2].running = false;
+  if (table[1].leader() != nullptr) table[1].resign();
+  table.run(2s);
+  table.cuts.clear();
+  table.run(table.one_way + 1ms);
+  // This makes each stand, and counts for neither, since they lack the end of its log.
+  const seat::Vote vote{{.from = Table::id(2).token, .epoch = Epoch{9}, .end = {Epoch{8}}}};
+  for (const int seat : {1, 3}) table[seat].receive(Table::id(2).relay, vote, table.now);
+  table.run_until_replaced(2);
+  EXPECT_THAT(table.serving(), ElementsAre(3));
+  EXPECT_EQ(table[3].group.epoch(), vote.standing.epoch);
+}
+
 TEST(Loss, ACandidateThatWaitsOutALongPledgeKeepsItsVoters) {
   Table table(3, 5ms);
   // A long silence on one trunk lengthens that pair's support alone.

@@ -39,22 +39,5 @@ TEST(LostCandidate, DoesNotStrandThePlayersBehindAnEntryRelay) {
   EXPECT_GT(staged, 0);
 }
 
-TEST(ADeposedAuthority, WithALongStaleLogAgreesWithTheLastStandbyOnWhoLeads) {
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
-    Layout layout = region();
-    layout.sites.resize(3);
-    Story story(layout, seed);
-    Fixture& match = story.play(wired(1));
-    const Node deposed = match.authority();
-    fault::isolate(story, deposed, 1500ms + 50ms * seed, fault::From::kRelays);
-    ASSERT_TRUE(story.run_until([&] { return match.authority() != deposed; }, 1s));
-    story.run_for(50ms);
-    fault::crash(story, match.authority(), kForGood);
-    story.run_for(3s);
-    story.expect_smooth_play(*match.players[0]);
-    EXPECT_LT(match.roll().newest().epoch.value, 8) << "seed " << seed;
-  }
-}
-
 }  // namespace
 }  // namespace tw::sim
