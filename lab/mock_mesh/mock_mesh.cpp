@@ -6,6 +6,7 @@
 #include "control/joining/applicant.h"
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
+#include "net/clock.h"
 
 namespace tw::lab {
 
@@ -205,10 +206,10 @@ void MockMesh::visit(Host& host, Instant when, std::function<void(ControlPlane&)
     Machine& its = host.machine;
     if (host.run != run || !its.plane) return;
     if (now() < its.paused_until) return visit(host, its.paused_until, call);
-    const auto began = std::chrono::steady_clock::now();
+    const Duration began = net::thread_cpu_time();
     call(*its.plane);
     const Instant next = its.plane->run(now());
-    its.cpu += std::chrono::steady_clock::now() - began;
+    its.cpu += net::thread_cpu_time() - began;
     if (std::exchange(host.wake_at, next) != next) visit(host, next, [](ControlPlane&) {});
   });
 }
