@@ -66,6 +66,9 @@ class Context {
   Trunks trunks;
   Instant now;
   bool draining = false;
+  /// It has been told of the joined relays that came before it. Until then it offers no game, since two seats
+  /// that know nothing of each other could not elect an authority.
+  bool acquainted = !is_joined(self);
   reply::Status::Counters counters;
   std::deque<Message> to_self;
 

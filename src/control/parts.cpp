@@ -49,7 +49,7 @@ void Parts::beat() {
   const bool relays_changed = watch.view_is_outdated();
   if (relays_changed || context.now >= published_at_ + kViewPeriod) publish();
   if (relays_changed) leads_.remind_stand_ins();
-  if (!ready && watch.has_tried_everyone() && builds.has_those_of_the_mesh()) {
+  if (!ready && context.acquainted && watch.has_tried_everyone() && builds.has_those_of_the_mesh()) {
     const std::vector<RelayCondition>& relays = watch.view()->relays;
     ready = relays.size() == 1 || std::ranges::count(relays, true, &RelayCondition::up) > 1;
   }

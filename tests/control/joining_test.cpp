@@ -48,6 +48,29 @@ TEST(JoinedRelays, FindEachOtherThoughDatagramsAreLostAndStoreNothing) {
   }
 }
 
+TEST(JoinedRelays, AreOfferedNoSeatWhileTwoOfThemKnowNothingOfEachOther) {
+  World world(elastic(3));
+  world.loss = 0.3;
+  world.rewrite_mesh(elastic(6));
+  const auto hosts_for_a_listed_one = [&](const Relay& joined) {
+    const std::shared_ptr<const MeshView> view = world.machine(world.relay_at("london")).plane->view();
+    const Relay* const relay = view->mesh->find(joined.id);
+    return relay != nullptr && view->of(*relay).can_host(world.machine(joined.id).games.front()->version());
+  };
+  std::vector<Relay> hosts;
+  for (int step = 0; step < 20; ++step) {
+    hosts.clear();
+    std::ranges::copy_if(world.mesh().joined(), std::back_inserter(hosts), hosts_for_a_listed_one);
+    // News takes a quarter of a second to show in a view.
+    world.run_for(275ms);
+    for (const Relay& one : hosts) {
+      for (const Relay& other : hosts)
+        ASSERT_TRUE(knows(world, one.id, other.id) || knows(world, other.id, one.id)) << "at step " << step;
+    }
+  }
+  EXPECT_GT(hosts.size(), 20);
+}
+
 TEST(JoinedRelays, ThatVanishHoldUpNoRepairAndAreForgottenForGood) {
   World world(elastic(2));
   for (const std::string_view city : {"london", "paris"}) world.kill(world.relay_at(city, 1));

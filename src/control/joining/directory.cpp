@@ -22,7 +22,7 @@ constexpr const char* kSecretIsOld =
 
 }  // namespace
 
-Directory::Directory(Context& context, const Watch& watch)
+Directory::Directory(Context& context, Watch& watch)
     : context_(context),
       watch_(watch),
       had_members_at_(context.custody.has_had_joined() ? context.now : kLongAgo),
@@ -90,14 +90,17 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
   }
   if (poll.pages == offered_) return;
   std::array<std::vector<joining::Member>, joining::kPages> pages;
+  std::uint32_t whole = 0;
   for (const Relay& relay : view.mesh->joined()) {
+    if (!view.of(relay).up) continue;
+    whole += Page::digest_of(relay.id);
     const std::uint8_t number = Page::number_for(relay.id);
-    if (poll.pages[number] != offered_[number] && view.of(relay).up)
+    if (poll.pages[number] != offered_[number])
       pages[number].push_back({relay, view.mesh->sites[relay.site].name});
   }
   for (std::uint8_t number = 0; number < joining::kPages; ++number) {
     if (poll.pages[number] != offered_[number])
-      answer(asked, asker->trunk_address, Page{number, std::move(pages[number])});
+      answer(asked, asker->trunk_address, Page{number, std::move(pages[number]), whole});
   }
 }
 
@@ -134,6 +137,23 @@ void Directory::on(const Page& page) {
     told_[page.number].push_back(member.relay.id);
     members_.hear_of(member, context_.now);
   }
+  if (context_.acquainted || !is_told(context_.self)) return;
+  std::uint32_t whole = 0;
+  for (const std::uint32_t digest : told_digests()) whole += digest;
+  context_.acquainted = whole == page.whole;
+  if (context_.acquainted) watch_.tell_all();
+}
+
+joining::PageDigests Directory::told_digests() const {
+  joining::PageDigests digests{};
+  for (std::size_t number = 0; number < joining::kPages; ++number) {
+    for (const RelayId id : told_[number]) digests[number] += Page::digest_of(id);
+  }
+  return digests;
+}
+
+bool Directory::is_told(RelayId id) const {
+  return std::ranges::count(told_[Page::number_for(id)], id) != 0;
 }
 
 bool Directory::takes_members_from(const Envelope& envelope) const {
@@ -196,10 +216,7 @@ const Relay* Directory::choose_source() {
 }
 
 void Directory::poll(const Relay* source) {
-  joining::Poll asking{context_.self};
-  for (std::size_t number = 0; number < joining::kPages; ++number) {
-    for (const RelayId id : told_[number]) asking.pages[number] += Page::digest_of(id);
-  }
+  joining::Poll asking{.from = context_.self, .pages = told_digests()};
   if (is_joined(context_.self)) {
     asking.from = context_.as_member();
     asking.terms = terms_digest();
@@ -227,8 +244,7 @@ void Directory::review_members(const Relay* source) {
   if (source == nullptr) told_ = {};
   for (const Relay& relay : view.mesh->joined()) {
     if (view.of(relay).up) offered_[Page::number_for(relay.id)] += Page::digest_of(relay.id);
-    const auto is_told = [&] { return std::ranges::count(told_[Page::number_for(relay.id)], relay.id) != 0; };
-    if (keeps_all || view.of(relay).up || is_told()) members_.renew(relay.id, now);
+    if (keeps_all || view.of(relay).up || is_told(relay.id)) members_.renew(relay.id, now);
     had_members_at_ = now;
   }
   members_.expire(now);

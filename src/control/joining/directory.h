@@ -14,7 +14,7 @@ namespace tw::control {
 
 class Directory {
  public:
-  Directory(Context& context, const Watch& watch);
+  Directory(Context& context, Watch& watch);
 
   void receive(ByteView datagram, const Address& from);
   void beat();
@@ -44,13 +44,15 @@ class Directory {
   void answer(const joining::Envelope& asked, const Address& to, joining::Message message);
   /// Whether it answers a poll of ours, and no later one has been answered.
   bool takes_answer_to(Question question);
+  [[nodiscard]] joining::PageDigests told_digests() const;
+  [[nodiscard]] bool is_told(RelayId id) const;
   [[nodiscard]] const Relay* choose_source();
   void poll(const Relay* source);
   void review_members(const Relay* source);
   [[nodiscard]] std::uint64_t terms_digest();
 
   Context& context_;
-  const Watch& watch_;
+  Watch& watch_;
   joining::EnvelopeReader reader_;
   joining::Members members_;
   joining::Rotation rotation_{*context_.mesh, context_.now};

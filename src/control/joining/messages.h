@@ -82,13 +82,14 @@ struct Terms {
 struct Page {
   std::uint8_t number = 0;
   std::vector<Member> members{};
+  std::uint32_t whole = 0;  ///< The sum of the digests of all pages.
 
   static std::uint8_t number_for(RelayId id) { return static_cast<std::uint64_t>(id) % kPages; }
   /// A page's digest is the sum of these.
   static std::uint32_t digest_of(RelayId id);
 
   void fields(auto& io) {
-    io(number, members);
+    io(number, members, whole);
     io.require(number < kPages);
   }
 };

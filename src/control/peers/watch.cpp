@@ -144,7 +144,7 @@ Beacon Watch::beacon() {
                 .drain_turn = own_.drain_turn,
                 .threads = context_.me().threads,
                 .load = own_.load,
-                .games = *own_.games,
+                .games = context_.acquainted ? *own_.games : std::vector<GameVersion>{},
                 .costs = own_costs_,
                 .calendar = context_.calendar.own(context_.now),
                 .disk = context_.disks.of(context_.self),
