@@ -60,6 +60,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | File | Decision |
 |---|---|
 | [placement.md](placement.md) | Placing matches on stale loads |
+| [cells.md](cells.md) | Bounding a thread's partners, and what that costs |
 | [admission.md](admission.md) | Admitting only what survives a failure |
 | [watching.md](watching.md) | A cheaper watch, and two processes with one name |
 | [names-and-secrets.md](names-and-secrets.md) | DNS names, and secrets in files of their own |

@@ -125,6 +125,10 @@ changes, at most 81%, and in 1 and 5 of 40 with those two marks, at most 78%.
 
 `overload.toml` has 57.6% on time, and 99.97% for its calm matches. It pins more replay on one thread than a core can do, so it cannot hold.
 
+## Beside 0.2.1
+
+24 machines of 2 cores played 288 matches for ten minutes, beside as many on release 0.2.1. Neither had a takeover. The worst relay had 99.4% of its frames on time, against 97.1%.
+
 ## A thousand relays
 
 At 2975cc7, 1,000 relays ran on 500 one-core machines, which were nearly saturated. A site of 21 was killed and 30 disks were emptied. Only 961 parts reported. One of their 3,611 saved

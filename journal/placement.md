@@ -129,6 +129,8 @@ It was taken out.
 
 ## Herds, and peers that multiply
 
+[Cells](cells.md) have since replaced these penalties, and the reckoning with a crowd above.
+
 On real fleets a relay that a pause had emptied drew four times the mean of standbys, and threads slowly gained peers until a region's links filled
 ([launch.md](launch.md)). The mock mesh had shown neither, because its hosts were steady and its matches never ended. `tests/control/herd_test.cpp` gives 48 relays at eight
 close sites hosts that take up to two fifths of their speed, and matches that are replaced. A relay's peers then went from 6 to 33 in 15 s, with no fault.
