@@ -101,6 +101,12 @@ async function allConfirm(clients, states) {
     );
 }
 
+/** @param {{gateway(): Promise<{url: string} | null>}} client */
+async function wayIn(client) {
+  const url = (await client.gateway())?.url;
+  return SITES.find((site) => url?.endsWith(`:${portOf(site) + 5}`));
+}
+
 /** @param {Seen["confirmed"]} states */
 const longestGap = (states) =>
   Math.max(...states.slice(1).map((state, index) => state.ms - states[index].ms));
@@ -135,11 +141,6 @@ test("every kind of client confirms the same states through the deaths of the au
     });
     mesh.kill((await choose()) ?? assert.fail("no relay to kill"));
     await allConfirm(clients, 60);
-  };
-  /** @param {{gateway(): Promise<{url: string} | null>}} tab */
-  const wayIn = async (tab) => {
-    const url = (await tab.gateway())?.url;
-    return SITES.find((site) => url?.endsWith(`:${portOf(site) + 5}`));
   };
   await killWhenWhole(async () => (await mesh.api(path)).seats[0].site);
   for (let spared = [quic, tcp, players.blocked]; spared.length > 0; ) {
@@ -226,11 +227,7 @@ test("a hidden tab stays in its match, and a frozen one comes back", async () =>
   await hidden.open("player", tickets[0]);
   await frozen.open("player", tickets[1]);
   await allConfirm([hidden, frozen], 10);
-  await hidden.script.evaluate((own) => {
-    own.tab.hidden = true;
-    // A tab that has been hidden for minutes gets a timer only once a minute.
-    for (let timer = window.setTimeout(() => {}); timer > 0; --timer) clearInterval(timer);
-  });
+  await hidden.script.evaluate((own) => own.hide(0));
   await sleep(500);
   const tools = await frozen.page.context().newCDPSession(frozen.page);
   await tools.send("Debugger.enable");
@@ -244,6 +241,21 @@ test("a hidden tab stays in its match, and a frozen one comes back", async () =>
     await until("inputs are applied again", async () =>
       (await tab.record()).verdicts.slice(submitted).some((verdict) => verdict.fate === "applied"),
     );
+  }
+});
+
+test("a hidden tab outlasts its gateway (F291)", async () => {
+  const { path, tickets } = await createMatch(2);
+  const [hidden, witness] = [await openTab(), startNative(tickets[1])];
+  await hidden.open("player", tickets[0], { transports: ["websocket"] });
+  await allConfirm([hidden, witness], 30);
+  await hidden.script.evaluate((own) => own.hide(5));
+  await allConfirm([witness], 30);
+  mesh.kill((await wayIn(hidden)) ?? assert.fail("it has no gateway"));
+  // A player times out after 300 ticks.
+  for (let ticks = 0; ticks < 450; ticks += 15) {
+    await allConfirm([witness], 15);
+    assert((await mesh.api(path)).players[0].present);
   }
 });
 

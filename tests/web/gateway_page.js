@@ -47,6 +47,18 @@ export const game = {
 export let client;
 export const tab = { hidden: false };
 
+/** After minutes of this, Chromium lets a repeating timer fire only a few times, once a second. @param {number} firings */
+export function hide(firings) {
+  tab.hidden = true;
+  for (let timer = window.setTimeout(() => {}); timer > 0; --timer) clearInterval(timer);
+  const repeat = window.setInterval;
+  const throttled = (/** @type {() => void} */ call) => {
+    let left = firings;
+    return repeat(() => left-- > 0 && call(), 1000);
+  };
+  Object.assign(window, { setInterval: throttled });
+}
+
 /** @type {(role: "player" | "spectator", ticket: string, options?: Options) => Promise<void>} */
 export async function open(role, ticket, options) {
   client = await (role === "player" ? Client : Spectator).open(ticket, options);

@@ -21,12 +21,12 @@ function usable(wanted: readonly Transport[]): Transport[] {
 
 export class Driver<Name extends keyof Sessions> {
   #session: Sessions[Name] | null;
-  readonly #timer = setInterval(() => this.#attend(), UNATTENDED_MS);
+  #timer: ReturnType<typeof setInterval> | undefined;
   #updatedAt = Number.NEGATIVE_INFINITY;
   #attend = () => {};
 
   private constructor(core: Core, name: Name, ticket: string, carriers: Transport[]) {
-    const dial = (url: string, transport: Transport) => new Channel(url, transport, () => this.#attend());
+    const dial = (url: string, transport: Transport) => new Channel(url, transport, () => this.#wake());
     this.#session = new core[name](ticket, { carriers, dial });
   }
 
@@ -56,21 +56,32 @@ export class Driver<Name extends keyof Sessions> {
     return new Promise((resolve) => {
       this.#attend = () => {
         if (!step(this.session)) return;
-        this.#attend = () => performance.now() - this.#updatedAt >= UNATTENDED_MS && this.update();
+        this.#attend = () => performance.now() - this.#updatedAt >= UNATTENDED_MS && this.#turn();
         resolve();
       };
-      this.#attend();
+      this.#wake();
     });
   }
 
   update() {
     this.#updatedAt = performance.now();
+    this.#turn();
+  }
+
+  #turn() {
     if (!this.session.update()) clearInterval(this.#timer);
+  }
+
+  /** The timer starts afresh, since one that has repeated a few times in a hidden tab fires only once a minute. */
+  #wake() {
+    if (!this.#session) return;
+    clearInterval(this.#timer);
+    this.#timer = setInterval(() => this.#attend(), UNATTENDED_MS);
+    this.#attend();
   }
 
   close() {
     clearInterval(this.#timer);
-    this.#attend = () => {};
     this.#session?.delete();
     this.#session = null;
   }
