@@ -22,12 +22,26 @@ Certificate::Credentials* allocate() {
   return credentials;
 }
 
-std::optional<CertificateFacts> facts_of(const gnutls_datum_t& encoded, gnutls_x509_crt_fmt_t format) {
+using Parsed = std::unique_ptr<gnutls_x509_crt_int, void (*)(gnutls_x509_crt_t)>;
+
+/// Null if it is no certificate.
+Parsed parse(const gnutls_datum_t& encoded, gnutls_x509_crt_fmt_t format) {
   gnutls_x509_crt_t certificate = nullptr;
   if (gnutls_x509_crt_init(&certificate) < 0) throw std::bad_alloc();
-  const std::unique_ptr<gnutls_x509_crt_int, void (*)(gnutls_x509_crt_t)> owner(certificate,
-                                                                                gnutls_x509_crt_deinit);
-  if (gnutls_x509_crt_import(certificate, &encoded, format) < 0) return std::nullopt;
+  Parsed owner(certificate, gnutls_x509_crt_deinit);
+  if (gnutls_x509_crt_import(certificate, &encoded, format) < 0) owner.reset();
+  return owner;
+}
+
+Parsed first_of(Certificate::Credentials* credentials) {
+  gnutls_datum_t first{};
+  gnutls_certificate_get_crt_raw(credentials, 0, 0, &first);
+  return parse(first, GNUTLS_X509_FMT_DER);
+}
+
+std::optional<CertificateFacts> facts_of(const Parsed& parsed) {
+  gnutls_x509_crt_int* const certificate = parsed.get();
+  if (certificate == nullptr) return std::nullopt;
 
   CertificateFacts facts{.begins_s = gnutls_x509_crt_get_activation_time(certificate),
                          .expires_s = gnutls_x509_crt_get_expiration_time(certificate)};
@@ -74,7 +88,7 @@ std::optional<CertificateFacts> read_certificate(const std::filesystem::path& pa
   gnutls_datum_t text{};
   if (gnutls_load_file(path.c_str(), &text) < 0) return std::nullopt;
   const std::unique_ptr<void, void (*)(void*)> owner(text.data, gnutls_free);
-  return facts_of(text, GNUTLS_X509_FMT_PEM);
+  return facts_of(parse(text, GNUTLS_X509_FMT_PEM));
 }
 
 Certificate::Certificate(const TlsFiles& files)
@@ -92,9 +106,18 @@ Certificate::Certificate(const TlsFiles& files)
                                          files.certificate.string(), files.key.string(),
                                          gnutls_strerror(result)));
   }
-  gnutls_datum_t first{};
-  gnutls_certificate_get_crt_raw(credentials(), 0, 0, &first);
-  facts_ = facts_of(first, GNUTLS_X509_FMT_DER).value_or(CertificateFacts{});
+  facts_ = facts_of(first_of(credentials())).value_or(CertificateFacts{});
+}
+
+std::optional<std::string> Certificate::flaw_for(std::string_view address, std::time_t now) const {
+  if (now > facts_.expires_s) return "it has expired";
+  std::string host(address.substr(0, address.rfind(':')));
+  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  // GnuTLS would make do with the subject, which browsers ignore.
+  if (facts_.names.size() > 1 &&
+      gnutls_x509_crt_check_hostname(first_of(credentials()).get(), host.c_str()) != 0)
+    return std::nullopt;
+  return "its subjectAltName does not list " + host;
 }
 
 }  // namespace tw::api

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <memory>
 
 #include "config/mesh_file.h"
@@ -28,6 +29,8 @@ class Certificate {
 
   [[nodiscard]] Credentials* credentials() const { return credentials_.get(); }
   [[nodiscard]] const CertificateFacts& facts() const { return facts_; }
+  /// Why no browser would take it from "HOST:PORT" at that time, whoever signed it.
+  [[nodiscard]] std::optional<std::string> flaw_for(std::string_view address, std::time_t now) const;
 
  private:
   std::unique_ptr<Credentials, void (*)(Credentials*)> credentials_;

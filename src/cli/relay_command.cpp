@@ -15,6 +15,16 @@ std::shared_ptr<const Mesh> mesh_of(const api::Context& context) {
   return mesh;
 }
 
+/// A flawed one is served all the same: matches and native clients do not depend on it.
+std::shared_ptr<const api::Certificate> certificate_of(const GatewayEntry& gateway) {
+  auto certificate = std::make_shared<const api::Certificate>(gateway.tls.value());
+  if (const std::optional<std::string> flaw = certificate->flaw_for(gateway.address, std::time(nullptr))) {
+    spdlog::error("browsers_will_refuse_gateway certificate={} cause={}",
+                  api::to_text(gateway.tls->certificate.string()), api::to_text(*flaw));
+  }
+  return certificate;
+}
+
 class RunningRelay {
  public:
   RunningRelay(std::filesystem::path path, std::string name, MeshFile file, Watcher& watcher)
@@ -95,7 +105,7 @@ class RunningRelay {
                          .view = [this] { return relay_.view(); }};
     if (const std::optional<GatewayEntry>& gateway = file.find(name_)->gateway) {
       context.gateway = [this] { return gateway_->figures(); };
-      if (gateway->tls) context.gateway_certificate = std::make_shared<const api::Certificate>(*gateway->tls);
+      if (gateway->tls) context.gateway_certificate = certificate_of(*gateway);
     }
     return context;
   }

@@ -10,14 +10,12 @@
 #include "cli/exposure.h"
 #include "cli/findings.h"
 #include "game/module.h"
-#include "tests/base/scratch.h"
+#include "tests/cli/program.h"
 
 namespace tw::cli {
 namespace {
 
-namespace fs = std::filesystem;
 using testing::Contains;
-using testing::HasSubstr;
 using testing::IsEmpty;
 
 MeshFile three_sites() {
@@ -146,6 +144,27 @@ TEST(Oversights, ARelayWhoseCertificateIsRefusedIsAProblemAndNotAnUnknown) {
   const std::string said = testing::internal::GetCapturedStdout();
   EXPECT_THAT(said, HasSubstr("problem: oslo-1 serves a certificate"));
   EXPECT_THAT(said, testing::Not(HasSubstr("lima-1 serves a certificate")));
+}
+
+TEST_F(Program, F290AGatewaysCertificateThatBrowsersWouldRefuseIsNamed) {
+  const TlsFiles files{folder_ / "gateway.pem", folder_ / "gateway.key"};
+  issue(files, "DNS:*.lima.test,IP:::1", 1);
+  const api::Certificate certificate(files);
+  const std::time_t now = std::time(nullptr);
+  EXPECT_EQ(certificate.flaw_for("play.lima.test:443", now), std::nullopt);
+  EXPECT_EQ(certificate.flaw_for("[::1]:443", now), std::nullopt);
+  EXPECT_EQ(certificate.flaw_for("play.lima.test:443", certificate.facts().expires_s + 1), "it has expired");
+
+  // A gateway needs its port for both TCP and UDP, so a claim can only make its host unique.
+  const std::uint16_t claim = ports_.tcp();
+  const Address bind = Address::from_v4(
+      {127, 1, static_cast<std::uint8_t>(claim >> 8), static_cast<std::uint8_t>(claim)}, 7443);
+  file_.relays.front().gateway = {"oslo.test:443", bind, files};
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  start_relays();
+  EXPECT_TRUE(eventually([&] {
+    return contents(folder_ / file_.relays.front().name).find("does not list oslo.test") != std::string::npos;
+  }));
 }
 
 TEST(Oversights, ATlsKeyThatEveryUserCanReadIsNamed) {
