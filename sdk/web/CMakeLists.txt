@@ -40,6 +40,8 @@ target_include_directories(core PRIVATE ${root}/include ${root}/src ${root})
 target_compile_options(core PRIVATE -Wall -Wextra -fnew-alignment=16 -Wno-missing-field-initializers
   -ffile-prefix-map=${root}/=)
 target_link_libraries(core PRIVATE ciphers embind)
-# With no eval, so that a page's Content-Security-Policy need allow only 'wasm-unsafe-eval'.
+# With no eval, so that a page's Content-Security-Policy need allow only 'wasm-unsafe-eval'. As one file, since
+# bundlers move scripts and leave a .wasm behind.
 target_link_options(core PRIVATE -O1 -sASSERTIONS=0 -sEXPORT_ES6 -sMODULARIZE -sENVIRONMENT=web,worker -sFILESYSTEM=0
-  -sALLOW_MEMORY_GROWTH -sINITIAL_HEAP=2MB -sSTACK_SIZE=512KB -sDYNAMIC_EXECUTION=0 -sINCOMING_MODULE_JS_API=[])
+  -sALLOW_MEMORY_GROWTH -sINITIAL_HEAP=2MB -sSTACK_SIZE=512KB -sDYNAMIC_EXECUTION=0 -sINCOMING_MODULE_JS_API=[]
+  -sSINGLE_FILE)

@@ -64,7 +64,9 @@ export function serveSite() {
   ]);
   const server = createServer((request, response) => {
     const path = join(folder, new URL(request.url ?? "", ORIGIN).pathname);
-    if (!existsSync(path)) return response.writeHead(404).end();
+    // Of a package, a bundler keeps only the scripts (F292).
+    if (!existsSync(path) || (path.includes("node_modules") && extname(path) !== ".js"))
+      return response.writeHead(404).end();
     response.setHeader("Content-Security-Policy", "script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'");
     response.setHeader("Content-Type", types.get(extname(path)) ?? "text/plain").end(readFileSync(path));
   }).listen(8000, "127.0.0.1");

@@ -36,7 +36,9 @@ export class Driver<Name extends keyof Sessions> {
     const carriers = usable(options.transports ?? TRANSPORTS);
     loading ??= load().catch((cause) => {
       loading = undefined;
-      throw new Error("cannot load core.wasm, which must be served beside core.js", { cause });
+      throw new Error("cannot run WebAssembly; a Content-Security-Policy must allow 'wasm-unsafe-eval'", {
+        cause,
+      });
     });
     const driver = new Driver(await loading, name, ticket.trim(), carriers);
     await driver.until((session) => session.trouble() !== "" || session.connect());
