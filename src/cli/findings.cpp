@@ -133,7 +133,7 @@ void check_complaints(const Json& status, Findings& findings) {
     findings.insert(fmt::format("{} cannot resolve {}", name_of(status), name));
   if (const auto memory = status.find("memory"); memory != status.end()) {
     const auto mib = [&](const char* key) { return memory->at(key).get<double>() / (1 << 20); };
-    if (mib("booked_bytes") >= kMemoryBookedMax * mib("limit_bytes")) {
+    if (mib("booked_bytes") > kMemoryBookedMax * mib("limit_bytes")) {
       findings.insert(fmt::format("{} is short of memory: its matches have booked {:.0f} of {:.0f} MiB",
                                   name_of(status), mib("booked_bytes"), mib("limit_bytes")));
     }

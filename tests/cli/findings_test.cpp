@@ -60,6 +60,12 @@ TEST_F(FindingsTest, NamesARelayWhoseMatchesLackASeat) {
   EXPECT_THAT(findings(), ElementsAre("oslo-1 lacks a seat for 7 of the matches that it leads"));
 }
 
+TEST_F(FindingsTest, NamesARelayThatIsShortOfMemory) {
+  statuses_[0].at("memory") = {{"booked_bytes", 50 << 20}, {"limit_bytes", 100 << 20}};
+  statuses_[1].at("memory") = {{"booked_bytes", 99 << 20}, {"limit_bytes", 100 << 20}};
+  EXPECT_THAT(findings(), ElementsAre("oslo-1 is short of memory: its matches have booked 99 of 100 MiB"));
+}
+
 TEST_F(FindingsTest, TellsADeadRelayFromACutTrunk) {
   statuses_[0]["peers"][2]["up"] = false;
   EXPECT_THAT(findings(), ElementsAre("rome-1 is not heard by lima-1"));
