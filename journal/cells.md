@@ -71,7 +71,8 @@ Regret at creation was nil in all. With three seats, only threads beside Frankfu
 sites that its matches forbid, but its 104% is real: admission overbooks a large site's three allowed neighbours, with cells or without.
 The map was revised some 20 times in a new mesh's first 10 s, which doubled the control plane's bytes meanwhile.
 
-The plan for 1,000 relays also has at most 12 partners. A rehearsal of that size takes over 25 CPU-minutes and 18 GB.
+With 1,000 relays and 120,000 matches, one run kept to 12 partners and reached 1.49 times the best spread, which leaves no margin. The busiest relay was at 69%, and every group was whole in 0.6 s.
+No match was refused or lost, and none moved outside the cells that were struck. It took 28 CPU-minutes and 18 GB.
 
 On real relays, a mix of eight and seven threads gave 4.7 peers a thread, and 0.96 times the datagrams a match. Among twenty relays, a pause and the loss of a site left
 at most 4 peers, 1.11 times the busiest relay's datagrams, 1.17 times the mean of standbys, and no match thread's datagram for the other region.
