@@ -1,4 +1,4 @@
-# Five limits, attacked
+#Five limits, attacked
 
 The journal said that no design can remove [K13](K13-window-under-overload.md), [K14](K14-deposed-authority-published.md), [F37](F37-close-without-gap.md),
 [F118](F118-no-final-state-after-takeover.md), or the loss of a match while [two of only three relays](three-seats-on-three-relays.md#the-limit-and-why-no-design-removes-it) are out.

@@ -43,7 +43,7 @@ class FallibleHost final : public GameHost {
     }
 
     bool may_hang() const override { return host_.processes_.may_hang || host_.processes_.are_starting; }
-    bool is_ready(bool /*waits*/) override { return !host_.processes_.are_starting; }
+    bool is_ready(Patience /*patience*/) override { return !host_.processes_.are_starting; }
 
     void await() override {
       ++host_.processes_.waits;

@@ -20,6 +20,10 @@ char state_of(pid_t thread) {
   return name_end != std::string::npos ? line[name_end + 2] : '?';
 }
 
+bool cannot_run(char state) {
+  return state == 'T' || state == 't' || state == 'Z';
+}
+
 bool has_runnable_thread(pid_t process) {
   std::error_code gone;
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), gone);
@@ -32,7 +36,7 @@ bool has_runnable_thread(pid_t process) {
 }  // namespace
 
 bool is_stopped(pid_t process) {
-  return std::tolower(state_of(process)) == 't';
+  return cannot_run(state_of(process));
 }
 
 Duration read_clock(clockid_t clock) {
@@ -52,7 +56,7 @@ const CallTimer::Times& CallTimer::look(std::uint32_t count) {
   const char state = state_of(thread_);
   times_.seen += passed;
   times_.charged += state == 'S' && !(has_process_ && has_runnable_thread(thread_)) ? passed : ran;
-  if (std::tolower(state) == 't') times_.stopped += passed;
+  if (cannot_run(state)) times_.stopped += passed;
   return times_;
 }
 

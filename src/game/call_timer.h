@@ -10,7 +10,7 @@
 
 namespace tw {
 
-/// By a signal or a debugger.
+/// By a signal or a debugger, or dead with nobody to say so.
 [[nodiscard]] bool is_stopped(pid_t process);
 
 /// Follows a thread that calls games from outside, by looking at it now and then.
@@ -20,7 +20,7 @@ class CallTimer {
   struct Times {
     Duration seen{};
     Duration charged{};  ///< Running or asleep.
-    Duration stopped{};  ///< By a signal or a debugger.
+    Duration stopped{};  ///< See is_stopped().
   };
 
   /// If it `has_process` to itself, the clock is that process's, and the other threads work for the call.

@@ -40,8 +40,9 @@ struct GameSetup {
 struct Build {
   Bytes image;
   std::string options;
-  /// What a copy of a match costs beside its states, while each needs a process of its own. Otherwise 0.
+  /// What a copy of a match costs beside its states, for a process of its own. A mean over its matches.
   std::atomic<std::size_t> process_bytes = 0;
+  bool starts_slowly = false;  ///< Each of its processes must load the module.
 };
 
 /// Safe to share between threads. Each call returns false, or nothing, if the game crashed, hung or

@@ -33,6 +33,13 @@ class GameHost {
     kConvicted,
   };
 
+  /// How long to wait for a process to start.
+  enum class Patience : std::uint8_t {
+    kNone,
+    kBrief,  ///< As long as the thread's other matches can.
+    kFull,   ///< For a caller that would otherwise lose its seat.
+  };
+
   /// Its views are good only during Receiver::take().
   struct Reply {
     Fate fate = Fate::kDone;
@@ -58,14 +65,13 @@ class GameHost {
     /// Copies the calls. The slot's last job has had its reply.
     virtual void queue(ByteView calls, std::size_t answer_bytes_max, Receiver& receiver) = 0;
     /// As run(), but it returns only when this slot's job has had its reply. The job is lost if its process
-    /// is slower to start than a thread can wait for.
+    /// takes more than Patience::kBrief to start.
     virtual void await() = 0;
     /// Before its first job. Where a process is slow to start, one match's slots then share one, which starts
     /// now and lasts as long as any of them.
     virtual void join(const MatchId& /*match*/) {}
-    /// A job would not have to wait for a process to start. If it would, one is started, and this call
-    /// `waits` for it as long as await() would.
-    [[nodiscard]] virtual bool is_ready(bool /*waits*/) { return true; }
+    /// A job would not have to wait for a process to start. If it would, one is started.
+    [[nodiscard]] virtual bool is_ready(Patience /*patience*/) { return true; }
     /// Its build has failed lately, or its process has yet to start. So the thread's other matches should not
     /// wait for its jobs.
     [[nodiscard]] virtual bool may_hang() const { return false; }

@@ -101,12 +101,12 @@ class ProcessHost::Tenant final : public Slot {
   void await() override { host.await(*this); }
 
   void join(const MatchId& its_match) override {
-    if (family.spawner.greeting().loading_bytes == 0) return;  // A fork is quick.
+    if (!family.spawner.starts_slowly) return;  // A fork is quick.
     match = its_match;
     host.place(*this);
   }
 
-  bool is_ready(bool waits) override { return host.is_ready(*this, waits); }
+  bool is_ready(Patience patience) override { return host.is_ready(*this, patience); }
 
   bool may_hang() const override {
     return is_doubted() || (child != nullptr && !child->process.has_started());
@@ -214,7 +214,7 @@ void ProcessHost::place(Tenant& tenant) {
     });
     if (own != family.children.end()) return (tenant.child = &*own)->tenants.push_back(&tenant);
   }
-  tenant.is_suspect &= alone && family.spawner.greeting().loading_bytes == 0;  // Or the spare will do.
+  tenant.is_suspect &= alone && !family.spawner.starts_slowly;  // Or the spare will do.
   const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
   const bool is_light = family.job_time < kLightJob;
   const int beats = is_light ? kBeatsPerLightChild : 1;
@@ -259,22 +259,30 @@ void ProcessHost::run() {
   tidy();
 }
 
-bool ProcessHost::is_ready(Tenant& tenant, bool waits) {
+bool ProcessHost::is_ready(Tenant& tenant, Patience patience) {
   now_ = read_clock();
   Family& family = tenant.family;
-  const bool may_wait = waits && (!on_wait_ || now_ >= family.waited_in_vain_at + kProbation);
-  const Duration deadline = now_ + (!may_wait ? Duration{} : on_wait_ ? kGameCallTimeMax : kProbation);
+  const bool is_brief = on_wait_ && patience == Patience::kBrief;
+  const bool may_wait =
+      is_brief ? now_ >= family.waited_in_vain_at + kProbation : patience != Patience::kNone;
+  const Duration began = now_;
+  const Duration deadline = began + (!may_wait ? Duration{} : is_brief ? kGameCallTimeMax : kProbation);
   for (int losses = 0;; tidy()) {
     if (tenant.receiver == nullptr) place(tenant);
     Child& child = *tenant.child;
     ChildProcess& process = child.process;
+    // A job would find that out too, but could then only wait for the module to load again.
+    if (tenant.match && process.has_started() && is_stopped(process.id())) {
+      lose(child, false);
+      continue;
+    }
     if (process.has_started() && (!child.jobs.empty() || !process.has_news())) return true;
     process.exchange(std::clamp(deadline - now_, Duration{}, kHoldMax), {}) ? take_answers(child, {})
                                                                             : examine(child);
     now_ = read_clock();
     if (tenant.child != nullptr && process.has_started()) return true;
     if (now_ >= deadline || (tenant.child == nullptr && ++losses == kLossesMax)) break;
-    if (on_wait_) on_wait_();
+    if (on_wait_ && now_ < began + 3 * kGameCallTimeMax) on_wait_();
   }
   if (may_wait) family.waited_in_vain_at = now_;
   tidy();
@@ -285,7 +293,7 @@ void ProcessHost::await(Tenant& tenant) {
   run();
   if (tenant.receiver == nullptr) return;
   const Duration began = now_;
-  if (!is_ready(tenant, true) && tenant.receiver != nullptr) {
+  if (!is_ready(tenant, Patience::kBrief) && tenant.receiver != nullptr) {
     std::ranges::find(tenant.child->jobs, &tenant, &Child::Job::tenant)->tenant = nullptr;
     tenant.reply({Fate::kLost});
   }

@@ -25,8 +25,8 @@ class ProcessHost final : public GameHost {
   };
 
   /// `on_wait` is called every few milliseconds while Slot::await() waits for a slow child, but no longer
-  /// than a call can last. A thread that gives one has others to serve, and so waits no longer than that
-  /// for a child to start.
+  /// than a call can last. A thread that gives one has others to serve, and so its brief patience is
+  /// as short.
   explicit ProcessHost(std::function<void()> on_wait = {});
   ~ProcessHost() override;
 
@@ -45,7 +45,7 @@ class ProcessHost final : public GameHost {
   Child& start_child(Family& family, spawning::Tenancy tenancy, Group group);
   void place(Tenant& tenant);
   void vacate(Tenant& tenant);
-  [[nodiscard]] bool is_ready(Tenant& tenant, bool waits);
+  [[nodiscard]] bool is_ready(Tenant& tenant, Patience patience);
   void await(Tenant& tenant);
   /// Until it has answered everything or has ended, or else until the deadline.
   void attend(Child& child, Duration deadline, Core& core);

@@ -105,6 +105,7 @@ Spawner::Spawner(Bytes module_image, std::string game_options, net::Descriptor m
     throw loading::BadModule(greeting->refusal);
   }
   greeting_ = *greeting;
+  starts_slowly = greeting_.loading_bytes != 0;
   review_tenancy();
 }
 
@@ -200,7 +201,10 @@ void Spawner::count_slot_that_keeps_memory() {
 void Spawner::review_tenancy() {
   const bool alone =
       !greeting_.can_share || is_large_state(greeting_.state_bytes) || 8 * slots_that_keep_memory_ > slots_;
-  process_bytes = alone ? kChildBytes + std::max(greeting_.loading_bytes, kept_bytes_.load()) : 0;
+  const std::uint64_t bytes = kChildBytes + std::max(greeting_.loading_bytes, kept_bytes_.load());
+  runs_matches_alone_ = alone;
+  // By the same reckoning, this is the share of matches that keep memory.
+  process_bytes = alone ? bytes : bytes * 8 * slots_that_keep_memory_ / (slots_ + 1);
 }
 
 }  // namespace tw

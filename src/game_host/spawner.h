@@ -29,7 +29,7 @@ class Spawner : public Build {
   void end_if_stopped();
 
   /// Whether so many of the build's matches have needed a process of their own that each should start in one.
-  [[nodiscard]] bool runs_matches_alone() const { return process_bytes != 0; }
+  [[nodiscard]] bool runs_matches_alone() const { return runs_matches_alone_; }
   void count_slot();
   void count_slot_that_keeps_memory();
   /// Of a child whose game keeps memory. Now and then it reads how much, for the build's process_bytes.
@@ -44,6 +44,7 @@ class Spawner : public Build {
 
   const net::Descriptor module_;
   spawning::Greeting greeting_;
+  std::atomic<bool> runs_matches_alone_ = false;
   std::atomic<std::uint64_t> slots_ = 0;
   std::atomic<std::uint64_t> slots_that_keep_memory_ = 0;
   std::atomic<std::uint64_t> kept_bytes_ = 0;  ///< It rises at once, and falls slowly.

@@ -137,9 +137,9 @@ void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
   slot_->queue(job.calls, job.answer_bytes_max, *this);
 }
 
-bool HostedStates::is_ready(bool waits) {
+bool HostedStates::is_ready(Patience patience) {
   if (!slot_) slot_ = hosted_->open();
-  return slot_->is_ready(waits);
+  return slot_->is_ready(patience);
 }
 
 void HostedStates::queue_steps(Questions questions) {
@@ -150,7 +150,7 @@ void HostedStates::queue_steps(Questions questions) {
 
 void HostedStates::await(Wait wait) {
   if (!is_busy()) return;
-  if (wait == Wait::kAlways) return slot_->await();
+  if (wait <= Wait::kAlways) return slot_->await();
   wait == Wait::kOneBatch || was_left_asking_ ? hosted_->host->run() : hosted_->host->poll(*slot_);
 }
 
@@ -160,7 +160,7 @@ bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answe
   if (is_answered()) return true;
   if (!is_busy() && std::exchange(was_left_asking_, false) && last_job_failed_ && failure_) return false;
   for (int tries = 0; tries < GameHost::kLossesMax && !is_busy(); ++tries) {
-    if (wait == Wait::kAlways && !is_ready(true)) break;
+    if (wait <= Wait::kAlways && !is_ready(wait == Wait::kAlways ? Patience::kBrief : Patience::kFull)) break;
     JobWriter job = begin_job(used);
     write(job);
     queue(job, true);
@@ -176,7 +176,8 @@ bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answe
 bool HostedStates::make_planned(bool in_place) {
   const StateNumber goal = history_.newest();
   const bool stepped = ask(
-      made_, [&](JobWriter& job) { write_steps(job, in_place, nullptr); }, [&] { return made_ == goal; });
+      made_, [&](JobWriter& job) { write_steps(job, in_place, nullptr); }, [&] { return made_ == goal; },
+      in_place ? Wait::kEvenForAStart : Wait::kAlways);
   history_.drop_after(made_);
   return stepped;
 }
@@ -296,11 +297,13 @@ HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone)
                          [&](Facts& /*facts*/) { outcome_ = text_of(outcome.text); });
           },
           [&](const answer::Saved& saved) {
-            // Alone, only a game that leaves writes unmarked can differ, and other seats will tell that.
+            // Alone, only a game that leaves writes unmarked can differ. Hashing every state whole mends
+            // that, but not for a large one.
+            const bool fits = saved.state.size() == state_bytes();
             const bool is_kept = history_.oldest() <= saved.number && saved.number <= made_;
-            const bool fits = saved.state.size() == state_bytes() &&
-                              (alone || !is_kept ||
-                               StateHash::of_whole(game(), saved.state) == history_.facts(saved.number).hash);
+            if (fits && is_kept && !(alone && is_large_state(state_bytes())) &&
+                StateHash::of_whole(game(), saved.state) != history_.facts(saved.number).hash)
+              return Verdict::kDiffers;
             return about(saved.number, fits, [&](Facts& /*facts*/) {
               history_.save(saved.number, saved.state);
               since_saved_ = {};

@@ -30,7 +30,8 @@ class HostedStates final : GameHost::Receiver {
   };
 
   /// How long a question waits for its job. If it gives up, a later asking may find the answer.
-  enum class Wait : std::uint8_t { kAlways, kUnlessItMayHang, kOneBatch };
+  enum class Wait : std::uint8_t { kEvenForAStart, kAlways, kUnlessItMayHang, kOneBatch };
+  using Patience = GameHost::Patience;
 
   // NOLINTNEXTLINE(google-explicit-constructor)
   HostedStates(Bytes state) : history_(std::move(state)) {}
@@ -61,6 +62,7 @@ class HostedStates final : GameHost::Receiver {
   void plan(const tw_tick& tick) { history_.add(tick); }
   [[nodiscard]] bool step();
   /// Of the states before the newest, only the hashes and events are left. Forget them before the next job.
+  /// Its caller cannot try again, so it waits even for a process to start. Ask is_ready() first.
   [[nodiscard]] bool step_in_place();
   /// For the host's next batch. Steps that it loses, or finds no time for, are dropped.
   void queue_steps(Questions questions);
@@ -68,7 +70,7 @@ class HostedStates final : GameHost::Receiver {
   [[nodiscard]] bool is_busy() const { return job_.has_value(); }
   void await(Wait wait = Wait::kAlways);
   /// See GameHost::Slot for these two.
-  [[nodiscard]] bool is_ready(bool waits = false);
+  [[nodiscard]] bool is_ready(Patience patience = Patience::kNone);
   [[nodiscard]] bool may_hang() const { return slot_ && slot_->may_hang(); }
 
   [[nodiscard]] std::uint32_t hash(std::size_t at) const { return history_.facts(number(at)).hash; }

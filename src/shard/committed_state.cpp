@@ -40,7 +40,8 @@ void CommittedState::found(Bytes state) {
 
 void CommittedState::note_seeded() {
   seeded_ = true;
-  if (charter_.game->process_bytes() > 0) own_process_ = hosted_game().open();
+  const Build* const build = charter_.game->build();
+  if (build != nullptr && build->starts_slowly) own_process_ = hosted_game().open();
 }
 
 void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
@@ -139,17 +140,18 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
   return replay_some(records_max, now);
 }
 
-bool CommittedState::can_step(Replica& replica, bool waits) {
-  if (own_process_) static_cast<void>(own_process_->is_ready(false));  // The last may have died.
+bool CommittedState::can_step(Replica& replica, GameHost::Patience patience) {
+  if (own_process_)
+    static_cast<void>(own_process_->is_ready(GameHost::Patience::kNone));  // The last may have died.
   if (!seeded_ || !replica.fit) return true;
   replica.state.run_in(hosted_game());
-  return replica.state.is_ready(waits);
+  return replica.state.is_ready(patience);
 }
 
 bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
   if (broken_) return false;
   fetch_.reset();
-  if (!can_step(replica_, false)) {
+  if (!can_step(replica_, GameHost::Patience::kNone)) {
     next_turn_ = log().committed() + 1;
     return false;
   }
@@ -248,7 +250,7 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
 
 bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) {
   if (after >= through) return !broken_;
-  if (!can_step(replica, true)) return false;
+  if (!can_step(replica, GameHost::Patience::kBrief)) return false;
   const Instant start = context_.host.now();
   const Tick first = replica.ledger.sealed();
   for (LogIndex index = after + 1; index <= through && !broken_;) {

@@ -92,7 +92,7 @@ class CommittedState {
   bool keep_warm(Instant now);
   void note_seeded();
   /// See GameHost::Slot::is_ready().
-  [[nodiscard]] bool can_step(Replica& replica, bool waits);
+  [[nodiscard]] bool can_step(Replica& replica, GameHost::Patience patience);
   [[nodiscard]] bool take_checkpoint();
   void advance_to(LogIndex index, Instant now);
   void begin_checking_after(Tick tick) { checked_after_ = std::max(checked_after_, tick); }

@@ -42,6 +42,16 @@ TEST_F(SlowStart, ASpawnerThatIsStoppedIsReplacedAndNobodyWaitsForIt) {
   EXPECT_FALSE(first.refusal);
 }
 
+TEST_F(SlowStart, AChildWhoseDeathAStoppedSpawnerCannotTellIsReplaced) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1103"));
+  HostedStates states = blank_states();
+  ASSERT_TRUE(states.is_over(0));
+  kill(spawner_, SIGSTOP);
+  waitpid(spawner_, nullptr, WUNTRACED);
+  kill(net::descendants_of(spawner_).at(0), SIGKILL);
+  EXPECT_TRUE(states.view(0, 0));
+}
+
 TEST_F(SlowStart, AThreadWithOthersToServeDoesNotWaitForAModuleToLoad) {
   ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1000 slow runtime"));
   int waits = 0;
@@ -58,6 +68,15 @@ TEST_F(SlowStart, AThreadWithOthersToServeDoesNotWaitForAModuleToLoad) {
   while (!states.is_ready()) std::this_thread::sleep_for(1ms);
   EXPECT_TRUE(states.view(0, 0));
   EXPECT_EQ(host.counters().lost, 0U);
+}
+
+TEST_F(SlowStart, AStandbyThatLosesItsChildInMidReplayDoesWait) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1001 slow runtime"));
+  ProcessHost host([] {});
+  HostedStates states(Bytes(game_->table().state_bytes));
+  states.run_in({*game_, host});
+  states.plan({.number = 1});
+  EXPECT_TRUE(states.step_in_place());
 }
 
 TEST_F(SlowStart, AModuleWithThreadsIsLoadedOnceForAllOfAMatchsSlots) {

@@ -28,7 +28,9 @@ std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* even
     bytes[at] = static_cast<std::uint8_t>(3 * bytes[at] + sum);
     if (written != nullptr) written[at / TW_BLOCK_BYTES] = 1;
   }
-  if (forgets_a_mark) ++bytes[TW_BLOCK_BYTES + 100];
+  if (forgets_a_mark) {  // In every block, since some are marked anyway.
+    for (std::uint32_t at = 100; at < kRunStateBytes; at += TW_BLOCK_BYTES) ++bytes[at];
+  }
   events[0] = {.size = 1, .bytes = {bytes[0]}};
   return 1;
 }
@@ -274,6 +276,18 @@ TEST_P(HostedRun, AViewBetweenAStepInPlaceAndItsForgettingCostsNoChild) {
   ASSERT_TRUE(states.step_in_place());
   EXPECT_TRUE(states.view(1, 0));
   EXPECT_EQ(shared_.damaged, 0);
+}
+
+TEST_P(HostedRun, AStandbysNextCheckpointShowsAWriteThatItsHashMissed) {
+  forgets_a_mark = shared_.trusts_marks = true;
+  HostedStates states(first_);
+  states.run_in({game_, shared_});
+  states.plan(ledger_.tick(Tick{1}));
+  states.plan(ledger_.tick(Tick{2}));
+  ASSERT_TRUE(states.step_in_place());
+  states.forget(2);
+  EXPECT_EQ(states.state().has_value(), !game_.marks_writes());
+  EXPECT_EQ(states.take_failure().kind == HostedStates::Failure::Kind::kDiverged, game_.marks_writes());
 }
 
 TEST_P(HostedRun, BlamesNobodyWhileItsHostCannotStartAndGoesOnAfterwards) {
