@@ -79,8 +79,12 @@ inline inherit(s) {
 
 /* A draining seat that nobody can replace is let go, and stays in the seating. */
 
-#ifdef LET_GO_ON_TRUST
+#define UNHEARD FOUNDERS
+
+#if defined(LET_GO_ON_TRUST)
 #define has_answered(s, other) true
+#elif defined(RECALLED_IS_TRUSTED)
+#define has_answered(s, other) (has(own_office(s).answered, other) || other == UNHEARD)
 #else
 #define has_answered(s, other) has(own_office(s).answered, other)
 #endif
@@ -99,6 +103,19 @@ inline let_leave(s, leaver) {
     own_office(s).let_go = own_office(s).let_go | bit_of(leaver)
   :: else
   fi
+}
+
+/* The seat that was dropped unheard takes the place of one that is let go, under any authority. It may be dead.
+ * The code dismisses the leaver only once the change has committed, which removes runs. */
+hidden byte recalled_seats;
+inline recall(s, leaver) {
+  recalled_seats = last_record(s).members;
+  if
+  :: last_record(s).former == 0 && has(own_office(s).let_go, leaver) && !has(recalled_seats, UNHEARD) ->
+    recalled_seats = (recalled_seats & ~bit_of(leaver)) | bit_of(UNHEARD)
+  :: else
+  fi;
+  change_to(s, recalled_seats)
 }
 
 /* A later authority may have let another seat go on the strength of this one. */

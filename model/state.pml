@@ -42,6 +42,9 @@
 #ifndef BEQUESTS
 #define BEQUESTS 0 /* 1 lets a pair's authority die and leave the match to its standby, which costs a change. */
 #endif
+#ifndef RECALLS
+#define RECALLS 0 /* With DRAINS, 1 begins with a last seat that was dropped unheard, and may be seated again. */
+#endif
 #ifndef DRAINS
 #define DRAINS 0 /* 1 lets an authority let seats go. */
 #endif

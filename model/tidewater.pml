@@ -75,7 +75,7 @@ end:
         choose(a, own_office(me).committed + 1, seats[me].length);
         d_step { try_commit(me, a) }
 
-      :: !ANY_CHANGE && leads(me) && changes_left > 0 && may_change_seats(me) ->
+      :: !ANY_CHANGE && !RECALLS && leads(me) && changes_left > 0 && may_change_seats(me) ->
         choose(a, 0, SEATS - 1);
         d_step { change_seats(me, a) }
 
@@ -110,6 +110,12 @@ end:
         :: is_dismissed_by(me, a) -> d_step { leave(me) }
         :: else
         fi
+#endif
+
+#if RECALLS
+      :: leads(me) && changes_left > 0 && may_change_seats(me) ->
+        choose(a, 0, SEATS - 1);
+        d_step { recall(me, a) }
 #endif
 
 #if ROLL_CALLS
@@ -150,12 +156,18 @@ init {
     office(1).committed = 1;
     seats[0].role = AUTHORITY;
     for (s : 0 .. SEATS - 1) { office(1).acked[s] = 1 }
-    for (s : 0 .. FOUNDERS - 1) {
+    for (s : 0 .. FOUNDERS + RECALLS - 1) {
       seats[s].epoch = 1;
       seats[s].voted = true;
       seats[s].last_epoch = 1;
       seats[s].length = 1
     }
+#if RECALLS
+    if
+    :: gone = bit_of(UNHEARD)
+    :: skip
+    fi;
+#endif
     for (s : 0 .. SEATS - 1) { run seat(s) }
   }
 }

@@ -362,7 +362,7 @@ void Leader::drop_recruit(SeatId id, Instant now) {
     group_.send(group_.reach(id), seat::Dismiss{log_.committed()}, now);
 }
 
-void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, SeatId benched) {
+void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, const Unseated& unseated) {
   TW_CHECK(may_change_seats());
   const Seating& before = log_.seating();
   const auto is_half = [&](const std::vector<SeatId>& half) {
@@ -373,9 +373,13 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, SeatId 
                             std::ranges::all_of(before.seats, [&](SeatId seat) { return next.has(seat); });
   if (!is_half(before.seats) && !is_half(before.former) && !adds_a_third) next.former = before.seats;
   TW_CHECK(next.has(group_.self()) && !(before.is_joint() && next.is_joint()));
+  // A relay has one seat of a match at a time.
+  for (const std::optional<SeatId>& seat : {before.unheard, unseated.unheard}) {
+    if (seat && std::ranges::count(seats, seat->relay, &SeatId::relay) == 0) next.unheard = seat;
+  }
 
   std::erase_if(standbys_, [&](const Standby& standby) {
-    const bool goes = standby.is_member() && !next.has(standby.id) && standby.id != benched;
+    const bool goes = standby.is_member() && !next.has(standby.id) && standby.id != unseated.benched;
     if (goes) removed_.push_back({standby.id, standby.peer});
     return goes;
   });

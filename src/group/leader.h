@@ -11,6 +11,12 @@
 
 namespace tw {
 
+/// Of the members that a change of seats leaves out.
+struct Unseated {
+  SeatId benched{};  ///< It is not dismissed, but stays as a recruit that needs no snapshot.
+  std::optional<SeatId> unheard{};  ///< For Seating::unheard.
+};
+
 /// Exists for one epoch, in the seat that won it.
 class Leader {
  public:
@@ -100,8 +106,8 @@ class Leader {
   }
   /// Moves to these seats, each of them ours or a standby's. But for a pair's third, new seats take two
   /// calls, the first of which logs a joint seating. After that, `seats` is one half or the other, and has us
-  /// in it. If `benched` loses its seat, it is not dismissed: it stays as a recruit that needs no snapshot.
-  void change_seats(const std::vector<SeatId>& seats, Instant now, SeatId benched = {});
+  /// in it.
+  void change_seats(const std::vector<SeatId>& seats, Instant now, const Unseated& unseated = {});
   /// For a sole heir. It makes a group of one, which then grows as a new one does.
   void go_on_alone(Instant now);
   /// `call` runs before each seating is logged.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -34,6 +35,9 @@ struct Seating {
   LogIndex revision;           ///< The record that set it.
   std::vector<SeatId> seats;   ///< In order of succession.
   std::vector<SeatId> former;  ///< Empty unless it is joint.
+  /// The last seat to be dropped for its silence. It has no vote, but may only be cut off, so any authority
+  /// may seat it again.
+  std::optional<SeatId> unheard{};
 
   [[nodiscard]] bool is_joint() const { return !former.empty(); }
   /// Both seats are in every quorum.
@@ -62,7 +66,7 @@ struct Seating {
   }
 
   void fields(auto& io) {
-    io(revision, seats, former);
+    io(revision, seats, former, unheard);
     io.require(!seats.empty() && seats.size() <= kSeatsMax && former.size() <= kSeatsMax);
   }
 };

@@ -130,7 +130,6 @@ void Membership::review(const Moment& moment) {
   if (is_settled() && placing(now).standbys.size() == sound) release_leavers(now);
   const bool settled = is_settled();
   whole_ = (whole_ || settled) && is_at_full_strength();
-  if (whole_) unheard_ = {};
   busy_ = !settled || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
 }
 
@@ -256,13 +255,14 @@ void Membership::release_leavers(Instant now) {
 
 /// A seat that may only be cut off is worth more than one that is sure to go.
 bool Membership::recall_in_place_of(SeatId leaver, Instant now) {
-  const SeatId dropped = std::exchange(unheard_, {});
-  const auto is_on_its_relay = [&](const Standby& standby) { return standby.id.relay == dropped.relay; };
-  if (dropped == SeatId{} || std::ranges::any_of(leader_.standbys(), is_on_its_relay)) return false;
+  const std::optional<SeatId> dropped = seating().unheard;
+  if (!dropped) return false;
+  const auto is_on_its_relay = [&](const Standby& standby) { return standby.id.relay == dropped->relay; };
+  if (std::ranges::any_of(leader_.standbys(), is_on_its_relay)) return false;
   std::vector<SeatId> seats = seating().seats;
   std::erase(seats, leaver);
-  seats.push_back(dropped);
-  leader_.recall(dropped, now);
+  seats.push_back(*dropped);
+  leader_.recall(*dropped, now);
   leader_.change_seats(seats, now);
   return true;
 }
@@ -386,7 +386,8 @@ void Membership::begin_change(Instant now) {
     return Seating::is_in(seats, standby.id) && is_well(standby) && !leader_.is_caught_up(standby);
   };
   if (std::ranges::any_of(standbys, is_doubtful)) return;
-  if (!std::ranges::is_permutation(seats, seating().seats)) return leader_.change_seats(seats, now);
+  if (!std::ranges::is_permutation(seats, seating().seats))
+    return leader_.change_seats(seats, now, {.unheard = unheard_outside(seats)});
 
   // The members are better after all.
   const auto spare = std::ranges::find_if(standbys, is_ready_recruit);
@@ -395,15 +396,18 @@ void Membership::begin_change(Instant now) {
   leader_.drop_recruit(spare->id, now);
 }
 
-void Membership::finish_change(Instant now) {
-  if (Seating::is_in(seating().seats, group_.self())) {
-    for (const Standby& standby : leader_.standbys()) {
-      const bool goes = standby.is_member() && !Seating::is_in(seating().seats, standby.id);
-      if (goes && !is_heard(standby) && !Seating::is_in(released_, standby.id) && !group_.is_dead(standby.id))
-        unheard_ = standby.id;
-    }
-    return leader_.change_seats(std::vector(seating().seats), now, benched_);
+std::optional<SeatId> Membership::unheard_outside(const std::vector<SeatId>& seats) const {
+  for (const Standby& standby : leader_.standbys()) {
+    const bool goes = standby.is_member() && !Seating::is_in(seats, standby.id);
+    const bool may_live = !Seating::is_in(released_, standby.id) && !group_.is_dead(standby.id);
+    if (goes && may_live && !(standby.answered && is_heard(standby))) return standby.id;
   }
+  return std::nullopt;
+}
+
+void Membership::finish_change(Instant now) {
+  if (Seating::is_in(seating().seats, group_.self()))
+    return leader_.change_seats(std::vector(seating().seats), now, {.benched = benched_});
   // Our own seat is the one to go, which only the heir can see to. If the handoff does not come, we stay.
   if (destination_.relay != kNoRelay && lost_.empty()) return;
   destination_ = {};

@@ -116,6 +116,8 @@ class Membership {
   void invite(RelayId relay, Instant now);
   void send_invitations(Instant now);
   void begin_change(Instant now);
+  /// A silent member that these seats leave out, and that is not known to be gone.
+  [[nodiscard]] std::optional<SeatId> unheard_outside(const std::vector<SeatId>& seats) const;
   void finish_change(Instant now);
   /// The best of ourselves, the members and the recruits that are ready, in order of succession.
   [[nodiscard]] std::vector<SeatId> best_seats(Instant now);
@@ -139,7 +141,6 @@ class Membership {
   Instant recruited_;
   Instant awaiting_until_ = kLongAgo;
   SeatId benched_;  ///< It was replaced while it was awaited, and may come back.
-  SeatId unheard_;  ///< It was dropped while silent, and the group has not been whole since.
   std::vector<RelayId> staying_;
   std::vector<RelayId> avoiding_;
 };

@@ -40,6 +40,27 @@ TEST(ANeededSeat, HoldsUpADrainThoughItsFellowLeftJustAsItWasCutOff) {
   expect_a_sleeper_to_hold_up_its_drain(0s, 6s);
 }
 
+/// One seat is cut off and replaced. The authority then drains, and its successor dies.
+TEST(ANeededSeat, ThatWasDroppedUnheardGetsALeaversPlaceFromALaterAuthority) {
+  for (const bool after_a_takeover : {false, true}) {
+    SCOPED_TRACE(after_a_takeover);
+    Stage stage(prop_region({.tick_rate = 20}, 4));
+    const MatchId match = stage.open(stage.lobby(1));
+    const Node sleeper = stage.seat(match, 2);
+    fault::isolate(stage, sleeper, 14s);
+    stage.run_for(3s);
+    if (after_a_takeover) fault::crash(stage, stage.seat(match, 0), 200ms);
+    stage.run_for(4s);
+    const Node leaver = stage.seat(match, 0);
+    fault::drain(stage, leaver, kForGood);
+    stage.run_for(6s);
+    ASSERT_FALSE(stage.machines[leaver]->is_running());
+    fault::crash(stage, stage.seat(match, 0), kForGood);
+    stage.run_for(5s);
+    EXPECT_TRUE(stage.saves(sleeper, match));
+  }
+}
+
 TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
   Layout layout = prop_region({.tick_rate = 20}, 3);
   layout.sites[1].relays = 2;
