@@ -271,8 +271,9 @@ struct Dates {
 
   Question question = 0;
   std::vector<Held> held{};
+  std::vector<MatchId> emptied{};
 
-  void fields(auto& io) { io(question, held); }
+  void fields(auto& io) { io(question, held, emptied); }
 };
 
 // ---- The feed of endings ----

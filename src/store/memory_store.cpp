@@ -32,7 +32,7 @@ store::Answer MemoryStore::perform(const store::DropTail& drop) {
   return store::Done{};
 }
 
-store::Answer MemoryStore::perform(const store::Put& put) {
+store::Answer MemoryStore::keep(const store::Put& put, std::int64_t now_s) {
   if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
   if (const auto held = copies_.find(put.copy.match); held != copies_.end()) {
     held->second.settled |= put.copy.settled;
@@ -40,7 +40,7 @@ store::Answer MemoryStore::perform(const store::Put& put) {
   }
   if (full_) return store::Failed{"the disk is full"};
   store::Copy& kept = copies_.emplace(put.copy.match, put.copy).first->second;
-  kept.stored_at_s = store::date_for(kept, now_s_);
+  kept.stored_at_s = store::date_for(kept, now_s);
   if (!kept.expired()) by_age_.emplace(kept.stored_at_s, kept.match);
   if (const std::optional<MatchEnding> ending = ending_of(put.copy.result)) endings_.add(*ending, now_s_);
   unfinished_.erase(put.copy.match);
@@ -51,7 +51,7 @@ store::Answer MemoryStore::perform(const store::Put& put) {
 store::Answer MemoryStore::perform(const store::PutAll& put) {
   if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
   for (const store::Copy& copy : put.copies) {
-    if (store::Answer answer = perform(store::Put{copy}); !std::holds_alternative<store::Done>(answer))
+    if (store::Answer answer = keep({copy}, store::kUndated); !std::holds_alternative<store::Done>(answer))
       return answer;
   }
   return store::Done{};
@@ -129,8 +129,6 @@ store::Answer MemoryStore::perform(const store::Redate& redate) {
 store::Answer MemoryStore::perform(const store::Tidy& tidy) {
   if (full_ && tidy.probe) return store::Failed{"the disk is full"};
   if (now_s_ == store::kUndated) return store::Tidied{};
-  while (!by_age_.empty() && by_age_.begin()->first == store::kUndated)
-    perform(store::Redate{by_age_.begin()->second, now_s_});
   store::Tidied tidied;
   for (const auto& [stored_at_s, match] : by_age_) {
     if (stored_at_s > store::horizon_of(now_s_, tidy.retention_s)) break;

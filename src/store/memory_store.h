@@ -32,7 +32,8 @@ class MemoryStore : public Store {
   Lineage lineage;  ///< As a file beside the results would be.
 
  private:
-  store::Answer perform(const store::Put& put);
+  store::Answer keep(const store::Put& put, std::int64_t now_s);
+  store::Answer perform(const store::Put& put) { return keep(put, now_s_); }
   store::Answer perform(const store::PutAll& put);
   store::Answer perform(const store::DropTail& drop);
   [[nodiscard]] bool add_tail(const std::vector<recording::Piece>& tail);

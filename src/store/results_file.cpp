@@ -135,12 +135,12 @@ void ResultsFile::rewrite(const store::Copy& copy) {
                 std::int64_t{copy.settled}, checksum_of(copy), copy.stored_at_s, ByteView(copy.match.bytes));
 }
 
-void ResultsFile::keep(const store::Copy& copy) {
+void ResultsFile::keep(const store::Copy& copy, std::int64_t now_s) {
   if (read(copy.match)) {
     if (copy.settled) perform(store::Settle{copy.match});
     return;
   }
-  insert(copy, store::date_for(copy, now_s_));
+  insert(copy, store::date_for(copy, now_s));
   database_.run("DELETE FROM unfinished WHERE id = ?", ByteView(copy.match.bytes));
   if (const std::optional<MatchEnding> ending = ending_of(copy.result)) endings_.add(*ending, now_s_);
   const Slot slot = slot_of(copy.match);
@@ -148,13 +148,13 @@ void ResultsFile::keep(const store::Copy& copy) {
 }
 
 store::Answer ResultsFile::perform(const store::Put& put) {
-  keep(put.copy);
+  keep(put.copy, now_s_);
   tails_.add(put.tail);
   return store::Done{};
 }
 
 store::Answer ResultsFile::perform(const store::PutAll& put) {
-  for (const store::Copy& copy : put.copies) keep(copy);
+  for (const store::Copy& copy : put.copies) keep(copy, store::kUndated);
   tails_.add(put.tail);
   return store::Done{};
 }

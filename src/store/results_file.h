@@ -68,7 +68,7 @@ class ResultsFile : public Refuge {
   std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,
                           std::vector<MatchId>& due);
   std::optional<store::Copy> read(const MatchId& match);
-  void keep(const store::Copy& copy);
+  void keep(const store::Copy& copy, std::int64_t now_s);
   void insert(store::Copy copy, std::int64_t stored_at_s);
   void rewrite(const store::Copy& copy);
   void cleanse(Slot slot);

@@ -67,32 +67,33 @@ bool ResultsFile::log_older_results() {
   return count == kTidiedPerJob;
 }
 
-/// Dates the rows that have no date, and adds those that are due. Returns how many there are of both.
+/// Adds the rows that are due or have no date. Returns how many there are, with those that it rewrote.
 std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,
                                      std::vector<MatchId>& due) {
   const std::int64_t horizon_s = store::horizon_of(now_s_, retention_s);
   const std::int64_t due_before = std::ssize(due);
   std::vector<store::Copy> to_rewrite;
   std::optional<std::int64_t> oldest;
+  bool undated = false;
   for (sqlite::Rows rows = database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
                                            "WHERE rowid BETWEEN ? AND ? AND length(result) > 0",
                                            block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
        rows.next();) {
     std::optional<store::Copy> copy = copy_in(rows);
     if (!copy) continue;  // The scrub will find it.
-    if (copy->is_due(horizon_s)) {
+    undated |= copy->stored_at_s == store::kUndated;
+    if (copy->stored_at_s <= horizon_s) {
       due.push_back(copy->match);
       oldest = horizon_s;
       continue;
     }
-    if (copy->stored_at_s == store::kUndated) copy->stored_at_s = now_s_;
     oldest = std::min(copy->stored_at_s, oldest.value_or(copy->stored_at_s));
     if (checksum_of(*copy) != rows.integer(kChecksumColumn)) to_rewrite.push_back(*std::move(copy));
   }
   for (const store::Copy& copy : to_rewrite) rewrite(copy);
   if (oldest) {
-    database_.run("UPDATE blocks SET oldest = ? WHERE number = ?", std::max(*oldest, horizon_s + 1 + rest_s),
-                  block);
+    database_.run("UPDATE blocks SET oldest = ? WHERE number = ?",
+                  undated ? store::kUndated : std::max(*oldest, horizon_s + 1 + rest_s), block);
   } else {
     database_.run("DELETE FROM blocks WHERE number = ?", block);
   }

@@ -1,4 +1,5 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -355,33 +356,74 @@ TEST(Expiry, TheLineEmptiesNothingAndInOneFileHidesNothing) {
   EXPECT_EQ(world.relays_that_give(match), 5U);
 }
 
-TEST(Expiry, ACopyDatedASecondAfterTheLineBringsNoResultBack) {
-  Aging world;
-  const MatchId match = world.play();
-  world.age(1h);
-  MemoryStore& late = world.machine(world.homes_of(match)[0]).disk;
-  auto mesh = std::make_shared<Mesh>(world.mesh());
-  mesh->expired_through_s = late.copies().at(match).stored_at_s + 1;
-  late.execute({{0, store::Redate{match, mesh->expired_through_s + 1}}});
-  for (const RelayId id : world.running())
-    EXPECT_FALSE(world.machine(id).plane->reload(mesh, world.machine(id).games, world.now()));
-  world.run_for(5s);
-  EXPECT_EQ(world.relays_that_give(match), 0U);
+/// A result whose first two homes dated it later than the other three.
+class DatedApart : public Aging {
+ public:
+  explicit DatedApart(Duration later) {
+    age(24h);
+    for (const RelayId home : std::span(homes).first(2)) {
+      machine(home).disk.execute({{0, store::Redate{match, early_s + later / 1s}}});
+      machine(home).cut_off = true;
+    }
+  }
+
+  /// Reads it with the late homes cut off, with all in reach, and with the early ones cut off.
+  bool comes_back() {
+    bool expired = false;
+    bool back = false;
+    for (const auto down : {std::span(homes).first(2), std::span(homes).first(0), std::span(homes).last(3)}) {
+      for (const RelayId home : down) machine(home).cut_off = true;
+      run_for(3s);
+      back = back || (expired && relays_that_give(match) > 0);
+      expired = expired || is<reply::Expired>(ask(homes.back(), request::ReadResult{match}));
+      for (const RelayId home : down) machine(home).cut_off = false;
+    }
+    return back;
+  }
+
+  const MatchId match = play();
+  const std::vector<RelayId> homes = homes_of(match);
+  const std::int64_t early_s = machine(homes.back()).disk.copies().at(match).stored_at_s + 1;
+};
+
+TEST(Expiry, ComesOnlyWithTheYoungestCopy) {
+  for (const Duration later : {50s, 90s, 3600s}) {
+    DatedApart world(later);
+    world.set_retention(24h);
+    EXPECT_FALSE(world.comes_back()) << later / 1s;
+    world.age(later);
+    EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{world.match})));
+  }
 }
 
-TEST(Expiry, NorDoesALaterCopyWhileTheHomesThatEmptiedItAreDown) {
+TEST(Expiry, NoCopyThatIsDatedAfterTheLineBringsAResultBack) {
+  for (const Duration later : {1s, 3600s}) {
+    DatedApart world(later);
+    auto mesh = std::make_shared<Mesh>(world.mesh());
+    mesh->expired_through_s = world.early_s;
+    for (const RelayId id : world.running())
+      EXPECT_FALSE(world.machine(id).plane->reload(mesh, world.machine(id).games, world.now()));
+    EXPECT_FALSE(world.comes_back()) << later / 1s;
+  }
+}
+
+TEST(Expiry, WaitsForADeadHomeForASixteenthOfTheRetention) {
   Aging world;
   const MatchId match = world.play();
-  const std::vector<RelayId> homes = world.homes_of(match);
-  world.age(1h);
-  for (const RelayId home : std::span(homes).first(3)) {
-    MemoryStore& disk = world.machine(home).disk;
-    disk.execute({{0, store::Redate{match, disk.copies().at(match).stored_at_s + 50}}});
-  }
-  world.set_retention(1h);
-  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[0], request::ReadResult{match})));
-  for (const RelayId home : std::span(homes).last(2)) world.kill(home);
-  EXPECT_EQ(world.relays_that_give(match), 0U);
+  world.kill(world.homes_of(match)[0]);
+  world.set_retention(16h);
+  world.age(17h - 1min);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::ReadResult{match})));
+  world.age(1min);
+  EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  EXPECT_TRUE(world.machine(world.any()).disk.copies().at(match).expired());
+}
+
+TEST(Expiry, NoCopyThatIsDatedLaterThanThatWaitBringsAResultBack) {
+  DatedApart world(12h);
+  world.set_retention(16h);
+  const bool comes_back = world.comes_back();
+  KNOWN_BUG("F267") EXPECT_FALSE(comes_back);
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {

@@ -37,6 +37,21 @@ class WrongDates : public testing::Test {
     for (const RelayId home : std::span(homes).subspan(up)) world.start(home);
   }
 
+  /// Saves the result. A backup has no date for it if the calendars did not agree just then.
+  MemoryStore save_and_back_up_without_a_date() {
+    world.finish(homes[0], match);
+    world.run_for(2s);
+    store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
+    copy.stored_at_s = store::kUndated;
+    MemoryStore backup;
+    backup.execute({{.task = store::Put{copy}}});
+    return backup;
+  }
+
+  void age(Duration by) {
+    for (const RelayId home : homes) world.machine(home).calendar_error += by;
+  }
+
   World world;
   const MatchId match = numbered_match(1);
   const std::vector<RelayId> homes = world.homes_of(match);
@@ -50,14 +65,14 @@ TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileAllAreUp) {
 TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileTwoOthersAreDown) {
   save_while_only_the_first_are_up(3);
   EXPECT_EQ(relays_that_call_it_expired(), 0U);
-  for (const RelayId home : homes) world.machine(home).calendar_error += kRetention;
+  age(kRetention);
   EXPECT_EQ(relays_that_call_it_expired(), homes.size());
 }
 
 TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileAllOthersAreDown) {
   save_while_only_the_first_are_up(2);
   EXPECT_EQ(relays_that_call_it_expired(), 0U);
-  for (const RelayId home : homes) world.machine(home).calendar_error += kRetention;
+  age(kRetention);
   EXPECT_EQ(relays_that_call_it_expired(), homes.size());
 }
 
@@ -87,22 +102,41 @@ TEST_F(WrongDates, ThoseThatAnEarlierReleaseWroteOnTwoDisksOfFiveExpireNothing) 
   const std::size_t expired = relays_that_call_it_expired();
   EXPECT_EQ(expired, 0U);
   for (const RelayId home : homes) EXPECT_FALSE(world.machine(home).disk.copies().at(match).expired());
-  for (const RelayId home : homes) world.machine(home).calendar_error += kRetention;
+  age(kRetention);
   EXPECT_EQ(relays_that_call_it_expired(), homes.size());
 }
 
 /// Two marks and three young copies again, but here the marks are right.
 TEST_F(WrongDates, BackupsWithoutDatesOnThreeDisksOfFiveBringNothingBack) {
-  world.finish(homes[0], match);
-  world.run_for(2s);
-  store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
-  copy.stored_at_s = store::kUndated;
-  MemoryStore backup;
-  backup.execute({{.task = store::Put{copy}}});
-  for (const RelayId home : homes) world.machine(home).calendar_error += 2 * kRetention;
+  const MemoryStore backup = save_and_back_up_without_a_date();
+  age(2 * kRetention);
   ASSERT_EQ(relays_that_call_it_expired(), homes.size());
   for (const RelayId home : std::span(homes).subspan(2)) world.restart(home, backup);
   EXPECT_EQ(relays_that_call_it_expired(), homes.size());
+}
+
+TEST_F(WrongDates, ABackupWithoutDatesProlongsNothing) {
+  const MemoryStore backup = save_and_back_up_without_a_date();
+  age(kRetention / 2);
+  world.restart(homes[0], backup);
+  EXPECT_EQ(relays_that_call_it_expired(), 0U);
+  age(kRetention / 2);
+  EXPECT_EQ(relays_that_call_it_expired(), homes.size());
+}
+
+TEST_F(WrongDates, ABackupWithoutDatesBringsNothingBackWhileOtherHomesAreDown) {
+  const MemoryStore backup = save_and_back_up_without_a_date();
+  age(2 * kRetention);
+  ASSERT_EQ(relays_that_call_it_expired(), homes.size());
+  for (const RelayId home : std::span(homes).subspan(1)) world.kill(home);
+  world.restart(homes[0], backup);
+  for (const RelayId home : std::span(homes).subspan(1, 2)) {
+    world.run_for(5s);
+    EXPECT_FALSE(is<reply::Saved>(world.ask(homes[0], request::ReadResult{match})));
+    world.start(home);
+  }
+  world.run_for(5s);
+  EXPECT_TRUE(world.machine(homes[0]).disk.copies().at(match).expired());
 }
 
 }  // namespace

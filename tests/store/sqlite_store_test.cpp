@@ -71,7 +71,10 @@ class SqliteStore : public testing::Test {
     for (store::Tidied tidied{true}; tidied.more;) {
       tidied = std::get<store::Tidied>(run(store::Tidy{retention_s}));
       std::vector<store::Job> jobs;
-      for (const MatchId& match : tidied.due) jobs.push_back({0, store::Expire{match}, now_s});
+      for (const MatchId& match : tidied.due) {
+        const bool undated = held(match).stored_at_s == store::kUndated;
+        jobs.push_back({0, undated ? store::Task(store::Redate{match, now_s}) : store::Expire{match}, now_s});
+      }
       if (!jobs.empty()) store->execute(jobs);
     }
   }
@@ -387,7 +390,7 @@ TEST_F(SqliteStore, WarnsWellBeforeItIsFullAndThenStillReadsAndExpires) {
   std::uint64_t count = 0;
   const auto put_some = [&] {
     store::PutAll put;
-    while (put.copies.size() < 200) put.copies.push_back(real_copy(count++));
+    while (put.copies.size() < 200) put.copies.emplace_back(real_copy(count++)).stored_at_s = now_s;
     return std::holds_alternative<store::Done>(run(put));
   };
   const auto is_low = [&] { return std::get<store::Summary>(run(store::Summarize{})).space.low; };

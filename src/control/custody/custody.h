@@ -106,6 +106,7 @@ class Custody {
   /// Once a beat. Returns the lineage if it is to be written to disk.
   std::optional<Lineage> review();
 
+  [[nodiscard]] bool is_refilling() const { return lineage_.refilling; }
   [[nodiscard]] bool knows_the_past() const { return lineage_.past == Lineage::Past::kKnown; }
   /// Every saved result is where the present roster would have put it.
   [[nodiscard]] bool is_settled() const { return knows_the_past() && formers_.empty(); }

@@ -14,6 +14,9 @@ constexpr std::int64_t kJumpMs = 60'000;
 /// Those that could be in the middle must be this close. Results are then kept longer by the
 /// difference.
 constexpr std::int64_t kSpreadMaxMs = 3'600'000;
+/// The dates of two copies of one result are taken to differ by at most this share of the retention.
+constexpr std::int64_t kGracesPerRetention = 16;
+constexpr std::int64_t kGraceMinS = 60;
 constexpr std::int64_t kCalendarMaxMs = std::int64_t{1} << 42;
 constexpr std::int64_t kForEver = std::numeric_limits<std::uint32_t>::max();
 
@@ -27,6 +30,10 @@ bool is_readable(const Calendar::Reading& reading) {
 
 std::int64_t length_of(std::uint32_t retention_s) {
   return retention_s == 0 ? kForEver : retention_s;
+}
+
+std::int64_t grace_s(std::uint32_t retention_s) {
+  return std::max(kGraceMinS, retention_s / kGracesPerRetention);
 }
 
 }  // namespace
@@ -140,10 +147,15 @@ bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
 
 bool Calendar::is_near_expiry(const store::Copy& copy, Instant now) const {
   const Terms& terms = agreed_ ? agreed_->terms : terms_;
-  const std::int64_t soon_s = (agreed_ ? date_s(now) : own(now).calendar_ms / 1000) +
-                              std::min<std::int64_t>(kDatesApartMaxS, terms.retention_s / 2);
-  return copy.is_due(store::horizon_of(soon_s, terms.retention_s)) ||
-         (terms.expired_through_s != 0 && copy.is_due(terms.expired_through_s + kDatesApartMaxS));
+  const std::int64_t today_s = agreed_ ? date_s(now) : own(now).calendar_ms / 1000;
+  const std::int64_t line_s =
+      std::max(store::horizon_of(today_s, terms.retention_s), terms.expired_through_s);
+  return line_s != store::kUndated && copy.is_due(line_s + grace_s(terms.retention_s));
+}
+
+std::uint32_t Calendar::longest_retention_s() const {
+  const std::int64_t longest_s = length_of(retention_s()) + grace_s(retention_s());
+  return static_cast<std::uint32_t>(longest_s < kForEver ? longest_s : 0);
 }
 
 Duration Calendar::error() const {

@@ -10,9 +10,6 @@
 
 namespace tw::control {
 
-/// Homes date their copies of one result within this of each other. Beyond it, the earlier date may be wrong.
-inline constexpr std::int64_t kDatesApartMaxS = 60;
-
 class Calendar {
  public:
   /// As in Mesh.
@@ -61,8 +58,13 @@ class Calendar {
   /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date. Or it has
   /// if the silent sites say so.
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
-  /// Another home's copy may have, by its earlier date.
+  /// Other copies may have, by their earlier dates.
   [[nodiscard]] bool is_near_expiry(const store::Copy& copy, Instant now) const;
+  /// The retention, and the time for which a home that may have a younger copy is waited for.
+  [[nodiscard]] std::uint32_t longest_retention_s() const;
+  [[nodiscard]] bool is_long_due(std::int64_t stored_at_s, Instant now) const {
+    return stored_at_s <= store::horizon_of(date_s(now), longest_retention_s());
+  }
   /// How far ours is ahead of the agreed one.
   [[nodiscard]] Duration error() const;
 

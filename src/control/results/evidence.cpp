@@ -83,18 +83,20 @@ void Evidence::weigh_copies(Summary& summary) const {
   std::map<std::uint64_t, std::size_t> on_homes;  // By Custody::party_of().
   for (const auto& [relay, tell] : told_) {
     if (tell.disk != Tell::Disk::kHeld) continue;
+    const bool is_home = context_.homes.includes(slot_, relay);
     if (tell.copy.expired() || tell.due || context_.calendar.has_expired(tell.copy, context_.now)) {
       summary.emptied += tell.copy.expired() ? 1 : 0;
       summary.due += tell.due ? 1 : 0;
-      if (tell.due) summary.due_through_s = std::max(summary.due_through_s, tell.copy.stored_at_s);
+      summary.aged_homes += is_home ? 1 : 0;
+      summary.due_through_s = std::max(summary.due_through_s, tell.copy.stored_at_s);
       summary.aged = true;
       continue;
     }
+    summary.young_at_home |= is_home;
     if (summary.copy == nullptr || tell.copy.stored_at_s >= summary.copy->stored_at_s)
       summary.copy = &tell.copy;
-    summary.saved |= tell.copy.settled ||
-                     (context_.homes.includes(slot_, relay) &&
-                      ++on_homes[context_.custody.party_of(tell.layout)] >= context_.homes.copies_needed());
+    summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=
+                                                          context_.homes.copies_needed());
   }
   summary.saved |= summary.copy != nullptr && summary.aged;
 }
@@ -116,23 +118,23 @@ void Evidence::weigh_homes(Summary& summary) const {
 }
 
 /// One home may be mistaken, but two that have emptied it outweigh a copy from an old disk. Until they have,
-/// a much younger copy shows their dates to be wrong, as in Tidying.
+/// a result lives as long as its homes' youngest copy, as in Tidying.
 bool Evidence::proves_expiry(const Summary& summary) const {
   const std::size_t needed = context_.homes.copies_needed();
   if (summary.emptied >= needed) return true;
-  const bool younger =
-      summary.copy != nullptr && !summary.copy->is_due(summary.due_through_s + kDatesApartMaxS);
-  return summary.emptied + summary.due >= needed && !younger && summary.awaited == 0 &&
-         (is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty());
+  if (summary.emptied + summary.due < needed || summary.young_at_home || summary.awaited > 0) return false;
+  return summary.aged_homes == context_.homes.of(slot_).size() ||
+         (context_.calendar.is_long_due(summary.due_through_s, context_.now) &&
+          (is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty()));
 }
 
 bool Evidence::leaves_expiry_open(const Summary& summary) const {
-  const std::int64_t date_s = context_.calendar.date_s(context_.now);
-  if (date_s != store::kUndated && date_s <= summary.copy->stored_at_s + 1) return false;
-  std::size_t unheard = summary.awaited;
-  if (context_.calendar.is_near_expiry(*summary.copy, context_.now))
-    unheard = std::max(unheard, context_.homes.of(slot_).size() - summary.read);
-  return unheard > 0 && summary.emptied + summary.due + unheard >= context_.homes.copies_needed();
+  if (!summary.young_at_home &&
+      (summary.aged || context_.calendar.is_near_expiry(*summary.copy, context_.now)))
+    return true;
+  const std::size_t silent = summary.emptied > 0 ? context_.homes.of(slot_).size() - summary.read : 0;
+  const std::size_t unheard = std::max(summary.awaited, silent);
+  return unheard > 0 && summary.emptied + unheard >= context_.homes.copies_needed();
 }
 
 bool Evidence::is_in_steady_touch(const Relay& relay) const {

@@ -155,6 +155,10 @@ void Home::on(RelayId from, const Ask& ask) {
       tell.due = context_.calendar.has_expired(tell.copy, context_.now);
       // Others may have called it expired while we were away. It will be asked for again.
       if (!tell.due && context_.calendar.may_have_expired(tell.copy, context_.now)) return;
+      // It may be from a backup, and of any age.
+      const bool undated = !tell.copy.expired() && tell.copy.stored_at_s == store::kUndated;
+      const bool expires = context_.mesh->retention_s != 0 || context_.mesh->expired_through_s != 0;
+      if (undated && expires && context_.custody.is_refilling()) return;
     } else if (found == nullptr) {
       tell.disk = Tell::Disk::kFailed;
     } else {

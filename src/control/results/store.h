@@ -51,7 +51,8 @@ struct Put {
   std::vector<recording::Piece> tail{};  ///< Written in the same transaction. See control/results/tails.h.
 };
 
-/// Done. As a Put of each. In rising order of id, they rewrite the fewest pages.
+/// Done. As a Put of each, but they may be old, so one without a date is given none. In rising order of id,
+/// they rewrite the fewest pages.
 struct PutAll {
   std::vector<Copy> copies;
   std::vector<recording::Piece> tail{};
@@ -132,7 +133,7 @@ struct Redate {
   std::int64_t stored_at_s = kUndated;
 };
 
-/// Tidied. Does a little of the work that can wait: dates the copies that have no date, lists those that
+/// Tidied. Does a little of the work that can wait: lists the copies that have no date or
 /// are older than the period, trims the log, and logs the endings of results from before there was one.
 struct Tidy {
   std::uint32_t retention_s = 0;  ///< 0 is for ever.

@@ -22,8 +22,13 @@ void Tidying::tidy() {
   const bool probe =
       !upkeep_.is_disk_full() && (!context_.store_trouble().empty() || context_.now >= probe_at_);
   if (probe) probe_at_ = context_.now + kProbePeriod;
-  horizon_s_ = context_.calendar.horizon_s(context_.now);
-  context_.on_disk(store::Tidy{context_.calendar.retention_s(), probe}, [this](const store::Answer& answer) {
+  // The disk would list the copies that wait for a silent home again and again, and never reach the others.
+  const bool waits = std::ranges::any_of(
+      context_.mesh->listed(), [&](const Relay& relay) { return !relay.entry && is_silent(relay.id); });
+  const Calendar& calendar = context_.calendar;
+  const std::uint32_t retention_s = waits ? calendar.longest_retention_s() : calendar.retention_s();
+  horizon_s_ = store::horizon_of(calendar.date_s(context_.now), retention_s);
+  context_.on_disk(store::Tidy{retention_s, probe}, [this](const store::Answer& answer) {
     const auto* const tidied = std::get_if<store::Tidied>(&answer);
     tidy_at_ = context_.now + kTidyPeriod;
     more_ = tidied != nullptr && tidied->more;
@@ -31,16 +36,24 @@ void Tidying::tidy() {
   });
 }
 
+bool Tidying::is_silent(RelayId relay) const {
+  return relay != context_.self &&
+         (watch_.is_lost(relay) || context_.disks.of(relay) == Disks::State::kFailing);
+}
+
 void Tidying::begin_round(const std::vector<MatchId>& due) {
   std::map<RelayId, Question> filling;
+  const auto ask = [&](RelayId holder, const MatchId& match) {
+    Question& question = filling[holder];
+    if (question == 0 || asked_.at(question).second.size() == AskDates::kIdsMax)
+      asked_[question = context_.new_question()].first = holder;
+    asked_.at(question).second.push_back(match);
+  };
   for (const MatchId& match : due) {
-    due_[match].answered.insert(context_.self);
+    due_.try_emplace(match);
+    ask(context_.self, match);
     for (const RelayId home : context_.homes.of(match)) {
-      if (home == context_.self || watch_.is_lost(home)) continue;
-      Question& question = filling[home];
-      if (question == 0 || asked_.at(question).second.size() == AskDates::kIdsMax)
-        asked_[question = context_.new_question()].first = home;
-      asked_.at(question).second.push_back(match);
+      if (home != context_.self && !watch_.is_lost(home)) ask(home, match);
     }
   }
   for (const auto& [question, asked] : asked_) context_.send(asked.first, AskDates{question, asked.second});
@@ -53,7 +66,11 @@ void Tidying::on(RelayId from, const AskDates& ask) {
     if (found == nullptr) return;
     Dates dates{question};
     for (const store::Copy& copy : found->copies) {
-      if (!copy.expired()) dates.held.push_back({copy.match, copy.stored_at_s});
+      if (copy.expired()) {
+        dates.emptied.push_back(copy.match);
+      } else {
+        dates.held.push_back({copy.match, copy.stored_at_s});
+      }
     }
     context_.send(from, dates);
   });
@@ -64,37 +81,57 @@ void Tidying::on(RelayId from, const Dates& dates) {
   if (asked.empty()) return;
   for (const MatchId& match : asked.mapped().second) due_.at(match).answered.insert(from);
   for (const auto& [match, stored_at_s] : dates.held) {
+    const auto due = due_.find(match);
+    if (due == due_.end() || stored_at_s == store::kUndated) continue;
+    due->second.dated.insert(from);
     // One in the future is certainly wrong.
-    if (const auto due = due_.find(match);
-        due != due_.end() && stored_at_s <= context_.calendar.date_s(context_.now) + 1)
+    if (stored_at_s <= context_.calendar.date_s(context_.now) + 1)
       due->second.latest_s = std::max(due->second.latest_s, stored_at_s);
+  }
+  for (const MatchId& match : dates.emptied) {
+    if (const auto due = due_.find(match); due != due_.end() && due->second.dated.insert(from).second)
+      ++due->second.emptied;
   }
   if (asked_.empty()) end_round();
 }
 
-/// Every home that can, and most of them, unless some have drained and may stay away for long.
-bool Tidying::have_enough_answered(const MatchId& match, const Due& due) const {
+bool Tidying::have_all_answered_that_can(const MatchId& match, const Due& due) const {
+  return due.answered.contains(context_.self) &&
+         std::ranges::all_of(context_.homes.of(match),
+                             [&](RelayId home) { return due.answered.contains(home) || is_silent(home); });
+}
+
+/// Every home must have a date. Or once it is long due, most must have answered, unless some have drained and
+/// may stay away for long.
+bool Tidying::may_empty(const MatchId& match, const Due& due) const {
+  if (context_.calendar.horizon_s(context_.now) < horizon_s_) return false;
+  if (due.emptied >= context_.homes.copies_needed()) return true;
   const std::span<const RelayId> homes = context_.homes.of(match);
-  std::size_t answers = 0;
-  for (const RelayId home : homes) {
-    if (due.answered.contains(home)) {
-      ++answers;
-    } else if (!watch_.is_lost(home) && context_.disks.of(home) != Disks::State::kFailing) {
-      return false;
-    }
-  }
-  return 2 * answers > homes.size() || !context_.custody.homes_away_from(slot_of(match)).empty();
+  const auto answers =
+      std::ranges::count_if(homes, [&](RelayId home) { return due.answered.contains(home); });
+  // One mark outweighs copies that have no date.
+  if (due.latest_s == store::kUndated) return due.emptied > 0 && answers == std::ssize(homes);
+  if (!due.dated.contains(context_.self)) return false;
+  if (std::ranges::all_of(homes, [&](RelayId home) { return due.dated.contains(home); })) return true;
+  if (!context_.calendar.is_long_due(due.latest_s, context_.now) || !have_all_answered_that_can(match, due))
+    return false;
+  return 2 * answers > std::ssize(homes) || !context_.custody.homes_away_from(slot_of(match)).empty();
 }
 
 void Tidying::end_round() {
   asked_.clear();
   if (more_) tidy_at_ = context_.now;
-  const bool still_due = context_.calendar.horizon_s(context_.now) >= horizon_s_;
+  const auto change = [&](store::Task task) {
+    context_.on_disk(std::move(task), [](const store::Answer&) {});
+  };
   for (const auto& [match, due] : std::exchange(due_, {})) {
-    if (due.latest_s > horizon_s_ + kDatesApartMaxS) {
-      context_.on_disk(store::Redate{match, due.latest_s}, [](const store::Answer&) {});
-    } else if (still_due && have_enough_answered(match, due)) {
-      context_.on_disk(store::Expire{match}, [](const store::Answer&) {});
+    if (due.latest_s <= horizon_s_ && may_empty(match, due)) {
+      change(store::Expire{match});
+    } else if (due.latest_s > (due.dated.contains(context_.self) ? horizon_s_ : store::kUndated)) {
+      change(store::Redate{match, due.latest_s});
+    } else if (due.latest_s == store::kUndated && due.emptied == 0 &&
+               have_all_answered_that_can(match, due)) {
+      change(store::Redate{match, context_.calendar.date_s(context_.now)});
     }
   }
 }

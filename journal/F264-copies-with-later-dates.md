@@ -1,0 +1,31 @@
+# F264: a copy with a later date brought an expired result back
+
+**Problem.** Two homes that found a result due could call it expired while the others were silent. A copy that was dated over a minute later, or just beyond `expired_through`, was then given out.
+[The churn sweep](results-under-churn.md) excused every result with such dates. Without that excuse it showed where they come from.
+
+| Step | What the sweep then showed |
+|---|---|
+| 1. A result is due only when every home's copy is. A silent home is awaited for a sixteenth of the retention. | Seed 6: all five homes had one date, and a relay that was no home had one 16 s later. |
+| 2. Only homes' dates count. A copy elsewhere is not given if a home's is due, or if it is near expiry and no home has a young one. | 2 of 100 seeds. Both had restored a backup that was made while the copy had no date. |
+| 3. A copy without a date takes the other homes', and today's only if they have none. Repair and seats' copies date nothing. A refilling disk does not answer with such a copy. | 1 of 200: a mesh of two homes, with one mark and one such backup. |
+| 4. One mark outweighs copies without dates, once every home has answered. | SWEEP |
+
+**A wrong guess.** I took the dates to differ by the length of a save or an outage, which a wait can cover. A backup without a date differs by its own age, with no bound. Worse, the rule that the latest date wins ([K8](K8-wrong-dates.md)) spread its date to every home.
+So the store no longer dates old rows by itself. It lists them with those that are due.
+
+**Which side waits.** Since any one settled copy may answer a read, one of the two answers must allow for silent homes.
+
+| Option | Who gets `unavailable` |
+|---|---|
+| Reads near expiry must hear all homes but one, as before | Results that have not expired, while two homes are silent. It also lets two wrong dates empty a result. |
+| **Expiry waits for every home, for a time** | Results that have expired, while one home is silent |
+| Expiry waits for ever | The same, and one dead relay stops a full mesh from freeing room. Dropped on paper. |
+| One date in the result's bytes | Nobody, but a match can end while there is no agreed date, and stored results have none. Dropped on paper. |
+
+**Cost.** With a home down, a result that is due answers 503 in place of 410 for up to 45 hours of a 30-day retention. While any listed relay is silent, all disks empty results that much later, and hold 6% more.
+Otherwise a disk would list the copies that wait again and again, each time asking all their homes.
+
+**Left (F267).** A copy can still be dated later than that wait, if its home had no agreed date or heard no other home for as long. If that home is also silent for the whole wait, the others empty the result, and it gives it out when they in turn are silent.
+To such a home this is a mesh in which its copy is the last, and must be given. So only a wait without end would remove it.
+
+**Tests.** `Expiry.ComesOnlyWithTheYoungestCopy`, `Expiry.NoCopyThatIsDated...`, `Expiry.WaitsForADeadHome...`, `WrongDates.ABackupWithoutDates...` and `Churn.*`.
