@@ -1,0 +1,22 @@
+# F262: only one authority remembered the seat that it had dropped unheard
+
+**The loss.** In a mesh of four relays, one seat is cut off and replaced. The authority then drains with no relay to spare, so it is let go, and two seats are left. Its successor dies.
+The relay that was cut off comes back with the log, but has no vote, and the match is lost though only one of its seats is dead.
+
+**Cause.** A seat that was dropped for its silence already got the place of a later leaver. But its id was in the memory of the authority that dropped it, so a takeover or a handoff forgot it. An authority's own drain always is one.
+
+**Fix.** The id is part of the seating, which the log and every snapshot carry. It is kept until its relay has a seat again, or another seat is dropped unheard. `Membership::unheard_` is gone.
+
+| Option | |
+|---|---|
+| Pass the id in the handoff | Dropped on paper. It does nothing for a takeover. |
+| Hold the drain until the relay is back | Dropped on paper. A dead relay would hold up every drain. |
+| **In the seating** | One byte in each seating that has no such seat. Recordings hold no seatings, so no stored data changes. |
+
+**Why it is safe.** The seat returns by an ordinary joint change. It may be dead, so it must not count towards the majority that lets another seat go until it has answered.
+The model's case `recall` holds in 72,629 states, and `recalled-is-trusted`, which counts it at once, leaves no quorum.
+
+**What the byte did.** It changes every seeded story. `Links.ALimitGoesSoonAfterItsCause...` then failed, as it did on 6 of 20 other seeds, and on another base `Links.FramesDoNotFallAgainInTenOtherRuns`.
+Neither has to do with seating, and no seed was changed. Both passed on the base on which this went in, which is chance, and no cure of the link's limit.
+
+**Test.** `ANeededSeat.ThatWasDroppedUnheard...`.
