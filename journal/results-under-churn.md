@@ -11,7 +11,7 @@ A seed has about 46 drains and takes about 2 s. It fails if a saved result is de
 | Drains mostly mended; results with differing dates no longer excused | Under 300, stopped early | 11 | Ten expired results came back; one such drain |
 | After, excusing the two limits below | 300 | 0 | |
 
-None denied or lost a result. The last row's check is weaker than the second's, by just those limits.
+None denied or lost a result. The last row's check is weaker than the second's, by just those limits. [F264](F264-copies-with-later-dates.md) and [F265](F265-a-silent-site-is-no-stop.md) have since replaced both rules, and the sweep excuses neither.
 
 ## Two drains behind a partition
 
@@ -41,4 +41,4 @@ It judges the file by the homes that it last knew, and cannot know of its own re
 Letting it learn the missed edits from a running home was dropped on paper. It would have to run before the guard has passed it, and give up by a timer if nobody vouches for the file.
 Bring it back only while the others are caught up: a relay whose disk is new takes the old homes for ones that it has yet to compare with, and waits for them.
 
-**Tests.** `Churn.*`, `Drains.OfTwoRelaysThatAreCutOff...`, `Expiry.ACopyDatedASecond...`, `Expiry.NorDoesALaterCopy...` and `Program.ARemovedRelay...`.
+**Tests.** `Churn.*`, `Drains.OfTwoRelaysThatAreCutOff...` and `Program.ARemovedRelay...`.

@@ -150,7 +150,6 @@ class Churn {
   }
 
   void step() {
-    note_dates();
     to_one_of(running(), 1, &Churn::play_through);
     for (const Instant end = world_.now() + dice_.between(25ms, 1s); world_.now() < end;) {
       world_.run_for(25ms);
@@ -280,17 +279,6 @@ class Churn {
     fault(fmt::format("{} {}; its copies' dates:{}", to_string(match), what, where));
   }
 
-  /// If all that stays is one site beyond a partition, it cannot be told from a dead one.
-  bool seems_to_stop(RelayId leaving) {
-    std::set<std::string> sites;
-    for (const RelayId other : those({State::kUp})) {
-      if (world_.now() < started_at_[other] + 2s) continue;
-      if (!world_.machine(leaving).out_of_reach.contains(other)) return false;
-      sites.insert(world_.site_of(other));
-    }
-    return sites.size() <= 1;
-  }
-
   void let_exit(RelayId id) {
     const reply::Status last = status(id);
     tell(last.drain_debt.empty() ? "exit 0" : "exit 1", id);
@@ -300,7 +288,8 @@ class Churn {
     // One that failed, or never joined the mesh, is one whose disk the operator keeps.
     states_[id] = last.drain_debt.empty() && met_any ? State::kDrained : State::kDead;
     if (states_[id] == State::kDead || disk_lost_ || !before_removal_.empty()) return;
-    if (seems_to_stop(id)) return;
+    const auto stays = [&](RelayId other) { return world_.now() >= started_at_[other] + 2s; };
+    if (std::ranges::none_of(those({State::kUp}), stays)) return;  // The whole mesh is stopping.
     const std::vector<RelayId> others = those({State::kUp, State::kDraining, State::kDead});
     for (const auto& held : world_.machine(id).disk.copies()) {
       const auto holds = [&](RelayId other) {
@@ -329,24 +318,6 @@ class Churn {
     });
   }
 
-  /// Its later copies then live out their own time: they are further from the rest than homes allow for, or
-  /// on the other side of `expired_through`.
-  bool has_dates_at_odds(const MatchId& match) {
-    const std::set<std::int64_t>& dates = dates_[match];
-    if (dates.empty()) return false;
-    const std::int64_t line_s = world_.mesh().expired_through_s;
-    return *dates.rbegin() - *dates.begin() > kRetentionMinS / 2 ||
-           (*dates.begin() <= line_s && line_s < *dates.rbegin());
-  }
-
-  void note_dates() {
-    for (const RelayId id : all()) {
-      for (const auto& [match, copy] : world_.machine(id).disk.copies()) {
-        if (!copy.expired()) dates_[match].insert(copy.stored_at_s);
-      }
-    }
-  }
-
   void read(RelayId via, const MatchId& match, bool must_answer = false) {
     const bool saved = world_.shards().saved().contains(match);
     const bool expired = called_expired_.contains(match) && is_rolled_out();
@@ -356,8 +327,7 @@ class Churn {
       if (denied && (saved || world_.shards().matches().contains(match)))
         fault(saved ? "is denied" : "is denied while it plays", match);
       if (saved && std::holds_alternative<reply::Running>(reply)) fault("is called running", match);
-      if (expired && is_rolled_out() && !has_dates_at_odds(match) &&
-          std::holds_alternative<reply::Saved>(reply))
+      if (expired && is_rolled_out() && std::holds_alternative<reply::Saved>(reply))
         fault("has come back", match);
       if (const auto* const unsure = std::get_if<reply::Unavailable>(&reply);
           unsure != nullptr && must_answer)
@@ -399,7 +369,6 @@ class Churn {
   bool disk_lost_ = false;
   std::set<MatchId> created_;
   std::map<MatchId, Instant> ended_at_;
-  std::map<MatchId, std::set<std::int64_t>> dates_;
   std::set<MatchId> called_expired_;
   Instant due_through_ = kLongAgo;
   ChurnReport report_;

@@ -116,7 +116,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
 
 void Parts::drain() {
   if (std::exchange(context.draining, true)) return;
-  drain_began_at_ = context.now;
+  drain_announced_at_ = drain_began_at_ = context.now;
   watch.announce_drain();
   publish();
   order_all(order::Drain{});
@@ -144,7 +144,8 @@ void Parts::review_drain() {
   if (!recorder.may_exit(emptied_at_) || std::ranges::any_of(capacity_.reports(), owes_a_show)) return;
   // A drain that has failed already does not wait as long again.
   const bool failed = !recorder.figures.drain_debt.empty();
-  if (!hand_over_.may_exit(failed ? kDrainGrace : recording::HandOver::kPatience)) return;
+  if (!hand_over_.may_exit(drain_announced_at_, failed ? kDrainGrace : recording::HandOver::kPatience))
+    return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
   if (drained) directory.say_farewell();
 }

@@ -97,7 +97,8 @@ class Parts {
   Instant started_at_;
   Instant beat_at_;
   Instant published_at_ = kLongAgo;
-  order::Drain drain_order_;         ///< The last that the shards were given.
+  order::Drain drain_order_;  ///< The last that the shards were given.
+  Instant drain_announced_at_ = kNever;
   Instant drain_began_at_ = kNever;  ///< When they last stopped taking seats.
   Instant emptied_at_ = kNever;
 };

@@ -13,7 +13,7 @@ namespace tw {
 
 /// Of the members that a change of seats leaves out.
 struct Unseated {
-  SeatId benched{};  ///< It is not dismissed, but stays as a recruit that needs no snapshot.
+  SeatId benched{};                 ///< It is not dismissed, but stays as a recruit that needs no snapshot.
   std::optional<SeatId> unheard{};  ///< For Seating::unheard.
 };
 

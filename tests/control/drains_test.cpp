@@ -1,5 +1,6 @@
 // Drains of homes that stay in the mesh file.
 #include "control/results/home.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -45,6 +46,17 @@ class Shrinking : public Operator {
     EXPECT_TRUE(is_saved_within(numbered_match(number), 1s));
     run_for(6s);
     return numbered_match(number);
+  }
+
+  void save_beyond_a_partition(const std::set<RelayId>& island) {
+    for (const Relay& from : mesh().relays) {
+      for (const Relay& to : mesh().relays) {
+        if (island.contains(from.id) != island.contains(to.id)) machine(from.id).out_of_reach.insert(to.id);
+      }
+    }
+    finish(*island.begin(), numbered_match(1));
+    EXPECT_TRUE(is_saved_within(numbered_match(1), 1s));
+    run_for(3s);
   }
 
   std::vector<RelayId> holders_of(const MatchId& match) {
@@ -128,30 +140,56 @@ TEST(Drains, FailIfTheRelayIsCutOffWithTheLastCopies) {
 }
 
 TEST(Drains, OfTwoRelaysThatAreCutOffTogetherAreNotTakenForAStopOfTheMesh) {
-  Shrinking world(cities(0, 5));
-  const std::set island{world.relay_at("london"), world.relay_at("paris")};
-  for (const RelayId from : world.running()) {
-    for (const RelayId to : world.running()) {
-      if (island.contains(from) != island.contains(to)) world.machine(from).out_of_reach.insert(to);
-    }
+  for (const std::size_t sites : {3, 5}) {
+    Shrinking world(cities(0, sites));
+    const std::set island{world.relay_at("london"), world.relay_at("paris")};
+    world.save_beyond_a_partition(island);
+    for (const RelayId id : island) world.machine(id).plane->drain(world.now());
+    for (const RelayId id : island) EXPECT_FALSE(world.drain(id, 65s)) << sites;
   }
-  world.finish(world.relay_at("london"), numbered_match(1));
-  ASSERT_TRUE(world.is_saved_within(numbered_match(1), 1s));
-  world.run_for(3s);
-  for (const RelayId id : island) world.machine(id).plane->drain(world.now());
-  for (const RelayId id : island) EXPECT_FALSE(world.drain(id, 65s));
 }
 
-TEST(Drains, OfTheWholeMeshAtOnceCopyNothingThoughARelayIsDead) {
-  Shrinking world;
+TEST(Drains, NorAreTheyIfTheRestHaveDrainedAndComeBackUnseen) {
+  Shrinking world(cities(0, 3));
+  ASSERT_TRUE(world.drain(world.relay_at("amsterdam")));
+  const std::set island{world.relay_at("london"), world.relay_at("paris")};
+  world.save_beyond_a_partition(island);
+  world.start(world.relay_at("amsterdam"));
+  world.run_for(3s);
+  for (const RelayId id : island) world.machine(id).plane->drain(world.now());
+  const auto exits_with_0 = std::ranges::count_if(island, [&](RelayId id) { return world.drain(id, 65s); });
+  KNOWN_BUG("F266") EXPECT_LT(exits_with_0, 2);
+}
+
+TEST(Drains, OfTheWholeMeshAtOnceCopyNothingAndFailOnlyIfARelayIsSilent) {
+  for (const bool one_is_dead : {false, true}) {
+    Shrinking world;
+    world.save(100);
+    const std::size_t before = world.copies();
+    if (one_is_dead) world.stop({"paris"});
+    world.run_for(2s);
+    const std::vector<RelayId> all = world.running();
+    for (const RelayId id : all) world.machine(id).plane->drain(world.now());
+    for (const RelayId id : all) EXPECT_NE(world.drain(id, one_is_dead ? 65s : 1s), one_is_dead);
+    EXPECT_EQ(world.copies(), before);
+  }
+}
+
+TEST(Drains, OfTheWholeMeshEndWellThoughSomeNewsOfThemIsLost) {
+  Shrinking world(sites_of(12, 3));
   world.save(100);
-  const std::size_t before = world.copies();
-  world.stop({"paris"});
-  world.run_for(2s);
-  const std::vector<RelayId> all = world.running();
-  for (const RelayId id : all) world.machine(id).plane->drain(world.now());
-  for (const RelayId id : all) EXPECT_TRUE(world.drain(id, 1s));
-  EXPECT_EQ(world.copies(), before);
+  world.loss = 0.05;
+  for (const RelayId id : world.running()) {
+    world.machine(id).plane->drain(world.now());
+    world.run_for(10ms);
+  }
+  const auto have_all_left = [&] {
+    for (const RelayId id : world.running()) {
+      if (world.machine(id).plane->drained()) world.kill(id);
+    }
+    return world.running().empty();
+  };
+  EXPECT_TRUE(world.run_until(have_all_left, 10s));
 }
 
 TEST(Drains, OfEveryKeeperLeaveTheFeedToAnotherRelay) {

@@ -15,7 +15,7 @@ void HandOver::start_over() {
   std::iota(owed_.begin(), owed_.end(), Slot{0});
 }
 
-bool HandOver::may_exit(Duration patience) {
+bool HandOver::may_exit(Instant drain_began_at, Duration patience) {
   if (is_joined(context_.self)) return true;
   if (!has_begun()) start_over();
   if (disk_ == Disk::kUnread) read_disk();
@@ -29,7 +29,7 @@ bool HandOver::may_exit(Duration patience) {
       return hand_over_results(slot, staff) && relieved;
     };
     if (std::erase_if(owed_, is_done) > 0) progress_at_ = context_.now;
-  } else if (is_mesh_stopping() || (disk_ == Disk::kRead && held_.none())) {
+  } else if (is_mesh_stopping(drain_began_at) || (disk_ == Disk::kRead && held_.none())) {
     owed_.clear();
   }
   if (owed_.empty()) return true;
@@ -51,26 +51,21 @@ void HandOver::read_disk() {
   });
 }
 
-/// Relays that fell silent without draining may only be cut off from us. They are taken for dead if they are
-/// few, and a draining relay of another site has answered since. And if we never heard any, we have taken
-/// nothing since our last stop.
-bool HandOver::is_mesh_stopping() const {
+/// A relay that fell silent without draining may only be cut off from us, and go on serving. But if we never
+/// heard another site, we have taken nothing since our last stop.
+bool HandOver::is_mesh_stopping(Instant drain_began_at) const {
   const MeshView& view = *watch_.view();
-  Instant last_lost_at = kLongAgo;
-  Instant last_answer_at = kLongAgo;
-  std::vector<RelayId> silent;
+  bool all_leave = true;
+  bool heard_any = false;
   for (const Relay& relay : view.mesh->listed()) {
     if (relay.id == context_.self || !holds_results(*view.mesh, relay.id)) continue;
-    if (!view.of(relay).draining && !context_.custody.absences().is_away(relay.id))
-      silent.push_back(relay.id);
-    if (!context_.homes.are_apart(relay.id, context_.self)) continue;
-    if (view.of(relay).draining) {
-      last_answer_at = std::max(last_answer_at, watch_.answered_at(relay.id));
-    } else {
-      last_lost_at = std::max(last_lost_at, view.of(relay).since);
-    }
+    const RelayCondition& its = view.of(relay);
+    // It must know of our drain too, or it would wait for us.
+    if (its.up && watch_.answered_at(relay.id) < drain_began_at + its.rtt.value_or(0s)) return false;
+    all_leave = all_leave && (its.draining || context_.custody.absences().is_away(relay.id));
+    heard_any = heard_any || (context_.homes.are_apart(relay.id, context_.self) && its.since != kLongAgo);
   }
-  return last_answer_at >= last_lost_at && (last_answer_at == kLongAgo || are_few(*view.mesh, silent));
+  return all_leave || !heard_any;
 }
 
 bool HandOver::hand_over_duties(Slot slot, const std::vector<RelayId>& staff) {

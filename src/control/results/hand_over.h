@@ -17,7 +17,7 @@ class HandOver {
   HandOver(Context& context, Watch& watch) : context_(context), watch_(watch) {}
 
   /// Each beat, once nothing else holds the drain up. Gives up after `patience` with no progress.
-  bool may_exit(Duration patience);
+  bool may_exit(Instant drain_began_at, Duration patience);
   void on(RelayId from, const Taken& taken);
   /// The homes have changed.
   void start_over();
@@ -42,7 +42,7 @@ class HandOver {
   enum class Disk : std::uint8_t { kUnread, kReading, kFailed, kRead };
 
   void read_disk();
-  [[nodiscard]] bool is_mesh_stopping() const;
+  [[nodiscard]] bool is_mesh_stopping(Instant drain_began_at) const;
   /// Each asks for what is still needed, and returns whether the slot is done with.
   bool hand_over_duties(Slot slot, const std::vector<RelayId>& staff);
   bool hand_over_results(Slot slot, const std::vector<RelayId>& staff);
