@@ -56,7 +56,8 @@ void Referee::abort(EndReason reason, std::string outcome) {
                                    : first_unstepped(player);
     ledger_.write(player, entry::Withdrawn{from, final_tick}, draft_.entries);
   }
-  deferral_.release(due_, true);
+  // A replay that was made after they were deferred has stepped them.
+  if (const std::optional<Tick> from = deferral_.release(due_, true)) rollback_.change(*from);
   rewinding_ = false;
   ledger_.reach(final_tick);
   if (fit_) {

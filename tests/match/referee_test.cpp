@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "lab/sim/fallible_host.h"
 #include "tests/match/summing_game.h"
 
 namespace tw {
@@ -150,6 +151,39 @@ TEST_F(RefereeTest, AStepThatFailsEndsOnAStateThatHasTheDeferredInputs) {
   EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{30});
   EXPECT_EQ(standby.ledger.ruling(1, InputSeq{0}).verdict.fate, Fate::kMatchOver);
   EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 2U);
+}
+
+/// A replay that is made again takes in the inputs that were deferred meanwhile.
+TEST_F(RefereeTest, AStepThatFailsInASlowHostEndsOnAStateWithJustTheInputsThatWereAccepted) {
+  for (std::uint32_t seed = 1; seed <= 300; ++seed) {
+    std::minstd_rand random(seed);
+    sim::GameProcesses processes{.may_hang = true};
+    sim::FallibleHost host(processes, [] { return Instant{}; });
+    standby = {Ledger(2, 60), Bytes(sizeof(summing::State))};
+    referee.emplace(HostedGame(summing::game(), host), standby, Referee::Succession::kOrderly, clock,
+                    clock.origin);
+    referee->join(0, ConnectionId{1});
+    referee->join(1, ConnectionId{2});
+    const auto late_ticks = static_cast<std::uint32_t>(3 + random() % 5);
+    for (std::uint32_t tick = 1; tick < 100 && !standby.ledger.outcome(); ++tick) {
+      send(0, tick, -1ms, IfLate::kRefuse, tick == 30 ? summing::kPoison : 1);
+      if (tick > late_ticks) send(1, tick - late_ticks, clock.due(Tick{late_ticks}) - clock.origin - 1ms);
+      processes.are_slow = tick > 25 && random() % 2 == 0;
+      processes.cannot_start = tick > 25 && tick < 32 && random() % 3 == 0;
+      referee->prepare(clock.due(Tick{tick}));
+      host.run();
+      processes.cannot_start = false;
+      frame(tick);
+    }
+    referee.reset();
+    ASSERT_TRUE(standby.ledger.outcome() && standby.fit) << seed;
+    std::uint32_t accepted = 0;
+    for (PlayerIndex player = 0; player < 2; ++player) {
+      for (InputSeq seq; seq < standby.ledger.players()[player].next_seq; ++seq)
+        accepted += is_accepted(standby.ledger.ruling(player, seq).verdict.fate) ? 1 : 0;
+    }
+    ASSERT_EQ(summing::state_of(standby.state.state().value()).inputs, accepted) << seed;
+  }
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
