@@ -86,7 +86,9 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
       replaced_run_ = granted_[0].term.run;
       hear_restart(arrival);
     }
-    granted_ = {{{pulse.term}, granted_[0]}};
+    const bool was_overtaken =
+        pulse.term.run == granted_[0].term.run && pulse.term.count < granted_[0].term.count;
+    granted_[1] = was_overtaken ? Grant{pulse.term} : std::exchange(granted_[0], {pulse.term});
   }
   count(pulse.number);
   stamp_ = pulse.stamp;

@@ -49,6 +49,22 @@ struct Pair {
   std::multimap<Instant, std::pair<std::size_t, Bytes>> in_flight;
 };
 
+/// An authority asks a standby for its pledge only if the one that it has is not to the granted term.
+TEST(Support, IsGrantedInTheNewestTermThoughAnOldPulseComesLast) {
+  Pair pair;
+  pair.run(200ms);
+  pair.one_way = 150ms;
+  for (int round = 0; round < 2; ++round) {
+    static_cast<void>(pair.ends[1].withdraw(pair.ends[1].term()));
+    pair.run(20ms);
+    pair.one_way -= 70ms;
+  }
+  pair.one_way = 5ms;
+  pair.run(500ms);
+  EXPECT_EQ(pair.ends[0].granted_term(), pair.ends[1].term());
+  EXPECT_GT(pair.ends[0].granted_until(pair.ends[1].term()), pair.now);
+}
+
 TEST(Support, NeverOutlastsItsPromiseOnAnyLineOrClock) {
   int withdrawals_that_mattered = 0;
   for (std::uint32_t seed = 1; seed <= 300; ++seed) {
