@@ -16,7 +16,7 @@ The relay that was cut off comes back with the log, but has no vote, and the mat
 **Why it is safe.** The seat returns by an ordinary joint change. It may be dead, so it must not count towards the majority that lets another seat go until it has answered.
 The model's case `recall` holds in 72,629 states, and `recalled-is-trusted`, which counts it at once, leaves no quorum.
 
-**What the byte did.** It changes every seeded story. `Links.ALimitGoesSoonAfterItsCause...` then failed, as it did on 6 of 20 other seeds, and on another base `Links.FramesDoNotFallAgainInTenOtherRuns`.
-Neither has to do with seating, and no seed was changed. Both passed on the base on which this went in, which is chance, and no cure of the link's limit.
+**What the byte did.** It changes every seeded story. `Links.ALimitGoesSoonAfterItsCause...` then failed, as it did on 6 of 20 other seeds, and on other bases the two `Links.FramesDoNotFallAgain...`.
+No seed was changed. The first was a probe that ended on a datagram that was only overtaken, which is mended, and one of the others showed [F269](F269-an-old-pulse-hid-the-new-term.md).
 
 **Test.** `ANeededSeat.ThatWasDroppedUnheard...`.

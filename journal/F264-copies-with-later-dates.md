@@ -8,7 +8,7 @@
 | 1. A result is due only when every home's copy is. A silent home is awaited for a sixteenth of the retention. | Seed 6: all five homes had one date, and a relay that was no home had one 16 s later. |
 | 2. Only homes' dates count. A copy elsewhere is not given if a home's is due, or if it is near expiry and no home has a young one. | 2 of 100 seeds. Both had restored a backup that was made while the copy had no date. |
 | 3. A copy without a date takes the other homes', and today's only if they have none. Repair and seats' copies date nothing. A refilling disk does not answer with such a copy. | 1 of 200: a mesh of two homes, with one mark and one such backup. |
-| 4. One mark outweighs copies without dates, once every home has answered. | SWEEP |
+| 4. One mark outweighs copies without dates, once every home has answered. | That seed holds. |
 
 **A wrong guess.** I took the dates to differ by the length of a save or an outage, which a wait can cover. A backup without a date differs by its own age, with no bound. Worse, the rule that the latest date wins ([K8](K8-wrong-dates.md)) spread its date to every home.
 So the store no longer dates old rows by itself. It lists them with those that are due.
