@@ -6,10 +6,16 @@ namespace tw {
 namespace {
 
 /// A new checkpoint is taken once a restoration would have so many ticks to step, or so many bytes of them,
-/// or would take this long.
+/// or would take too long.
 constexpr StateNumber kRestoredTicksMax = 128;
 constexpr std::size_t kRestoredBytesMax = 256 << 10;
-constexpr Duration kRestorationMax = 20ms;
+
+/// A fault has all of a child's matches restored at once, and they stand still meanwhile. So they take
+/// checkpoints as often as a hundredth of their time allows, at about a nanosecond for two bytes.
+Duration restoration_max(std::size_t state_bytes) {
+  constexpr std::size_t kOverheadBytes = 1024;
+  return std::min<Duration>(Duration{100 * (kOverheadBytes + state_bytes) / 2}, 20 * call::Yield::kAfter);
+}
 
 bool is_well_formed(const tw_game_event& event) {
   return event.size <= TW_EVENT_BYTES_MAX && event.audience.scope <= TW_SCOPE_PLAYER;
@@ -123,7 +129,7 @@ void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* q
 bool HostedStates::wants_checkpoint() const {
   const StateNumber last = history_.checkpoint().number;
   if (history_.awaits_checkpoint() || last == history_.oldest()) return false;
-  return history_.oldest() - last >= kRestoredTicksMax || since_saved_ >= kRestorationMax ||
+  return history_.oldest() - last >= kRestoredTicksMax || since_saved_ >= restoration_max(state_bytes()) ||
          history_.ticks_after(last).size() >= kRestoredBytesMax;
 }
 
