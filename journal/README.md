@@ -34,6 +34,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [commands.md](commands.md) | Reliable commands from players |
 | [backend-orders.md](backend-orders.md) | Kicks, replacements and commands from the backend, each applied once |
 | [game-isolation.md](game-isolation.md) | Containing a game that crashes or hangs |
+| [game-processes.md](game-processes.md) | Running games in child processes, and [what testing that found](F270-F279-game-processes-tested.md) |
 | [game-check.md](game-check.md) | Finding nondeterminism without a mesh |
 | [skyline-brawl.md](skyline-brawl.md) | Keeping the measured game lean without making it small |
 | [second-game.md](second-game.md) | What writing a second game from the docs showed |

@@ -306,11 +306,12 @@ void ProcessHost::await(Tenant& tenant) {
 
 void ProcessHost::attend(Child& child, Duration deadline, Core& core) {
   ChildProcess& process = child.process;
+  // The matches that a suspect has cost their child are being restored, and come first.
+  const ChildProcess::Schedule in_background{.nice = child.tenancy == Tenancy::kSuspect ? 10 : 0};
   while (!child.jobs.empty()) {
     const Duration began = now_;
     const Duration patience = std::clamp(deadline - began, Duration{}, kHoldMax / 2);
-    const bool spoke =
-        process.exchange(patience, patience > Duration{} ? core.lend() : ChildProcess::Schedule{});
+    const bool spoke = process.exchange(patience, patience > Duration{} ? core.lend() : in_background);
     now_ = read_clock();
     if (spoke) {
       take_answers(child, now_ - began);
@@ -374,7 +375,7 @@ void ProcessHost::examine(Child& child) {
   } else if (child.tenancy == Tenancy::kShared) {
     // The others do not wait for the verdict. A call that is merely not being run has no charge.
     const bool delays_others =
-        child.tenants.size() > 1 && times.seen > kGameCallTimeMax / 2 && times.charged > kHoldMax / 5;
+        child.tenants.size() > 1 && times.seen > kHoldMax && times.charged > kHoldMax / 5;
     if (delays_others || times.charged > kGameCallTimeMax) blame(child);
   } else if (times.charged > 2 * kGameCallTimeMax) {  // It has blocked the signal.
     blame(child, fmt::format("a call did not return within {} ms", to_ms(kGameCallTimeMax)));

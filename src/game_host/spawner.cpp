@@ -13,6 +13,7 @@
 #include "base/wire.h"
 #include "crypto/keys.h"
 #include "game/call_timer.h"
+#include "game/guard.h"
 #include "game/loading.h"
 #include "game/module_copy.h"
 #include "game_host/build.h"

@@ -407,6 +407,8 @@ TEST(ProcessHost, TellsOfAWaitThatDragsOn) {
   ProcessHost host([&] { ++told; });
   Batch batch(host);
   HostedStates& states = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1, "sleep 1").states;
+  ASSERT_TRUE(states.is_ready(GameHost::Patience::kFull));
+  told = 0;
   states.plan({.number = 1});
   EXPECT_FALSE(states.step());
   EXPECT_GE(told, 3);
@@ -419,6 +421,7 @@ TEST(ProcessHost, DoesNotTellOfAWaitForEver) {
   Batch batch(host);
   HostedStates& states = batch.add(*load_build(VANDAL_MODULE, "1000").game, 1, "slow 1").states;
   for (std::uint32_t tick = 1; tick <= 200; ++tick) states.plan({.number = tick});
+  ASSERT_TRUE(states.is_ready(GameHost::Patience::kFull));
   told = 0;
   EXPECT_TRUE(states.step());
   EXPECT_LE(told, 16) << "Every 10 ms for 150 ms, of a wait of a second";

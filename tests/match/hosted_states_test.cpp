@@ -62,6 +62,7 @@ class SharedHost final : public GameHost {
 
   int jobs = 0;
   int damaged = 0;
+  Duration took{};
   bool alone = false;
   bool spoils_answers = false;
   bool trusts_marks = false;
@@ -83,7 +84,7 @@ class SharedHost final : public GameHost {
       host.damaged += result == Executor::Result::kDamaged ? 1 : 0;
       if (result != Executor::Result::kDone) return receiver->take({Fate::kLost});
       if (host.spoils_answers && !host.alone) answers[answered - 1] ^= 1;
-      receiver->take({.answers = ByteView{answers}.first(answered), .alone = host.alone});
+      receiver->take({.answers = ByteView{answers}.first(answered), .took = host.took, .alone = host.alone});
     }
     void distrust() override { host.alone = true; }
 
@@ -190,6 +191,19 @@ TEST_P(HostedRun, RestoresALongMatchInFewSteps) {
   play_through(rollback, ledger_, Tick{1000});
   EXPECT_THAT(steps_made, testing::AllOf(testing::Gt(10), testing::Lt(150)));
   expect_right(rollback, Tick{1000});
+}
+
+TEST_P(HostedRun, RestoresACostlyMatchInFewerStill) {
+  shared_.took = 100us;
+  Rollback rollback({game_, shared_}, Tick{}, first_);
+  for (Tick head{10}; head < Tick{100}; ++head) {
+    play_through(rollback, ledger_, head);
+    rollback.forget_before(head - 10);
+  }
+  last_stepped[1] ^= 1;
+  steps_made = 0;
+  play_through(rollback, ledger_, Tick{100});
+  EXPECT_THAT(steps_made, testing::AllOf(testing::Gt(10), testing::Lt(20)));
 }
 
 TEST_P(HostedRun, NeverUsesAStateThatAnotherMatchHasWrittenOn) {

@@ -3,7 +3,7 @@
  * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
  * writes, "thread" if it is to load its assets on one, "runtime" if it is to leave one running, or "slow" if
  * loading is to take long. */
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT: the C library's name.
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
