@@ -7,7 +7,7 @@ target_link_libraries(list_routes PRIVATE tw_api)
 set(suites openapi_test.OpenApi faults_test.Orders faults_test.Endings faults_test.TwoSites faults_test.Retention
            deploy_test.Unit)
 if(NOT TIDEWATER_SANITIZE)
-  list(APPEND suites commands_test.Commands renaming_test.Renaming dns_test.Dns)
+  list(APPEND suites commands_test.Commands renaming_test.Renaming dns_test.Dns deploy_test.Autoscaler)
 endif()
 
 list(APPEND suites reload_test.Reload)

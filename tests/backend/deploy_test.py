@@ -1,9 +1,15 @@
-"""What is shipped for running a relay: its unit, and its series and alerts as Prometheus sees them."""
+"""What is shipped for running a relay: its unit, its autoscaler, and its series and alerts as Prometheus sees them."""
 
 import configparser
+import http.server
+import json
+import os
 import pathlib
+import re
 import shlex
+import signal
 import subprocess
+import threading
 
 from mesh import MeshTest, eventually
 
@@ -37,3 +43,43 @@ class Unit(MeshTest):
         environment = {"PATH": str(self.folder / "bin"), "MAINPID": str(self.relays["london"].pid)}
         subprocess.run(shlex.split(service["ExecReload"]), env=environment, check=True)
         eventually(lambda: self.call("london", "GET", "/v1/status")[1]["reloads"] == 1)
+
+
+class Autoscaler(MeshTest):
+    """It reads a real relay's status, in which the test puts the threads that Paris wants."""
+
+    sites = ("london", "paris", "oslo")
+
+    def status(self):
+        return self.call("london", "GET", "/v1/status")[1]
+
+    def joined(self):
+        return sorted(peer["relay"] for peer in self.status()["peers"] if peer["joined"] and peer["up"])
+
+    def test_it_starts_the_relays_that_are_wanted_and_stops_the_cheapest(self):
+        paris = {"threads_wanted": 3}
+        test = self
+
+        class Api(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                sites = [site | paris if site["site"] == "paris" else site for site in test.status()["sites"]]
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps({"sites": sites}).encode())
+
+        api = self.enterContext(http.server.HTTPServer((self.host, 0), Api))
+        threading.Thread(target=api.serve_forever).start()
+        self.addCleanup(api.shutdown)
+        text = self.file.read_text()
+        (self.folder / "secret").touch(0o600)
+        (self.folder / "secret").write_text(re.search(r"^secret = .(\w+)", text, re.M)[1])
+        command = [DEPLOY.parent / "examples/autoscaler", f"--api=http://{self.host}:{api.server_port}",
+                   "--join=" + re.search(r"^address = .([\d.:]+)", text, re.M)[1], "--secret-file=secret",
+                   f"--program={os.environ['TIDEWATER']}", f"--host={self.host}", "--threads=2", "--calm-s=0"]
+        environment = os.environ | {"TIDEWATER_TOKEN": self.tokens["read"], "no_proxy": "*"}
+        autoscaler = self.enterContext(subprocess.Popen(command, cwd=self.folder, env=environment, process_group=0))
+        self.addCleanup(os.killpg, autoscaler.pid, signal.SIGKILL)
+
+        eventually(lambda: self.joined() == ["paris-7200", "paris-7203"])
+        paris |= {"threads_wanted": 2, "cheapest_to_stop": "paris-7200"}
+        eventually(lambda: self.joined() == ["paris-7203"])
+        paris |= {"threads_wanted": 0}
+        eventually(lambda: not self.joined())
