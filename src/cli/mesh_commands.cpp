@@ -31,13 +31,17 @@ std::vector<api::Answer> ask_every_relay(const MeshFile& file, const Target& tar
 }
 
 void print_joined(const api::Json& status) {
+  constexpr std::size_t kSitesPerLine = 5;
   std::map<std::string, int> by_site;
   for (const api::Json& peer : status.at("peers")) {
     if (peer.value("joined", false) && peer.at("up") == true) ++by_site[peer.at("site")];
   }
   std::string line;
-  for (const auto& [site, count] : by_site)
-    line += fmt::format("{} {} at {}", line.empty() ? "" : ",", count, site);
+  for (std::size_t named = 0; const auto& [site, count] : by_site) {
+    const char* const gap = named == 0 ? " " : named % kSitesPerLine == 0 ? ",\n  " : ", ";
+    line += fmt::format("{}{} at {}", gap, count, site);
+    ++named;
+  }
   if (!line.empty()) fmt::print("joined relays:{}\n", line);
 }
 

@@ -226,11 +226,14 @@ test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bo
       site: `site-${i}`,
       latitude: ((i * 37) % 100) - 40,
       longitude: ((i * 97) % 290) - 125,
+      threads_wanted: 9 + (i % 3),
+      threads_change: i % 3,
     }));
     const peers = Array.from({ length: 1000 }, (_, i) => ({
       relay: `relay-${i}`,
       site: sites[i % 100].site,
       up: true,
+      joined: i >= 100,
       draining: i === 999,
       same_mesh: true,
       rtt_ms: i % 200,
@@ -250,7 +253,11 @@ test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bo
     assert.equal(await count(page, "Matches"), 120000);
     assert.deepEqual([...asked], ["/v1/status"]);
     assert.ok((await page.locator("main *").count()) < 4000);
-    assert.match(await card(page, "Relays").getByRole("row").nth(1).innerText(), /relay-999\s+draining/);
+    assert.match(
+      await card(page, "Relays").getByRole("row").nth(1).innerText(),
+      /relay-999\s+draining, joined/,
+    );
+    assert.match(await card(page, "Sites").getByRole("row").nth(3).innerText(), /site-2\s.*\s9, wants 11\s/s);
     await photograph(page, "mesh-large");
 
     await page.route("**/v1/**", (route) => route.abort());

@@ -4,7 +4,8 @@
  * @typedef {{relay: string, site: string, entry: boolean, up: boolean, draining: boolean, same_mesh: boolean,
  *   rtt_ms: number | null, busy: number, leading: number, standing_by: number, room: number,
  *   spare_cores: number, joined?: boolean}} Peer
- * @typedef {{site: string, latitude: number | null, longitude: number | null}} Place
+ * @typedef {{site: string, latitude: number | null, longitude: number | null, threads_wanted?: number,
+ *   threads_change?: number}} Place
  * @typedef {{relay: string, site: string, token_scope: string, sites: Place[], peers: Peer[]}} Status
  * @typedef {{ticks: number, late_ticks: number, gated_ticks: number, player_bytes_out: number,
  *   trunk_bytes_out: number}} Totals

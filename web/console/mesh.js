@@ -93,6 +93,13 @@ function headline(peers) {
   });
 }
 
+/** What a site's joined relays have, and should have. @param {Place} site */
+function joinedThreads({ threads_wanted: wanted = 0, threads_change: change = 0 }) {
+  return change === 0
+    ? amount(wanted)
+    : toned(change > 0 ? "warn" : "dim", `${wanted - change}, wants ${wanted}`);
+}
+
 /** @returns {Page} */
 export const meshPage = () => ({
   periodMs: PERIOD_MS,
@@ -104,6 +111,7 @@ export const meshPage = () => ({
       ...summarise(body.peers.filter((peer) => peer.site === place.site)),
     }));
     sites.sort((a, b) => a.heard / a.relays - b.heard / b.relays);
+    const elastic = body.peers.some((peer) => peer.joined);
     return [
       heading("Mesh", toned("dim", "as heard by ", linkTo("relay", body.relay))),
       headline(body.peers),
@@ -111,10 +119,11 @@ export const meshPage = () => ({
       card(
         "Sites",
         table(
-          ["Site", "Relays heard", ...LOAD_HEADINGS],
+          ["Site", "Relays heard", ...(elastic ? ["Joined threads"] : []), ...LOAD_HEADINGS],
           sites.map((site) => [
             linkTo("site", site.site),
             site.leftDraining ? toned("warn", "last heard draining") : hearing(site.heard, site.relays),
+            ...(elastic ? [joinedThreads(site)] : []),
             ...loadCells(site),
           ]),
         ),
