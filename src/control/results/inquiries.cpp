@@ -179,12 +179,12 @@ void Inquiries::give_up(Open::iterator entry, const Evidence::Summary& evidence)
                                      kRetryAfter});
   const bool live = evidence.is_live();
   if (is_running(entry->second, evidence)) return finish(entry, reply::Running{});
-  const char* const why = evidence.copy != nullptr
-                              ? "the result is on one site, and no second one has taken it yet"
-                          : live ? "the match's authority does not answer"
-                          : evidence.unsaved && evidence.whereabouts != nullptr
-                              ? "the match has fallen silent, and too few of its seats answer to be sure"
-                              : "too few of the match's homes are up and caught up to be sure";
+  const char* const why =
+      evidence.copy != nullptr ? "the result is on one site, and no second one has taken it yet"
+      : live                   ? "the match's authority does not answer"
+      : evidence.unsaved && evidence.whereabouts != nullptr
+          ? "the match has fallen silent, and nothing proves it lost; the feed of endings will tell"
+          : "too few of the match's homes are up and caught up to be sure";
   finish(entry, reply::Unavailable{why, kRetryAfter});
 }
 
