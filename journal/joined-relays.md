@@ -71,5 +71,83 @@ It does not cover relays that are all drained before any is taken out of the fil
 ## What the simulator found
 
 - Two ways from an authority to its own players passed whole ids, which 0.5.0's clients would drop. Nothing failed but three frames of a story, so the wiretap now checks every route.
-- 3 of 3,000 seeds stalled for good, in an election that does not depend on joining. A deposed authority with a long stale log and the last standby each took the other's log for lagging, so both stood. They
-  disagreed on who the last authority was, so both yielded. Lag is now judged alike by all, and of two rivals whose logs end in different epochs only the older yields.
+- 3 of 3,000 seeds stalled for good, in an election that does not depend on joining. A deposed authority and the last standby both stood. They disagreed on who the last authority
+  was, so both yielded. Now, of two rivals whose logs end in different epochs, only the older yields. The model lets any candidate yield, so this cannot cost safety.
+  - The first story for it passed under the old rule too. `Loss.OfTwoCandidatesThatDisagreeOnTheLastAuthorityOnlyOneYields` replaced it, and fails without the change.
+  - **Not explained:** why both stood again each time. We first blamed how each judges the other's lag, but that is the same for both. The three seeds were not kept, and other changes have
+    since moved every seed: under the old rule, 12,000 seeds of this code and 3,000 of an earlier commit had no such stall.
+- 1 of those 12,000 stalled for 5.3 s, until a listed relay came back. A relay was seated 0.3 s after it joined, having lost its pages on a narrow line. It and the other standby had never heard of each other.
+
+  | Option | Verdict |
+  |---|---|
+  | A seating carries its relays' addresses | Every change of seats grows, and the shards would own membership. |
+  | A recruit declines unless it knows every seat | It cannot know the vanished one that it is to replace. |
+  | Wait until it has tried every relay | While many join, there is always one untried, so none would come into use when most needed. |
+  | **It offers no game until it has all its source's pages, with itself on one** | Built. Of two that share a source, the later then knows the earlier, and introduces itself. Two that join within a round trip by different sources can still miss each other until the next poll. |
+
+- Two more of the 12,000 missed the second. One is K21. In the other, one player of a large match waited 1.3 s with no takeover; it was not followed up.
+
+## Why no loss is proved, a second time
+
+Seats change with a quorum of the old seats and no word to the homes. So the only witnesses that a match has not moved on are its seats, which in a real loss are dead and, being joined, never return.
+
+| Option | Verdict |
+|---|---|
+| Every relay of the match's cell is in touch or has said farewell | The dead seats themselves never will be. |
+| Count a forgotten relay as dead | False beyond any partition of over a minute. `JoinedRelays.ThatAreForgottenProveNoLossAndComeBack` plays that. |
+| A group stops when it has heard no home for a minute | Sound, but play would then depend on the listed relays. |
+
+The feed may be wrong and take it back, so it alone reports the loss. The `unavailable` now says so.
+
+## How many to run
+
+A site wants the threads that its work and reserve would fill to 65%, by its scarcest resource. It is a total and not a change, since Kubernetes' autoscaler divides a total by the size of a pod,
+and since relays that are still starting then need no accounting. A relay counts as at most 200% full.
+
+`examples/autoscaler` (`--calm-s 10`) ran beside 4 listed relays of one thread, on loopback. Ten-player matches of 12 to 25 s rose for 75 s, held for 15 and fell for 50. Nothing was edited or reloaded.
+
+| Limit | Relays | Peak matches | Saved | Refused | Longest wait for a frame, p50 and worst match |
+|---|---|---|---|---|---|
+| Links of 3 Mbit/s, all on 4 shared cores | 4, 24, 4 | 68 | 305 of 305 | 0 | 33 and 119 ms |
+| Steps of 300 µs, on 32 cores | 4, 23, 4 | 129 | 554 of 554 | 0 | 17 and 35 ms |
+
+No relay was started twice over: 20 starts and 19. A first run with links of 5 Mbit/s reached 19 relays, and its script then lost the players' figures.
+
+## `scenarios/elastic.toml`
+
+Every run had no violation and saved every match. Joined relays led 43 to 47% of play.
+
+| Machine | Wait for the host's CPUs | On time | Refused | Regret p99 over 10 ms | Service level |
+|---|---|---|---|---|---|
+| 32 cores, nothing else | 0.7 s | 99.994% | 0 | no | held |
+| The same | 4.3 s | 99.897% | 0 | no | missed |
+| The same | 5.6 s | 99.700% | 0 | no | missed |
+| The same | 139 s | 64.7% | 1,682 | 18 ms | missed |
+| 16 cores of a busy machine | | 99.79% | 399 | 24 ms | missed |
+| The same | | 99.65% | 4 | 18 ms | missed |
+
+In the first three, 0.001 to 0.007% of ticks were late with no stall of the machine to explain it.
+
+## The cost of a large mesh: a miss
+
+The aim was under 1% of a core for a joined relay's control plane, among 48 listed and 950 joined. These are real idle processes on loopback, and the `tw-control` thread's time from `schedstat`.
+
+| Relays | Machine | At rest, mean and worst | With a join and a death every 5 s | Listed |
+|---|---|---|---|---|
+| 98 | 4 shared cores | 1.12%, 1.58% | | |
+| 148 | 4 shared cores | 1.03%, 1.45% | 1.11% | 1.17% |
+| 998 | 32 cores, nearly full | 1.63%, 2.28% | 2.29% | 3.39% |
+
+We had expected the work that grows with the mesh to be the cost. Two thirds of it does not grow: the thread wakes 154 times a second, for 40 beats and for probes and echoes, at about 70 µs each with cold caches.
+Half is the kernel's, and no function of ours has over 2%. So the aim needs fewer wake-ups, and those set how soon a failure is known. Not tried: reading probes only on the beat.
+
+All 950 joined, at 20 a second, and none exited. But they filled the machine, and each called about 480 of its peers down at some time. All were up 25 s after the last start. That should be seen again with a machine to each.
+`mesh check` took 1.6 s and printed six lines, and a status is 260 kB.
+
+`mesh_scale elastic` times the logic alone, here on a busy machine. A joined relay took 0.41% at rest and 0.60% in churn among 240, and 1.06% and 1.37% among 998, where it sent 131 datagrams a second
+and a newcomer was up for all in 1.3 s. So the 0.6% that grows is logic: probably the view, the cover and the members, each walked whole four times a second. The run at 998 takes 17 CPU minutes and 17 GB.
+
+## The chart
+
+`kubectl apply --dry-run=server --validate=strict` refuses a misspelt key that `helm template` passes. No pod has run, so the test starts the commands of the pods that the server returns, and they must form a mesh
+and serve the metric that the autoscaler names. It takes 4 s, and 26 s with the installing of its tools.
