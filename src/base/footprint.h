@@ -30,9 +30,9 @@ class Footprint {
   };
 
   void clear() { count_ = 0; }
-  void assign(const Footprint& other) {
-    count_ = other.count_;
-    std::copy_n(other.stretches_.begin(), count_, stretches_.begin());
+  void assign(std::span<const Stretch> stretches) {
+    count_ = stretches.size();
+    std::ranges::copy(stretches, stretches_.begin());
   }
 
   void add(const void* start, std::size_t bytes) {
@@ -65,7 +65,7 @@ class Footprint {
 
  private:
   std::size_t count_ = 0;
-  std::array<Stretch, 95> stretches_{};
+  std::array<Stretch, 127> stretches_{};
 };
 
 /// Fetches a footprint in sips. A core has only a dozen or two misses in flight: asked for more, it waits
@@ -73,8 +73,8 @@ class Footprint {
 class Lookahead {
  public:
   /// Whatever was left of the last one is dropped.
-  void aim(const Footprint& footprint, ByteView also) {
-    target_.assign(footprint);
+  void aim(std::span<const Footprint::Stretch> stretches, ByteView also = {}) {
+    target_.assign(stretches);
     target_.add_elements(also);
     next_ = 0;
   }
@@ -84,7 +84,7 @@ class Lookahead {
   void finish() { fetch(~std::size_t{0}); }
 
  private:
-  static constexpr std::size_t kLinesPerSip = 16;
+  static constexpr std::size_t kLinesPerSip = 24;
 
   void fetch(std::size_t lines) {
     const std::span<const Footprint::Stretch> stretches = target_.stretches();

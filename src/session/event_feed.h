@@ -50,6 +50,9 @@ class EventFeed {
   [[nodiscard]] bool go_first(const Source& source, Instant now);
   std::size_t send_first(const Source& source, const Send& send, Instant now);
 
+  /// An ordinary frame touches nothing from here on.
+  [[nodiscard]] const char* cold_part() const { return reinterpret_cast<const char*>(&large_); }
+
  private:
   /// Sends batches until they exceed the budget. One repeat is of `repeat_max` events at most.
   std::size_t send_due(const Source& source, const Send& send, std::size_t budget, std::int64_t repeat_max,
@@ -61,8 +64,9 @@ class EventFeed {
   }
 
   EventNumber next_;
-  Instant in_frame_at_ = kLongAgo;
   FrameNumber acknowledged_;
+  Instant in_frame_at_ = kLongAgo;
+  Instant held_until_ = kLongAgo;
   Instant unanswered_since_ = kNever;  ///< When the first frame went, after that was acknowledged.
   bool apart_ = false;
   bool given_up_ = false;
@@ -73,7 +77,6 @@ class EventFeed {
   };
   std::optional<Carried> carried_;  ///< The large batch whose fate is not known yet.
   Duration head_start_{};           ///< Of such a batch over the next frame. It grows while they fail.
-  Instant held_until_ = kLongAgo;
 
   EventNumber sent_end_;  ///< All before this have been sent apart, or are acknowledged.
   EventNumber due_end_;   ///< All before this are to be acknowledged by `due_at_`.

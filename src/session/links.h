@@ -94,11 +94,10 @@ class Links {
   void prefetch_slot(std::uint32_t handle) const {
     if (handle % kCountMax < slots_.size()) prefetch_object(slots_[handle % kCountMax]);
   }
-  /// What a datagram each way will touch.
+  /// What a datagram from it will touch.
   void trace(const Link& link, Footprint& footprint) const {
     footprint.add_object(slots_[link.handle % kCountMax]);
     footprint.add(link.opener.hot_parts(&link));
-    footprint.add(link.sealer.hot_parts());
   }
   [[nodiscard]] Link* find(std::uint32_t handle) const {
     const Slot* const slot = slot_of(handle);

@@ -202,6 +202,15 @@ void Sessions::take_command_part(const Origin& origin, const up::CommandPart& pa
   if (partial.held == (1U << part.count()) - 1) take_command(origin, {part.number, partial.bytes});
 }
 
+void Sessions::trace(Footprint& footprint) const {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Session& session = sessions_[player];
+    footprint.add(&session, session.events.cold_part() - reinterpret_cast<const char*>(&session));
+    footprint.add_object(session.leads[entrant(player).next_seq.value % kOpenInputsMax]);
+  }
+  streams_.trace(footprint);
+}
+
 bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   const Ledger::Player& player = entrant(origin.player);
   if (origin.connection != player.connection || player.presence == Presence::kLeft) {

@@ -59,11 +59,9 @@ class Sessions {
     return player < player_count() && (expected_ >> player & 1) != 0 && sessions_[player].streaming;
   }
 
-  void trace(Footprint& footprint) const {
-    footprint.add_elements(sessions_);
-    bodies_.trace(footprint);
-    streams_.trace(footprint);
-  }
+  /// What taking their next inputs will touch, and what making their frames will touch besides.
+  void trace(Footprint& footprint) const;
+  void trace_frames(Footprint& footprint) const { bodies_.trace(footprint); }
 
   /// The players heard since an instant.
   struct Attendance {
@@ -113,12 +111,12 @@ class Sessions {
     LogIndex vouching_record;
     InputSeq first_open;
     InputSeq verdicts_sent{};  ///< Those before it have gone in some frame.
-    /// By seq, of its last inputs, if this authority timed them.
-    std::array<std::optional<std::int16_t>, kOpenInputsMax> leads{};
     Limits limits;
     ConnectionMeter meter;
-    ConnectionId withdrawn{};  ///< The last that left without having joined. Its Join may be on its way.
     EventFeed events;
+    /// By seq, of its last inputs, if this authority timed them.
+    std::array<std::optional<std::int16_t>, kOpenInputsMax> leads{};
+    ConnectionId withdrawn{};  ///< The last that left without having joined. Its Join may be on its way.
     struct {
       CommandNumber number;
       std::uint8_t held = 0;  ///< One bit for each part.

@@ -74,6 +74,7 @@ class Authority {
     sessions_.trace(footprint);
     referee_.trace(footprint);
   }
+  void trace_frames(Footprint& footprint) const { sessions_.trace_frames(footprint); }
 
   void end(EndReason reason) { referee_.end(reason); }
   void obey(const order::Obey& obey) { orders_.obey(obey, group_.log().last()); }

@@ -30,10 +30,13 @@ struct alignas(kCacheLineBytes) LocalMatch {
   MatchId match;
   std::vector<Link*> links;
   SeatMeter meter;
+  std::uint8_t both_sides_from = 0;  ///< These two divide `footprint`.
+  std::uint8_t both_sides_until = 0;
 
   Instant sought = kLongAgo;
 
-  /// What the seat's next turn will touch, as of its last.
+  /// What the seat's next turn will touch, as of its last: only before its batch is stepped, on both sides of
+  /// that, and only afterwards.
   Footprint footprint;
   Forwarding forwarding;
   KeptInputs kept;
@@ -65,11 +68,19 @@ struct alignas(kCacheLineBytes) LocalMatch {
   [[nodiscard]] bool is_passed_over() const { return frame_deadline != kNever; }
 
   void trace(const Links& table) {
+    const Authority* const office = seat->authority();
+    const auto traced = [&] { return static_cast<std::uint8_t>(footprint.stretches().size()); };
     footprint.clear();
+    if (office != nullptr) {
+      footprint.add_elements(links);
+      for (const Link* const link : links) table.trace(*link, footprint);
+    }
+    both_sides_from = traced();
     seat->trace(footprint);
-    if (seat->authority() == nullptr) return;
-    footprint.add_elements(links);
-    for (const Link* const link : links) table.trace(*link, footprint);
+    both_sides_until = traced();
+    if (office == nullptr) return;
+    office->trace_frames(footprint);
+    for (const Link* const link : links) footprint.add(link->sealer.hot_parts());
   }
 };
 

@@ -52,10 +52,17 @@ void Scheduler::look_ahead(const auto& line) {
   lookahead.finish();
   const LocalMatch* const next = !line.empty() ? matches_.find(line[0].seat) : nullptr;
   if (next != nullptr && (next->is_passed_over() || !next->stormy))
-    lookahead.aim(next->footprint, next->inbox.contents());
+    lookahead.aim(next->footprint.stretches().first(next->both_sides_until), next->inbox.contents());
   if (const LocalMatch* const after = line.size() > 1 ? matches_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
   if (line.size() > 2) matches_.prefetch(line[2].seat);
+}
+
+void Scheduler::look_ahead_to_frames(std::size_t place) {
+  Lookahead& lookahead = context_.egress.lookahead;
+  lookahead.finish();
+  if (const LocalMatch* const next = place < batch_.size() ? matches_.find(batch_[place].seat) : nullptr)
+    lookahead.aim(next->footprint.stretches().subspan(next->both_sides_from));
 }
 
 void Scheduler::run_due(Duration reading) {
@@ -213,7 +220,10 @@ void Scheduler::finish_batch() {
   step_batch();
   read_clock();
   // Each match pays for its own steps. Handing them over is the thread's cost, like waking up.
-  for (const Begun& turn : batch_) {
+  look_ahead_to_frames(0);
+  for (std::size_t place = 0; place < batch_.size(); ++place) {
+    look_ahead_to_frames(place + 1);
+    const Begun& turn = batch_[place];
     LocalMatch* const local = matches_.find(turn.seat);
     if (local == nullptr) continue;
     const Authority* const authority = local->seat->authority();

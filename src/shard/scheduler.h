@@ -59,6 +59,8 @@ class Scheduler {
   bool replay(LocalMatch& local, Instant until);
   void pack(LocalMatch& local);
   void look_ahead(const auto& line);
+  /// The same for the turn at that place in the batch, which has gone cold while that was stepped.
+  void look_ahead_to_frames(std::size_t place);
   void note_lag(Instant due);
   /// Whether the turns that have been begun leave time to start on another before then.
   [[nodiscard]] bool can_start_before(Instant deadline);
