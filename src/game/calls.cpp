@@ -25,6 +25,41 @@ void write_items(Writer& writer, const Item* items, std::uint32_t count) {
   }
 }
 
+/// Inputs are most of every tick. They travel by whole words, since a copy of any other size is a call.
+using Word = std::uint64_t;
+static_assert(header_bytes<tw_input>() == sizeof(Word) && TW_INPUT_BYTES_MAX % sizeof(Word) == 0);
+
+void write_items(Writer& writer, const tw_input* inputs, std::uint32_t count) {
+  writer(count);
+  for (const tw_input& input : std::span(inputs, count)) {
+    Word word = 0;
+    std::memcpy(&word, &input, sizeof word);
+    writer(Fixed<8>(word));
+    for (std::size_t at = 0; at < input.size; at += sizeof word) {
+      std::memcpy(&word, &input.bytes[at], sizeof word);
+      word &= ~Word{0} >> 8 * (sizeof word - std::min(sizeof word, input.size - at));
+      writer(Fixed<8>(word));
+    }
+  }
+}
+
+void read_items(Reader& reader, HiddenVector<tw_input>& inputs, const tw_input*& first,
+                std::uint32_t& count) {
+  const auto read_word = [&](void* to) {
+    Word word = 0;
+    reader(Fixed<8>(word));
+    std::memcpy(to, &word, sizeof word);
+  };
+  inputs.clear();
+  for (reader(count); reader.ok() && inputs.size() < count;) {
+    tw_input& input = inputs.emplace_back();
+    read_word(&input);
+    reader.require(input.size <= sizeof input.bytes);
+    for (std::size_t at = 0; reader.ok() && at < input.size; at += sizeof(Word)) read_word(&input.bytes[at]);
+  }
+  first = inputs.data();
+}
+
 template <class Item>
 void read_items(Reader& reader, HiddenVector<Item>& items, const Item*& first, std::uint32_t& count) {
   items.clear();
