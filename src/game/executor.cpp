@@ -95,8 +95,11 @@ class Executor::Calls {
       return Result::kDamaged;
     std::optional<std::uint32_t> hash;
     if (step.in_place) {
-      if (game_.step(only_, *tick, events, trusts_marks_ ? only_hash_.marks(game_) : ByteSpan{}))
+      const ByteSpan marks = trusts_marks_ ? only_hash_.marks(game_) : ByteSpan{};
+      if (game_.step(only_, *tick, events, marks)) {
+        prefetch_marked(marks, only_.data());
         hash = trusts_marks_ ? only_hash_.of(game_, only_) : StateHash::of_whole(game_, only_);
+      }
       oldest_ = step.number;
     } else {
       if (!run_) begin_run();

@@ -1,14 +1,12 @@
 #include "game/state_changes.h"
 
-#include "base/prefetch.h"
-
 namespace tw {
 namespace {
 
 constexpr std::size_t kLineBytes = 64;
 constexpr std::size_t kLinesPerBlock = TW_BLOCK_BYTES / kLineBytes;
-/// A few blocks are scattered and cold. Many lie side by side, and the processor fetches those by itself.
-constexpr std::size_t kPrefetchedBlocksMax = 32;
+/// Changing one cold line takes about as long as copying so many.
+constexpr std::size_t kCopiedLinesPerChange = 8;
 
 void flip(auto& line, const auto& bits) {
   const auto copy = bits;  // So that the compiler knows that they do not overlap.
@@ -21,7 +19,7 @@ StateChanges::StateChanges(const Game& game, ByteView state)
     : game_(game), stepped_(game.block_count() * kLinesPerBlock) {
   static_assert(sizeof(Line) == kLineBytes);
   std::memcpy(stepped_.data(), state.data(), state.size());
-  cursor_ = before_ = stepped_;
+  before_ = stepped_;
   changes_.push_back();
   static_cast<void>(hash_.of(game_, state));  // Until then every block is marked.
 }
@@ -32,12 +30,8 @@ std::optional<std::uint32_t> StateChanges::step(std::size_t at, const tw_tick& t
   if (!game_.step(stepped_, tick, events, marks)) return std::nullopt;
   Changes& changes = at == changes_.size() ? changes_.push_back() : changes_[at];
   changes.clear();
-  std::size_t fetched = 0;
-  for_each_marked(marks, [&](std::size_t block) {
-    if (fetched++ >= kPrefetchedBlocksMax) return;
-    prefetch_bytes(&stepped_[block * kLinesPerBlock], TW_BLOCK_BYTES);
-    prefetch_bytes(&before_[block * kLinesPerBlock], TW_BLOCK_BYTES);
-  });
+  prefetch_marked(marks, stepped_.data());
+  prefetch_marked(marks, before_.data());
   for_each_marked(marks, [&](std::size_t block) { note_changes(block, changes); });
   head_ = at;
   return hash_.of(game_, state(at));
@@ -45,7 +39,7 @@ std::optional<std::uint32_t> StateChanges::step(std::size_t at, const tw_tick& t
 
 std::optional<std::uint32_t> StateChanges::rewind(std::size_t at) {
   if (at == head_) return std::nullopt;
-  move_cursor(std::min(cursor_at_, at));
+  if (cursor_at_ > at) move_cursor(at);
   const ByteSpan marks = hash_.marks(game_);
   for (; head_ > at; --head_) {
     for (const Change& change : changes_[head_]) {
@@ -54,6 +48,7 @@ std::optional<std::uint32_t> StateChanges::rewind(std::size_t at) {
       marks[change.line / kLinesPerBlock] = 1;
     }
   }
+  prefetch_marked(marks, before_.data());
   return hash_.of(game_, state_in(before_));
 }
 
@@ -70,15 +65,19 @@ void StateChanges::note_changes(std::size_t block, Changes& changes) {
 }
 
 void StateChanges::move_cursor(std::size_t at) {
-  for (std::size_t each = std::min(at, cursor_at_) + 1; each <= std::max(at, cursor_at_); ++each) {
+  for (std::size_t each = std::min(at, *cursor_at_) + 1; each <= std::max(at, *cursor_at_); ++each) {
     for (const Change& change : changes_[each]) flip(cursor_[change.line], change.bits);
+    unread_changes_ += changes_[each].size();
   }
   cursor_at_ = at;
 }
 
 ByteView StateChanges::state(std::size_t at) {
-  if (at < head_) move_cursor(at);
-  return state_in(at < head_ ? cursor_ : stepped_);
+  if (at == head_) return state_in(stepped_);
+  if (!cursor_at_) std::tie(cursor_, cursor_at_) = std::tie(before_, head_);
+  move_cursor(at);
+  unread_changes_ = 0;
+  return state_in(cursor_);
 }
 
 ByteView StateChanges::hashed_state(std::size_t at) {
@@ -91,9 +90,14 @@ ByteView StateChanges::state_in(const StateVector<Line>& lines) const {
 
 void StateChanges::forget(std::size_t count) {
   TW_CHECK(count <= head_);
-  move_cursor(std::max(cursor_at_, count));
+  // It is given up once keeping it has cost as much as making it again would.
+  if (unread_changes_ > before_.size() / kCopiedLinesPerChange + head_ * changes_[head_].size())
+    cursor_at_.reset();
+  if (cursor_at_) {
+    move_cursor(std::max(*cursor_at_, count));
+    *cursor_at_ -= count;
+  }
   changes_.pop_front(count);
-  cursor_at_ -= count;
   head_ -= count;
 }
 

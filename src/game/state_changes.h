@@ -42,7 +42,8 @@ class StateChanges final : public StateRun {
   StateHash hash_;  ///< Of before_, so a write that the game leaves unmarked does not pass for damage.
   /// For reading any other state. Readers ask for the sealed and the confirmed one, which are close together.
   StateVector<Line> cursor_;
-  std::size_t cursor_at_ = 0;
+  std::optional<std::size_t> cursor_at_;  ///< Nothing while it is not kept up.
+  std::size_t unread_changes_ = 0;        ///< Made to it since it was last read.
 };
 
 }  // namespace tw

@@ -1,6 +1,9 @@
 #include "game/state_hash.h"
 
+#include <emmintrin.h>
 #include <xxh_x86dispatch.h>
+
+#include "base/prefetch.h"
 
 namespace tw {
 namespace {
@@ -18,6 +21,29 @@ std::uint32_t hash_block(ByteView state, std::uint64_t number) {
 }
 
 }  // namespace
+
+std::uint64_t marked_among(ByteView marks) {
+  std::uint64_t bits = 0;
+  std::size_t at = 0;
+  for (; at + sizeof(__m128i) <= marks.size(); at += sizeof(__m128i)) {
+    const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&marks[at]));
+    const auto clear =
+        static_cast<std::uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(some, _mm_setzero_si128())));
+    bits |= (clear ^ 0xffff) << at;
+  }
+  for (; at < marks.size(); ++at) bits |= std::uint64_t{marks[at] != 0} << at;
+  return bits;
+}
+
+void prefetch_marked(ByteView marks, const void* state) {
+  // A few blocks are scattered and cold. Many lie side by side, and the processor fetches those by itself.
+  constexpr std::size_t kBlocksMax = 32;
+  std::size_t fetched = 0;
+  for_each_marked(marks, [&](std::size_t block) {
+    if (fetched++ < kBlocksMax)
+      prefetch_bytes(static_cast<const std::uint8_t*>(state) + block * TW_BLOCK_BYTES, TW_BLOCK_BYTES);
+  });
+}
 
 ByteSpan StateHash::marks(const Game& game) {
   if (game.marks_writes() && marks_.empty()) {

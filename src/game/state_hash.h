@@ -1,25 +1,28 @@
 // The hash by which seats and recordings check that they have the same state.
 #pragma once
 
-#include <cstring>
+#include <bit>
 #include <vector>
 
 #include "game/game.h"
 
 namespace tw {
 
+/// A bit for each of up to 64 marks. Marks fall at random, so a branch on each would often be mispredicted.
+[[nodiscard]] std::uint64_t marked_among(ByteView marks);
+
 /// Calls `visit` with the number of each block that is marked in a map of them.
 void for_each_marked(ByteView marks, const auto& visit) {
-  using Stretch = std::uint64_t;
-  for (std::size_t first = 0; first < marks.size(); first += sizeof(Stretch)) {
-    const std::size_t end = std::min(first + sizeof(Stretch), marks.size());
-    Stretch any = 1;
-    if (end - first == sizeof any) std::memcpy(&any, &marks[first], sizeof any);
-    for (std::size_t block = first; any != 0 && block < end; ++block) {
-      if (marks[block] != 0) visit(block);
-    }
+  constexpr std::size_t kStretch = 64;
+  for (std::size_t first = 0; first < marks.size(); first += kStretch) {
+    const ByteView stretch = marks.subspan(first, std::min(kStretch, marks.size() - first));
+    for (std::uint64_t left = marked_among(stretch); left != 0; left &= left - 1)
+      visit(first + std::countr_zero(left));
   }
 }
+
+/// Starts to fetch the marked blocks of a state, whose lines would otherwise be missed one after another.
+void prefetch_marked(ByteView marks, const void* state);
 
 /// Follows one state as it changes. For a game that marks what it writes, it keeps a hash of each block and
 /// reads only the blocks that were marked since the last time. For any other it reads the whole state.
