@@ -7,6 +7,8 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include "net/core_times.h"
+
 namespace tw {
 namespace {
 
@@ -145,11 +147,13 @@ void ChildProcess::interrupt() {
   if (shared_->progress.overdue.exchange(count_) != count_) tgkill(process_, process_, kOverdueSignal);
 }
 
-Duration ChildProcess::take_cpu_time() {
-  if (!timer_ || end_) return {};
-  const Duration before = cpu_time_;
-  cpu_time_ = std::max(before, read_clock(cpu_clock_));
-  return cpu_time_ - before;
+void ChildProcess::add_cpu_time(Duration& all, Duration& user) {
+  if (!timer_ || end_) return;
+  const auto rise = [](Duration& last, Duration now) {
+    return now > last ? now - std::exchange(last, now) : 0ns;
+  };
+  all += rise(cpu_time_, read_clock(cpu_clock_));
+  user += rise(user_time_, net::user_time_on(cpu_clock_));
 }
 
 }  // namespace tw

@@ -53,8 +53,8 @@ class ChildProcess {
   [[nodiscard]] std::uint32_t running_slot() const {
     return shared_ != nullptr ? shared_->running.load() : 0;
   }
-  /// Since this was last called.
-  [[nodiscard]] Duration take_cpu_time();
+  /// What it has taken since this was last called, and the part of that outside the kernel.
+  void add_cpu_time(Duration& all, Duration& user);
 
  private:
   /// The child's ends, until the spawner has been given them.
@@ -90,6 +90,7 @@ class ChildProcess {
 
   clockid_t cpu_clock_{};
   Duration cpu_time_{};
+  Duration user_time_{};
   std::optional<CallTimer> timer_;
   std::uint32_t count_ = 0;
 };

@@ -409,7 +409,7 @@ void ProcessHost::lose(Child& child, bool is_games_fault, Tenant* culprit, const
 }
 
 void ProcessHost::dismiss(Child& child) {
-  counters_.cpu += child.process.take_cpu_time();
+  child.process.add_cpu_time(counters_.cpu, counters_.user);
   child.jobs.clear();
   child.is_dismissed = has_dismissed_ = true;
 }
@@ -431,7 +431,7 @@ void ProcessHost::tidy() {
 
 const ProcessHost::Counters& ProcessHost::counters() {
   for (auto& [spawner, family] : families_) {
-    for (Child& child : family->children) counters_.cpu += child.process.take_cpu_time();
+    for (Child& child : family->children) child.process.add_cpu_time(counters_.cpu, counters_.user);
   }
   return counters_;
 }

@@ -19,7 +19,8 @@ class ProcessHost final : public GameHost {
  public:
   /// Running totals.
   struct Counters {
-    Duration cpu{};  ///< The children's.
+    Duration cpu{};   ///< The children's.
+    Duration user{};  ///< The part of that outside the kernel.
     std::uint64_t started = 0;
     std::uint64_t lost = 0;  ///< Children that failed or were killed.
   };

@@ -30,15 +30,19 @@ std::map<int, CoreTimes> read_core_times(std::istream& stat) {
   return cores;
 }
 
-Duration user_time_of(pthread_t thread) {
+Duration user_time_on(clockid_t clock) {
   // The low bits of a CPU clock's id say what it counts. The C library only gives out the one for all time.
   constexpr clockid_t kKindBits = 3;
   constexpr clockid_t kUserOnly = 1;
-  clockid_t clock{};
-  pthread_getcpuclockid(thread, &clock);
   timespec time{};
   clock_gettime((clock & ~kKindBits) | kUserOnly, &time);
   return to_duration(time);
+}
+
+Duration user_time_of(pthread_t thread) {
+  clockid_t clock{};
+  pthread_getcpuclockid(thread, &clock);
+  return user_time_on(clock);
 }
 
 Duration cpu_time_of(std::span<const pid_t> threads) {

@@ -22,6 +22,8 @@ std::map<int, CoreTimes> read_core_times(std::istream& stat);
 
 /// A running thread's part of CoreTimes::user, from the same samples.
 Duration user_time_of(pthread_t thread);
+/// The same for the thread or process that a CPU clock belongs to. Zero once that has gone.
+Duration user_time_on(clockid_t clock);
 
 /// The time that these threads have spent on a core, by the scheduler's own count. Throws
 /// std::runtime_error if one cannot be seen.

@@ -61,7 +61,7 @@ void ShardThread::meter_sleep(const net::CoreTimes& core, Instant now) {
                .slept = slept_in_all_.load(std::memory_order_relaxed),
                .idle = core.idle,
                .others_user = core.user - net::user_time_of(thread_.native_handle()) -
-                              games_ran_in_all_.load(std::memory_order_relaxed)});
+                              games_user_time_.load(std::memory_order_relaxed)});
   sleep_taken_.store(meter_.taken_share(), std::memory_order_relaxed);
 }
 
@@ -127,9 +127,9 @@ Instant ShardThread::now() {
 
 double ShardThread::take_waiting_share() {
   const Duration awake_in_all = net::now().time_since_epoch() - slept_in_all_.load(std::memory_order_relaxed);
-  const Duration games_ran = games_.counters().cpu;
-  games_ran_in_all_.store(games_ran, std::memory_order_relaxed);
-  const Duration ran_in_all = net::thread_cpu_time() + games_ran;
+  const ProcessHost::Counters& games = games_.counters();
+  games_user_time_.store(games.user, std::memory_order_relaxed);
+  const Duration ran_in_all = net::thread_cpu_time() + games.cpu;
   const Duration awake = awake_in_all - std::exchange(awake_before_, awake_in_all);
   const Duration ran = ran_in_all - std::exchange(ran_before_, ran_in_all);
   return awake > ran ? 1 - to_seconds(ran) / to_seconds(awake) : 0;

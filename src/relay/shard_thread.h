@@ -70,7 +70,7 @@ class ShardThread final : private ShardHost {
   Duration awake_before_{};  ///< This and the next are as take_waiting_share() last read them.
   Duration ran_before_{};
   SleepMeter meter_;  ///< The control thread's. The two threads share the next three.
-  std::atomic<Duration> games_ran_in_all_{};
+  std::atomic<Duration> games_user_time_{};
   std::atomic<Duration> slept_in_all_{};
   std::atomic<double> sleep_taken_{0};
   Precedence precedence_;
