@@ -12,6 +12,7 @@ struct GameProcesses {
   bool cannot_start = false;  ///< Meanwhile every job is lost.
   bool are_starting = false;  ///< Meanwhile no job runs, and one that somebody waits for is lost.
   bool may_hang = false;      ///< Meanwhile a thread waits only for what it cannot come back for.
+  Duration hand_over{};       ///< What a batch takes, beside its jobs.
   int waits = 0;              ///< How often a thread has waited for a job.
 };
 
@@ -25,9 +26,12 @@ class FallibleHost final : public GameHost {
   }
 
   void run() override {
+    if (!waiting_.empty()) handing_over_ += processes_.hand_over;
     while (!processes_.are_slow && !processes_.are_starting && !waiting_.empty()) waiting_.front()->start();
     direct_.run();
   }
+
+  [[nodiscard]] Duration take_hand_over_time() { return std::exchange(handing_over_, {}); }
 
  private:
   class FallibleSlot final : public Slot {
@@ -74,6 +78,7 @@ class FallibleHost final : public GameHost {
 
   GameProcesses& processes_;
   DirectHost direct_;
+  Duration handing_over_{};
   std::vector<FallibleSlot*> waiting_;
 };
 

@@ -314,7 +314,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   [[nodiscard]] Instant clock_after_work() const { return machine_.clock.read(timeline_.now() + worked_); }
 
   Instant clock_after_steps() {
-    worked_ += machine_.step_cost * take_step_count();
+    worked_ += machine_.step_cost * take_step_count() + game_host_.take_hand_over_time();
     return clock_after_work();
   }
 

@@ -27,6 +27,18 @@ class SlowGame : public Stage {
   }
 };
 
+/// Admission would multiply it by the matches to come, which bring no more of it.
+TEST(SlowGames, AreNotMadeSoByTheirThreadsHandOvers) {
+  SlowGame stage;
+  stage.open_at("a");
+  stage.machines[0]->game_processes.hand_over = 1ms;
+  stage.run_for(2s);
+  const report::Load load = std::get<reply::Status>(stage.ask(0, request::Status{})).shards.at(0);
+  EXPECT_GT(load.busy, 0.05);
+  EXPECT_EQ(load.games.at(0).leading.size, report::GameLoad::size_of(1));
+  EXPECT_LT(load.games.at(0).leading.time, 0.02);
+}
+
 TEST(SlowGames, RewindInPieces) {
   SlowGame stage;
   stage.open_at("a");
