@@ -1,5 +1,7 @@
 #include "game/state_changes.h"
 
+#include <cstring>
+
 namespace tw {
 namespace {
 

@@ -1,6 +1,8 @@
 // A run of states, each kept whole.
 #pragma once
 
+#include <cstring>
+
 #include "base/recycler.h"
 #include "game/state_hash.h"
 #include "game/state_run.h"
