@@ -61,13 +61,14 @@ for a thousandth of its time, and books every seat again each period.
 
 ## F279: the neighbours' pause
 
-One thread on one core, 76 to 81% busy, with 24 faults of its own build, a half of them hangs, and 12 watched neighbours. The figures are of each one's longest wait
+One thread on one core, 76 to 82% busy, with 24 faults of its own build, a half of them hangs, and 12 watched neighbours. The figures are of each one's longest wait
 for a frame around each fault, in ms: median, p99, and the worst for a fault that is no hang.
 
 | | 105 matches at 100 µs a step | 400 at 18 µs |
 |---|---|---|
 | A checkpoint after 20 ms or 128 ticks | 95, 310 | 81, 252 |
 | After a hundred times its own cost | 51, 142, 38 | 53, 119, 44 |
-| And a hang ends its shared child at 20 ms, not 35, and the suspect runs at a lower priority | 39, 88, 72 | |
+| And a hang ends its shared child at 20 ms, not 35, and the suspect runs at a lower priority | 39, 88, 72; and 63, 108, 73 | 37, 78, 80 |
 
-The limit of 20 ms was for one match, but a fault restores a whole child's.
+The limit of 20 ms was for one match, but a fault restores a whole child's. The last row's two changes were not measured apart. Its worse run, at 82%, still
+misses 100 ms: the suspect's 50 ms and the restoration share the one core.
