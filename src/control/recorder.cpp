@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/results/stand_ins.h"
+
 namespace tw::control {
 namespace {
 
@@ -61,6 +63,13 @@ bool Recorder::may_exit(Instant emptied_at) {
         fmt::format("recordings_stay count={} why=\"no other relay stays\"", figures.usage.recordings));
   }
   return true;
+}
+
+std::vector<RelayId> Recorder::stand_ins(const MatchId& match) const {
+  const Slot slot = slot_of(match);
+  std::vector<RelayId> staff = StandIns(context_, watch_).staff_of(slot);
+  std::erase_if(staff, [&](RelayId relay) { return context_.homes.includes(slot, relay); });
+  return staff;
 }
 
 bool Recorder::is_lost(RelayId relay) const {

@@ -35,6 +35,7 @@ class Recorder final : private recording::Host {
   [[nodiscard]] std::span<const RelayId> homes(const MatchId& match) const override {
     return context_.homes.of(match);
   }
+  [[nodiscard]] std::vector<RelayId> stand_ins(const MatchId& match) const override;
   [[nodiscard]] bool is_lost(RelayId relay) const override;
   [[nodiscard]] bool stays(RelayId relay) const override;
   [[nodiscard]] bool is_leaving(RelayId relay) const override;

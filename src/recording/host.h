@@ -21,6 +21,8 @@ class Host {
   [[nodiscard]] virtual bool knows_every_relay() const = 0;
   /// In order of rank, each on a different site.
   [[nodiscard]] virtual std::span<const RelayId> homes(const MatchId& match) const = 0;
+  /// Other relays, on sites of their own, if too few of the homes stay to hold a piece twice.
+  [[nodiscard]] virtual std::vector<RelayId> stand_ins(const MatchId& match) const = 0;
   [[nodiscard]] virtual bool is_lost(RelayId relay) const = 0;
   /// It is up, and not draining.
   [[nodiscard]] virtual bool stays(RelayId relay) const = 0;

@@ -139,11 +139,12 @@ void Outbox::slow_down(RelayId home) {
   window_bytes_ = std::max(kWindowBytesMin, window_bytes_ / 2);
 }
 
-/// Those that stay come first.
+/// Those that stay come first, and stand-ins last among them.
 std::vector<RelayId> Outbox::homes_for(const Parcel& parcel) const {
   const std::span<const RelayId> homes =
       parcel.errand ? std::span(parcel.errand->homes) : host_.homes(parcel.cut.label.match);
   std::vector<RelayId> ranked(homes.begin(), homes.end());
+  if (!parcel.errand) std::ranges::copy(host_.stand_ins(parcel.cut.label.match), std::back_inserter(ranked));
   std::ranges::stable_sort(ranked, {}, [&](RelayId home) { return !host_.stays(home); });
   return ranked;
 }
