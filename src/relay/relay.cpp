@@ -37,7 +37,10 @@ void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& set
   setup.lineage.refilling |= !up_to_date;
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
     throw std::runtime_error(layout.refusal_to_start(*objection));
-  if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, std::time(nullptr)))
+  const std::int64_t date_s = std::time(nullptr);
+  if (setup.mesh->expired_through_s > std::max(date_s, setup.lineage.expiry.through_s))
+    throw std::runtime_error("expired_through is in the future, or this machine's calendar is behind");
+  if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, date_s))
     throw std::runtime_error(layout.refusal_for_expiry(*objection));
   setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
 }

@@ -200,5 +200,15 @@ TEST_F(Program, NamesTheCauseWhenItCannotStartOrAsk) {
   EXPECT_EQ(run({"relay", "--name", "paris-1"}).ending, kFailure);
 }
 
+/// Or it would call each new result expired.
+TEST_F(Program, F281DoesNotStartWithResultsExpiredThroughTomorrow) {
+  file_.expired_through = std::time(nullptr) + 86'400;
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  lab::Child relay({TIDEWATER_PROGRAM, "relay", "--mesh", path_, "--name", "paris-1"}, folder_ / "refused");
+  ASSERT_TRUE(eventually([&] { return relay.ending().has_value(); }));
+  EXPECT_EQ(relay.ending(), kFailure);
+  EXPECT_THAT(contents(folder_ / "refused"), HasSubstr("expired_through is in the future"));
+}
+
 }  // namespace
 }  // namespace tw::cli
