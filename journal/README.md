@@ -62,6 +62,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 |---|---|
 | [placement.md](placement.md) | Placing matches on stale loads |
 | [cells.md](cells.md) | Bounding a thread's partners, and what that costs |
+| [where-the-redesigns-meet.md](where-the-redesigns-meet.md) | A full member of a cell, recordings without stand-ins, and a future `expired_through` |
 | [admission.md](admission.md) | Admitting only what survives a failure |
 | [watching.md](watching.md) | A cheaper watch, and two processes with one name |
 | [names-and-secrets.md](names-and-secrets.md) | DNS names, and secrets in files of their own |

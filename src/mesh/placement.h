@@ -22,6 +22,9 @@ struct Placing {
   bool lost_a_seat = false;      ///< So have many others, most likely, and they all choose at once.
   Recruits* recruits = nullptr;  ///< Its thread's. Each standby that is chosen is added.
   RelayId relieves = kNoRelay;   ///< A draining relay. Those that leave after it may be chosen too.
+  /// Those of `avoid` that said no, as for lack of memory. Unlike a slow member of the cell, they make way
+  /// for a spare.
+  std::span<const RelayId> refusers{};
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.

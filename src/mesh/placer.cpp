@@ -46,7 +46,8 @@ bool Placer::able(const Relay& relay) const {
   const bool stays =
       !condition.draining || view_.drain_order(placing_.relieves) < view_.drain_order(relay.id);
   return condition.up && stays && condition.offers(placing_.spec.game) &&
-         is_within(placing_.spec.allowed_sites, view_, relay);
+         is_within(placing_.spec.allowed_sites, view_, relay) &&
+         std::ranges::count(placing_.refusers, relay.id) == 0;
 }
 
 bool Placer::usable(const Relay& relay) const {

@@ -56,7 +56,7 @@ const Relay* Placer::nearest_spare(const SiteSet& others, bool for_a_member) con
   return nearest;
 }
 
-/// A member that is up counts even if it is slow or full, or has just failed this match. Otherwise congestion
+/// A member that is up counts even if it is slow or busy, or has just failed this match. Otherwise congestion
 /// would gain a thread peers, whose datagrams would add to it.
 std::vector<const Relay*> Placer::candidates_beside(const SiteSet& others) const {
   const auto is_open = [&](const Relay* relay) {

@@ -93,12 +93,14 @@ Placing Membership::placing(Instant now, Grade worst) {
   }
   for (const Invitation& invitation : invitations_) staying_.push_back(invitation.relay);
   std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
+  std::erase_if(refusers_,
+                [&](RelayId relay) { return std::ranges::count(avoided_, relay, &Timed::relay) == 0; });
   avoiding_.clear();
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
   if (now >= troubled_.until) troubled_ = {};
   if (troubled_.relay != kNoRelay) avoiding_.push_back(troubled_.relay);
-  return {*context_.view, charter_.id, charter_.spec,  staying_,
-          avoiding_,      now,         !lost_.empty(), &context_.recruits};
+  return {*context_.view, charter_.id,        charter_.spec, staying_, avoiding_, now,
+          !lost_.empty(), &context_.recruits, kNoRelay,      refusers_};
 }
 
 void Membership::review(const Moment& moment) {
@@ -353,6 +355,7 @@ void Membership::hear_reply(RelayId from, const between::Reply& reply, Instant n
       0)
     return;
   const SeatId seat{from, reply.seat};
+  if (!reply.accepted) refusers_.push_back(from);
   if (!reply.accepted || seating().has(seat)) return avoid(from, now);
   leader_.recruit(seat, now);
   recruited_ = now;

@@ -135,6 +135,7 @@ class Membership {
   std::vector<SeatId> released_;  ///< Members that were sent a dismissal, which may reach them at any time.
   std::vector<Invitation> invitations_;
   std::vector<Timed> avoided_;
+  std::vector<RelayId> refusers_;  ///< Among those.
   Timed troubled_;
   Timed destination_;
   RelayId relief_ = kNoRelay;  ///< It was invited though it drains.

@@ -7,10 +7,17 @@ namespace {
 
 constexpr std::uint64_t kMib = 1 << 20;
 
+Layout layout_of(std::size_t sites, std::uint8_t relays_each) {
+  Layout layout = prop_region({.tick_rate = 20, .state_bytes = 200'000}, sites);
+  for (auto& site : layout.sites) site.relays = relays_each;
+  return layout;
+}
+
 class SmallMachines : public Stage {
  public:
   explicit SmallMachines(std::size_t sites, std::uint64_t seed = 1)
-      : Stage(prop_region({.tick_rate = 20, .state_bytes = 200'000}, sites), seed) {
+      : SmallMachines(layout_of(sites, 1), seed) {}
+  SmallMachines(Layout mesh_layout, std::uint64_t seed) : Stage(std::move(mesh_layout), seed) {
     for (const auto& machine : machines) machine->memory_bytes = 128 * kMib;
     run_for(1s);
   }
@@ -101,6 +108,23 @@ TEST(MemoryLimit, OneSmallRelayAmongLargeOnesTakesOnlyTheSeatsThatItCouldLead) {
     const auto status = std::get<reply::Status>(mesh.ask(0, request::Status{}));
     EXPECT_LE(status.shards[0].memory_booked, status.seat_memory_bytes);
   }
+}
+
+TEST(MemoryLimit, F282ACellWhoseMemberIsFullTakesAnotherRelayOfItsSite) {
+  SmallMachines mesh(layout_of(3, 2), 1);
+  for (Node relay = 1; relay < 6; ++relay) mesh.machines[relay]->memory_bytes = 4096 * kMib;
+  mesh.run_for(1s);
+  for (std::size_t count = 0; count < 60; ++count) {
+    const Instant asked_at = mesh.timeline.now();
+    const reply::Created made = mesh.create(mesh.lobby_at(count));
+    ASSERT_TRUE(made.whole) << count;
+    ASSERT_LT(mesh.timeline.now() - asked_at, 1s) << count;
+    mesh.created.push_back(made.match);
+    mesh.run_for(100ms);
+  }
+  mesh.run_for(10s);
+  for (Node relay = 2; relay < 4; ++relay) fault::crash(mesh, relay, kForGood);
+  for (const MatchId& match : mesh.created) EXPECT_TRUE(mesh.saves(4, match));
 }
 
 }  // namespace
