@@ -40,6 +40,9 @@ At first any holder of the old secret could fetch the new one, so a rotation no 
 to a relay that had joined before, at its recorded address. One that slipped in as the rotation began drains and exits. A listed relay that restarts amid a rotation knows neither
 which secret is new nor who came first: it admits no applicant, and trusts the relays that it hears in its first minute, if the mesh has had any.
 
+A relay that was cut off for a whole rotation ran on alone, ready, with the old tokens (F301). The refusal of its polls cannot be authenticated, so it is obeyed only after a minute
+with no listed relay, and by a drain, which gives up nothing that SIGTERM would not.
+
 ## What forgetting may decide
 
 - **Stored data** concerns listed relays alone, so repair, searches, the feed and hand-overs loop over `Mesh::listed()`. A joined relay compares once with each, as an entry relay does, since a

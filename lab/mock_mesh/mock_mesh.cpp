@@ -222,8 +222,9 @@ void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
   if (from.machine.out_of_reach.contains(host.id)) return;
   const Instant arrival =
       now() + geography_.round_trip(from.city, host.city) / 2 + dice_.between(0ms, jitter);
-  visit(host, arrival, [this, arrival, datagram = std::move(datagram)](ControlPlane& plane) mutable {
-    plane.receive(datagram, arrival, now());
+  const Address sender{to.ip, static_cast<std::uint16_t>(number_of(from.id))};
+  visit(host, arrival, [this, arrival, sender, datagram = std::move(datagram)](ControlPlane& plane) mutable {
+    plane.receive(datagram, arrival, now(), sender);
   });
 }
 

@@ -164,6 +164,34 @@ TEST(JoinedRelays, LearnANewSecretOnlyIfTheyJoinedBeforeTheRotation) {
   }
 }
 
+TEST(JoinedRelays, ThatHaveMissedAWholeRotationDrain) {
+  World world(elastic(1));
+  const RelayId late = world.relay_at("paris", 1);
+  world.machine(late).cut_off = true;
+  Mesh mesh = world.mesh();
+  const auto take_up = [&] {
+    for (const Relay& relay : world.mesh().listed()) {
+      const MockMesh::Machine& its = world.machine(relay.id);
+      ASSERT_FALSE(its.plane->reload(std::make_shared<Mesh>(mesh), its.games, world.now()));
+    }
+    world.run_for(2s);
+  };
+  mesh.other_secret = derive({}, "new");
+  take_up();
+  std::swap(mesh.secret, *mesh.other_secret);
+  take_up();
+  mesh.other_secret.reset();
+  take_up();
+
+  world.machine(late).cut_off = false;
+  world.run_for(kJoinedForgottenAfter / 2);
+  EXPECT_FALSE(world.status(late).draining);
+  world.run_for(kJoinedForgottenAfter / 2);
+  EXPECT_TRUE(world.status(late).drained);
+  EXPECT_THAT(world.status(late).dismissal, testing::HasSubstr("secret"));
+  EXPECT_FALSE(world.status(world.relay_at("london", 1)).draining);
+}
+
 TEST(JoinedRelays, AsManyAsSitesWantTakeARisingLoadAndAreNotWantedAfterIt) {
   Plan plan = elastic(0);
   World world(plan);

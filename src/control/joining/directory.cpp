@@ -166,7 +166,9 @@ void Directory::on(const joining::Refused& refused) {
   may_drain_first_ = true;
 }
 
+/// Anybody could have sent it, so it counts only once the listed relays must have forgotten us.
 void Directory::on(const joining::Bounce& bounced) {
+  if (context_.now > followed_at_ + kJoinedForgottenAfter) on(joining::Refused{bounced.why});
   if (std::exchange(refusal_, bounced.why) == bounced.why) return;
   context_.host.log(ControlHost::Severity::kWarning,
                     fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), bounced.why));
@@ -256,6 +258,7 @@ void Directory::beat() {
   if (is_joined(context_.self) || context_.custody.has_had_joined()) {
     const Relay* const source = choose_source();
     source_ = source != nullptr ? source->id : kNoRelay;
+    if (source != nullptr && !is_joined(source_)) followed_at_ = context_.now;
     review_members(source);
     poll(source);
   }
