@@ -117,7 +117,7 @@ void Client::prefetch(std::uint32_t stage) const {
 void Client::advance_phase(Instant now) {
   if (phase_ == Phase::kFinishing) {
     phase_ends_at_ = std::min(phase_ends_at_, now + kFinishWait);
-    if ((play_.inputs().count() > 0 || !commands_.empty()) && now < phase_ends_at_) return;
+    if (awaits_verdicts() && now < phase_ends_at_) return;
     send_leaves(Phase::kLeaving);
   }
   if (phase_ == Phase::kLeaving || phase_ == Phase::kWithdrawing)
@@ -161,7 +161,9 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
 }
 
 std::optional<tw_close_cause> Client::cause_once_saved(Instant now) const {
-  if (phase_ == Phase::kJoining || (play_.is_complete() && commands_.empty())) return TW_CLOSE_SAVED;
+  // The account has every verdict. A frame has one only after a commit, which a saved match may never make.
+  const bool has_verdicts = (reckoning_ && reckoning_->account && !was_replaced()) || !awaits_verdicts();
+  if (phase_ == Phase::kJoining || (play_.has_seen_all() && has_verdicts)) return TW_CLOSE_SAVED;
   if (!reckoning_ && times_told_saved_ < kSavedWithoutReckoningMax) return std::nullopt;
   // The news may come just ahead of the last frames, unless no seat has a state to make them from.
   const bool stateless = ending_->reason == EndReason::kNondeterministic;
@@ -171,18 +173,22 @@ std::optional<tw_close_cause> Client::cause_once_saved(Instant now) const {
   return was_replaced() ? TW_CLOSE_REPLACED : TW_CLOSE_SAVED;
 }
 
+bool Client::awaits_verdicts() const {
+  return play_.has_open_inputs() || !commands_.empty();
+}
+
 bool Client::was_replaced() const {
   return reckoning_ && reckoning_->account && reckoning_->account->generation > generation_;
 }
 
 void Client::close(tw_close_cause cause, Instant now) {
   if (cause == TW_CLOSE_SAVED && phase_ != Phase::kJoining) {
-    // Or the authority would stay until this player has timed out.
-    if (Path* const primary = paths_.primary(); primary != nullptr && is_exchanging())
-      primary->link.send(encode(up::Message{play_.acknowledgement(now)}), now);
     const down::Reckoning reckoning = reckoning_.value_or(down::Reckoning{});
     play_.settle(reckoning, now);
     if (reckoning.account) commands_.settle(*reckoning.account, now, play_.events());
+    // Or the authority would stay until this player has timed out.
+    if (Path* const primary = paths_.primary(); primary != nullptr && is_exchanging())
+      primary->link.send(encode(up::Message{play_.acknowledgement(now)}), now);
   }
   phase_ = Phase::kClosed;
   play_.events().push(TW_EVENT_CLOSED, now).closed =

@@ -65,6 +65,7 @@ class Client {
   [[nodiscard]] std::optional<tw_close_cause> cause_to_close(Instant now) const;
   [[nodiscard]] std::optional<tw_close_cause> cause_once_saved(Instant now) const;
   [[nodiscard]] bool was_replaced() const;
+  [[nodiscard]] bool awaits_verdicts() const;
   void close(tw_close_cause cause, Instant now);
 
   Phase phase_ = Phase::kJoining;

@@ -101,6 +101,8 @@ void Play::take_final_view(const down::Scene& scene) {
 }
 
 void Play::give_final_view(const down::Reckoning& reckoning, Instant now) {
+  // Events can come apart from frames, which may have stopped.
+  if (reckoning.event_count && match_events_.next() >= *reckoning.event_count) events_pending_ = false;
   if (!lone_final_) return;
   if (!confirmed_ || lone_final_->tick > *confirmed_) {
     confirmed_ = lone_final_->tick;

@@ -34,7 +34,7 @@ class Play {
   News take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt);
   /// Whether the game has more of them now.
   bool take_events(down::Events events, Instant arrived);
-  /// The final state of a broken game, from an authority that can make no frame.
+  /// The final state, from an authority that can make no frame.
   void take_final_view(const down::Scene& scene);
   /// Gives the game that state, if it has come, and with it the verdicts that a final frame would have had.
   void give_final_view(const down::Reckoning& reckoning, Instant now);
@@ -53,10 +53,9 @@ class Play {
   [[nodiscard]] std::optional<Tick> confirmed() const { return confirmed_; }
   /// The final tick is confirmed.
   [[nodiscard]] bool is_over() const { return over_; }
-  /// And its view, every verdict and every match event have come.
-  [[nodiscard]] bool is_complete() const {
-    return has_final_view_ && !events_pending_ && inputs_.count() == 0;
-  }
+  /// And its view and every match event have come.
+  [[nodiscard]] bool has_seen_all() const { return has_final_view_ && !events_pending_; }
+  [[nodiscard]] bool has_open_inputs() const { return inputs_.count() > 0; }
 
   /// When the newest frame arrived, and how long the next may take before something is wrong.
   [[nodiscard]] Instant frame_at() const { return frame_at_; }

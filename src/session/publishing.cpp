@@ -228,7 +228,12 @@ void Sessions::tell_all(const down::Message& message, Instant now) {
   downlink_.finish(match_);
 }
 
-/// The match ended behind a head that an earlier authority can have published, so no frame may show it.
+bool Sessions::has_final_frame(PlayerIndex player) const {
+  return first_final_frame_ && streams_.acknowledged(player) >= *first_final_frame_;
+}
+
+/// No frame may show it: the lease is over, or the match ended behind a head that an earlier authority can
+/// have published.
 void Sessions::tell_final_state(PlayerIndex player) {
   if (std::optional<down::Scene> scene = bodies_.final_scene(player)) {
     tell(sessions_[player].path, *std::move(scene));
@@ -250,7 +255,7 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
     if (now < session.told_end_at + kEndPeriod || session.heard < session.told_end_at + kEndTakesEffect)
       continue;
     if (!frameless && streams_.sent_at(player) <= session.told_end_at) continue;
-    if (frameless && !first_final_frame_ && !referee_.aborted()) {
+    if (frameless && !has_final_frame(player) && !referee_.aborted()) {
       if (!has_time()) return;
       tell_final_state(player);
     }
@@ -270,9 +275,7 @@ bool Sessions::owes_the_end(Instant now) const {
     if (who.presence != Ledger::Presence::kPresent || now - session.heard >= kPlayerTimeout) continue;
     if (referee_.knows_the_events() && session.events.next() < referee_.ledger().next_event()) return true;
     if (referee_.aborted()) continue;
-    if (!first_final_frame_ || streams_.acknowledged(player) < *first_final_frame_ ||
-        session.first_open < who.next_seq)
-      return true;
+    if (!has_final_frame(player) || session.first_open < who.next_seq) return true;
   }
   return false;
 }

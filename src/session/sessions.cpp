@@ -217,9 +217,11 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     send_standing(origin.player, origin.path, origin.arrival);
     if (origin.connection != player.connection) return false;
   }
-  // Only a datagram that others have overtaken can be outside the span.
-  if (message.first_open > player.next_seq || player.next_seq - message.first_open > kOpenInputsMax)
-    return false;
+  // The result gives verdicts even to inputs that never came. Otherwise only a datagram that others have
+  // overtaken can be outside the span.
+  const InputSeq first_open =
+      referee_.ledger().outcome() ? std::min(message.first_open, player.next_seq) : message.first_open;
+  if (first_open > player.next_seq || player.next_seq - first_open > kOpenInputsMax) return false;
 
   Session& session = sessions_[origin.player];
   if (!std::exchange(session.streaming, true)) session.path = origin.path;
@@ -241,7 +243,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     session.heard_directly = origin.arrival;
   }
 
-  session.first_open = std::max({session.first_open, message.first_open, held_from(origin.player).seq});
+  session.first_open = std::max({session.first_open, first_open, held_from(origin.player).seq});
   session.events.acknowledge(std::min(message.next_event, referee_.ledger().next_event()));
   if (message.epoch == epoch_ &&
       streams_.belies_our_clock(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {

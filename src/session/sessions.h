@@ -144,6 +144,7 @@ class Sessions {
   [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
   /// False if it is too soon to say.
   bool send_standing(PlayerIndex player, const Path& path, Instant now);
+  [[nodiscard]] bool has_final_frame(PlayerIndex player) const;
   void tell_final_state(PlayerIndex player);
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);

@@ -1,5 +1,7 @@
 // What a client has been given by the time that it closes as saved. Concluding a story checks that it has had
 // every verdict, and every event or a gap, and that each verdict and the outcome are true.
+#include <fmt/format.h>
+
 #include "lab/sim/onlooker.h"
 #include "tests/stories/story.h"
 
@@ -65,6 +67,105 @@ TEST(Closing, HidesNothingWhenTheAuthorityDiesOnceTheMatchIsSaved) {
   ASSERT_TRUE(await_close(story, *match.players[0], 1s));
   fault::crash(story, match.authority(), kForGood);
   EXPECT_TRUE(await_close(story, player, 6s));
+  EXPECT_EQ(player.experience().closed, TW_CLOSE_SAVED);
+  story.conclude();
+}
+
+/// Returns as the authority hands the result over to be saved.
+void play_to_the_end(Story& story, Fixture& match) {
+  bool finished = false;
+  story.on_report = [&](Node /*relay*/, const Report& report) {
+    finished = finished || std::holds_alternative<report::Finished>(report);
+  };
+  match.end();
+  EXPECT_TRUE(story.run_until([&] { return finished; }, 1s));
+  story.on_report = nullptr;
+}
+
+/// A far player's last inputs come after the save, when no successor will be elected to commit them.
+TEST(Closing, NoVerdictWaitsForAnAuthorityThatIsLostAsTheResultIsSaved) {
+  for (const bool dies : {false, true}) {
+    for (Duration after = 0ms; after <= 100ms; after += 10ms) {
+      SCOPED_TRACE(fmt::format("{} after {} ms", dies ? "dies" : "cut off", to_ms(after)));
+      Story story;
+      MatchPlan plan = wired(2);
+      plan.entrants[1] = {{-2, -2}, {.delay = 40ms}};
+      Fixture& match = story.play(plan);
+      const Node authority = match.authority();
+      play_to_the_end(story, match);
+      story.run_for(after);
+      if (dies) {
+        fault::crash(story, authority, kForGood);
+      } else {
+        fault::isolate(story, authority, 2s, fault::From::kRelays);
+      }
+      match.players[1]->command(bytes_of("too late"));
+      // A dead authority's standbys take a second to give it up and ask the homes.
+      story.run_for(dies ? 1500ms : 700ms);
+      for (const auto& player : match.players) {
+        EXPECT_EQ(player->experience().closed, TW_CLOSE_SAVED);
+        EXPECT_TRUE(player->experience().saw_final);
+      }
+      story.conclude();
+    }
+  }
+}
+
+/// It has no lease for frames, and never hears the player's last inputs.
+TEST(Closing, AnAuthorityThatIsCutOffAfterTheSaveStillGivesTheFinalStateAndEveryEvent) {
+  const QuirkyGame game(kTalkative);
+  Story story;
+  Fixture& match = story.play(wired(2));
+  const Player& player = *match.players[1];
+  const Node authority = match.authority();
+  fault::isolate(story, player.node(), 1500ms, fault::From::kAll);
+  story.run_for(300ms);
+  match.end();
+  ASSERT_TRUE(await_close(story, *match.players[0], 1s));
+  fault::isolate(story, authority, 10s, fault::From::kRelays);
+  EXPECT_TRUE(await_close(story, player, 2s));
+  story.conclude();
+  EXPECT_TRUE(player.experience().saw_final);
+  EXPECT_EQ(player.experience().gaps, 0U);
+}
+
+TEST(Closing, TheLastEventEndsTheWaitThoughNoFrameFollowsIt) {
+  const QuirkyGame game({.events_per_tick = 8});
+  Story story;
+  Fixture& match = story.play(wired(3));
+  const Player& player = *match.players[0];
+  fault::isolate(story, player.node(), 100ms, fault::From::kAll, fault::Way::kInOnly);
+  story.run_for(100ms);
+  fault::degrade(story, player.node(), {.mtu = 500}, 600ms);
+  const Node authority = match.authority();
+  match.end();
+  ASSERT_TRUE(await_close(story, *match.players[1], 1s));
+  ASSERT_TRUE(player.experience().saw_final);
+  fault::isolate(story, authority, 10s, fault::From::kRelays);
+  fault::isolate(story, player.node(), 400ms, fault::From::kAll, fault::Way::kInOnly);
+  story.run_for(400ms);
+  const std::uint32_t events = 8 * match.result().value().final_tick.value;
+  ASSERT_LT(player.experience().game_events, events);
+  ASSERT_TRUE(story.run_until([&] { return player.experience().game_events == events; }, 9s));
+  EXPECT_TRUE(await_close(story, player, 200ms));
+  story.conclude();
+}
+
+TEST(Closing, TheAuthorityDoesNotStayForAPlayerWhoseLastInputsNeverCame) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  Player& player = *match.players[0];
+  // It sleeps until the end has come, and so closes without repeating them.
+  fault::isolate(story, player.node(), 100ms, fault::From::kAll, fault::Way::kOutOnly);
+  story.run_for(80ms);
+  fault::freeze(story, player, 500ms);
+  match.end();
+  bool has_gone = false;
+  story.on_report = [&](Node /*relay*/, const Report& report) {
+    has_gone = has_gone || std::holds_alternative<report::NotLeading>(report);
+  };
+  EXPECT_TRUE(story.run_until([&] { return has_gone; }, 1500ms));
+  story.on_report = nullptr;
   EXPECT_EQ(player.experience().closed, TW_CLOSE_SAVED);
   story.conclude();
 }

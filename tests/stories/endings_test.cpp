@@ -39,8 +39,14 @@ TEST(LastInputs, AreRefusedThoughTheAuthorityDiesOnceTheMatchIsSaved) {
   Fixture& match = story.play(wired(2));
   const Player& stalled = *match.players[1];
   fault::isolate(story, stalled.node(), 400ms, fault::From::kAll, fault::Way::kOutOnly);
+  // It misses the authority's word of the result, which has those verdicts.
+  story.on_report = [&](Node /*relay*/, const Report& report) {
+    if (std::holds_alternative<report::Finished>(report))
+      fault::isolate(story, stalled.node(), 200ms, fault::From::kAll, fault::Way::kInOnly);
+  };
   match.end();
   ASSERT_TRUE(story.run_until([&] { return match.players[0]->experience().closed.has_value(); }, 350ms));
+  story.on_report = nullptr;
   story.run_for(20ms);
   ASSERT_GT(unanswered(stalled), 0U);
   fault::crash(story, match.authority(), kForGood);
