@@ -139,6 +139,7 @@ void Parts::review_relief() {
 void Parts::review_drain() {
   review_relief();
   if (!capacity_.is_empty(drain_began_at_) || !births_.idle() || leads_.is_last_way_back()) return;
+  if (hand_over_.waits_for_joined(drain_announced_at_)) return;
   emptied_at_ = std::min(emptied_at_, context.now);
   const auto owes_a_show = [](const report::Load& load) { return load.counters.spectating.spools_owed > 0; };
   if (!recorder.may_exit(emptied_at_) || std::ranges::any_of(capacity_.reports(), owes_a_show)) return;
@@ -167,6 +168,8 @@ reply::Status Parts::status() const {
   status.seat_memory_bytes = capacity_.seat_memory().value_or(0);
   status.recordings = recorder.figures;
   status.drain_debt = recorder.figures.drain_debt.empty() ? hand_over_.debt() : recorder.figures.drain_debt;
+  if (context.draining && hand_over_.waits_for_joined(drain_announced_at_))
+    status.drain_debt = "the end of the matches on joined relays, or the return of a listed one";
   if (context.draining && !drained && leads_.is_last_way_back())
     status.drain_debt = "the end of the matches whose tickets name no other relay that is left";
   status.dismissal = directory.dismissal();

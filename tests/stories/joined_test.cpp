@@ -13,7 +13,8 @@ Layout three_sites_with_joined() {
 
 /// Starts each site's first or second.
 void start_joined(Story& story, std::size_t which) {
-  for (std::size_t node = 3 + which; node < story.machines.size(); node += 2) story.machines[node]->start();
+  for (std::size_t node = story.mesh->listed().size() + which; node < story.machines.size(); node += 2)
+    story.machines[node]->start();
   story.run_for(1s);
 }
 
@@ -67,6 +68,51 @@ TEST(JoinedSeats, FailOverAndKeepTheResultWhileEveryListedRelayIsDown) {
   EXPECT_EQ(story.sites_that_stored(match.id()), 0);
   story.heal();
   EXPECT_TRUE(story.run_until([&] { return match.result() && !last.is_running(); }, 10s));
+}
+
+/// With so many sites, relays are drained so far apart, the listed ones first.
+class AStopOfTheWholeMesh : public testing::TestWithParam<std::tuple<std::size_t, Duration>> {};
+
+TEST_P(AStopOfTheWholeMesh, WaitsForTheResultsOfMatchesOnJoinedRelays) {
+  const auto [sites, apart] = GetParam();
+  Layout layout = three_sites_with_joined();
+  for (double y = 0; layout.sites.size() < sites; y += 4) layout.sites.push_back({{40, y}});
+  Story story(layout);
+  Fixture& match = play_on_joined(story);
+  for (const auto& machine : story.machines) {
+    if (machine->is_running()) machine->drain();
+    story.run_for(apart);
+  }
+  story.run_for(3s);
+  for (const auto& player : match.players) player->leave();
+  EXPECT_TRUE(
+      story.run_until([&] { return std::ranges::none_of(story.machines, &Machine::is_running); }, 90s));
+  EXPECT_GE(story.sites_that_stored(match.id()), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AStopOfTheWholeMesh,
+                         testing::Combine(testing::Values(3, 9), testing::Values(0s, 1s)));
+
+TEST(JoinedSeats, HoldUpTheSecondOfThreeListedRelaysOnlyUntilTheFirstIsBack) {
+  Story story(three_sites_with_joined());
+  play_on_joined(story);
+  for (const int listed : {1, 0}) {
+    story.machines[listed]->drain();
+    story.run_for(3s);
+  }
+  EXPECT_TRUE(story.machines[0]->is_running());
+  ASSERT_FALSE(story.machines[1]->is_running());
+  story.machines[1]->start();
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[0]->is_running(); }, 3s));
+}
+
+TEST(JoinedSeats, DoNotHoldUpAListedRelayForOneThatHasDied) {
+  Story story(three_sites_with_joined());
+  play_on_joined(story);
+  fault::crash(story, 1, kForGood);
+  story.run_for(3s);
+  story.machines[0]->drain();
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[0]->is_running(); }, 5s));
 }
 
 TEST(JoinedSeats, ThatVanishHoldUpADrainOnlyUntilTheyAreForgotten) {

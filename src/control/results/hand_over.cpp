@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "control/endings/endings_feed.h"
 
@@ -13,6 +14,42 @@ void HandOver::start_over() {
   takers_.clear();
   owed_.resize(kSlotCount);
   std::iota(owed_.begin(), owed_.end(), Slot{0});
+}
+
+bool HandOver::knows_of_drain(const Relay& relay, Instant drain_began_at) const {
+  return watch_.answered_at(relay.id) >= drain_began_at + watch_.view()->of(relay).rtt.value_or(0s);
+}
+
+bool HandOver::waits_for_joined(Instant drain_began_at) const {
+  if (has_begun()) return false;
+  const MeshView& view = *watch_.view();
+  bool seated = false;
+  bool stopping = false;
+  for (const Relay& relay : view.mesh->joined()) {
+    const RelayCondition& its = view.of(relay);
+    if (!its.up || its.load.leading + its.load.standing_by == 0) continue;
+    seated = true;
+    stopping = stopping || its.draining;
+  }
+  const auto needs_us = [&](Slot slot) {
+    if (!context_.homes.includes(slot, context_.self)) return false;
+    std::size_t later = 0;
+    // If none is missing for a drain, waiting would mend nothing: this is a restart, and results wait for it.
+    bool takes_turns = stopping;
+    for (const RelayId home : context_.homes.of(slot)) {
+      if (home == context_.self) continue;
+      const Relay& relay = *view.mesh->find(home);
+      const RelayCondition& its = view.of(relay);
+      if (its.up && knows_of_drain(relay, drain_began_at) &&
+          view.drain_order(context_.self) < view.drain_order(home)) {
+        ++later;
+      } else {
+        takes_turns = takes_turns || its.up || its.draining;
+      }
+    }
+    return takes_turns && later < context_.homes.copies_needed();
+  };
+  return seated && std::ranges::any_of(std::views::iota(Slot{0}, Slot{kSlotCount}), needs_us);
 }
 
 bool HandOver::may_exit(Instant drain_began_at, Duration patience) {
@@ -61,7 +98,7 @@ bool HandOver::is_mesh_stopping(Instant drain_began_at) const {
     if (relay.id == context_.self || !holds_results(*view.mesh, relay.id)) continue;
     const RelayCondition& its = view.of(relay);
     // It must know of our drain too, or it would wait for us.
-    if (its.up && watch_.answered_at(relay.id) < drain_began_at + its.rtt.value_or(0s)) return false;
+    if (its.up && !knows_of_drain(relay, drain_began_at)) return false;
     all_leave = all_leave && (its.draining || context_.custody.absences().is_away(relay.id));
     heard_any = heard_any || (context_.homes.are_apart(relay.id, context_.self) && its.since != kLongAgo);
   }
