@@ -276,7 +276,8 @@ class Churn {
       if (copies.contains(match))
         where += copies.at(match).expired() ? "=emptied" : fmt::format("={}", copies.at(match).stored_at_s);
     }
-    fault(fmt::format("{} {}; its copies' dates:{}", to_string(match), what, where));
+    const char* const origin = created_.contains(match) ? "" : " (never founded)";
+    fault(fmt::format("{}{} {}; its copies' dates:{}", to_string(match), origin, what, where));
   }
 
   void let_exit(RelayId id) {

@@ -407,6 +407,26 @@ TEST(Expiry, NoCopyThatIsDatedAfterTheLineBringsAResultBack) {
   }
 }
 
+TEST(Expiry, NorDoesOneThatHasYetToBeDated) {
+  Aging world;
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  world.age(1h);
+  store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
+  auto mesh = std::make_shared<Mesh>(world.mesh());
+  mesh->expired_through_s = std::exchange(copy.stored_at_s, store::kUndated) + 2;
+  for (const RelayId id : world.running())
+    EXPECT_FALSE(world.machine(id).plane->reload(mesh, world.machine(id).games, world.now()));
+  world.run_for(5s);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[1], request::ReadResult{match})));
+  MemoryStore undated;
+  undated.execute({{.task = store::Put{copy}}});
+  undated.lineage = world.machine(homes[0]).disk.lineage;
+  world.restart(homes[0], undated);
+  for (int look = 0; look < 40; ++look, world.run_for(25ms))
+    ASSERT_FALSE(is<reply::Saved>(world.ask(homes[1], request::ReadResult{match}))) << look;
+}
+
 TEST(Expiry, WaitsForADeadHomeForASixteenthOfTheRetention) {
   Aging world;
   const MatchId match = world.play();

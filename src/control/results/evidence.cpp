@@ -92,7 +92,7 @@ void Evidence::weigh_copies(Summary& summary) const {
       summary.aged = true;
       continue;
     }
-    summary.young_at_home |= is_home;
+    summary.young_at_home |= is_home && tell.copy.stored_at_s != store::kUndated;
     if (summary.copy == nullptr || tell.copy.stored_at_s >= summary.copy->stored_at_s)
       summary.copy = &tell.copy;
     summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=

@@ -23,7 +23,7 @@ class Evidence {
     std::size_t due = 0;                  ///< Copies that are yet to be, as their holders say.
     bool aged = false;                    ///< Some copy is emptied or due, if only as we say.
     std::size_t aged_homes = 0;           ///< Homes that have such a one.
-    bool young_at_home = false;           ///< Some home has a copy that is neither.
+    bool young_at_home = false;           ///< Some home has a dated copy that is neither.
     std::int64_t due_through_s = store::kUndated;  ///< The latest date of those copies.
     std::size_t awaited = 0;                       ///< Relays that may yet answer, and are worth waiting for.
 
