@@ -1,5 +1,6 @@
 // Relays whose memory runs out long before their cores.
 #include "spec/seat_memory.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -125,6 +126,26 @@ TEST(MemoryLimit, F282ACellWhoseMemberIsFullTakesAnotherRelayOfItsSite) {
   mesh.run_for(10s);
   for (Node relay = 2; relay < 4; ++relay) fault::crash(mesh, relay, kForGood);
   for (const MatchId& match : mesh.created) EXPECT_TRUE(mesh.saves(4, match));
+}
+
+TEST(MemoryLimit, AFullMeshOfUnequalThreadsSeatsEveryMatchAgainAfterTheLossOfASite) {
+  Layout layout = layout_of(4, 1);
+  layout.sites[0].threads = 4;
+  layout.sites[2].threads = 2;
+  std::ptrdiff_t lacking = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SmallMachines mesh(layout, seed);
+    for (const auto& machine : mesh.machines) machine->memory_bytes = 256 * kMib;
+    mesh.run_for(1s);
+    mesh.ask_for(120);
+    mesh.expect_all_whole();
+    fault::crash(mesh, 1, kForGood);
+    mesh.run_for(8s);
+    lacking += std::ranges::count_if(mesh.created, [&](const MatchId& match) {
+      return std::ranges::count(mesh.roll(match).newest().seats, mesh.mesh->relays[1].id) != 0;
+    });
+  }
+  KNOWN_BUG("F283") EXPECT_EQ(lacking, 0);
 }
 
 }  // namespace
