@@ -84,6 +84,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [xdp-on-real-hosts.md](xdp-on-real-hosts.md) | Making AF_XDP start where people run it |
 | [frames-by-exchange.md](frames-by-exchange.md) | Sending frames in the buffers of arriving packets |
 | [touching-a-match-once.md](touching-a-match-once.md) | An inbox, so that a match's memory is visited once a tick |
+| [cost-of-children.md](cost-of-children.md) | What games' processes cost in density and in admission's books, and why two goals are missed |
 | [fetching-ahead.md](fetching-ahead.md) | Fetching the next match's memory during this one |
 | [cost-since-the-controllers.md](cost-since-the-controllers.md) | What the players' controllers and admission add to a match's cost |
 | [full-house.md](full-house.md) | Keeping frames on time through a kill at full load |

@@ -1,0 +1,93 @@
+# What games' processes cost
+
+## The problem
+
+[Games in child processes](game-processes.md) had two goals beside 0.5.0 (dfc599d): 97% of its Skyline Brawl matches a core, and 1.4 times its matches of
+`heavy_brawl` with 150 KB of state. The first measurement gave 129 against 182, and 104 to 111 against 105 to 110. Large meshes also answered `no_room`
+while their threads were nearly idle. **The false refusals are mended. Both goals are still missed.**
+
+Matches a core, in turn on an otherwise idle 32-core Zen 3, at 384bdb70. The fifth run of each had `perf` attached.
+
+| | 0.5.0 | With children | Medians of the first four |
+|---|---|---|---|
+| Brawl, 60 matches a thread | 186, 169, 179, 185; 158 | 144, 153, 160, 154; 133 | 0.84 |
+| Brawl, 80 | 201, 194, 189, 208; 172 | 146†, 148†, 174, 156†; 123† | 0.77 |
+| Heavy, 40 | 118, 99, 107, 116; 99 | 113, 127, 135, 124; 112 | 1.13 |
+
+† Admission refused 196 to 601 creations, so these held only 190 to 226 matches of 240, and spread their fixed costs over fewer.
+On three sites a thread stops admitting at about 53% busy, and 80 matches at 150 a core are just that. So these refusals follow from the cost.
+
+## The false refusals
+
+A trace of admission's books on sixteen relays showed threads 12% busy, whose 55 matches without players were booked at 0.7% of a core each. Such a match's turn is
+divided by 0.3 to guess a played one's, and each turn had been given a share of its batch's hand-over. That is a cost of the thread, like waking up,
+and so is any wait of the child's for a core. It is now left out of a match's time, unless the match has a process to itself.
+The same mesh then led 1,946 matches with no refusal, against 1,775 to 1,848 with refusals in every period.
+
+Reading the code showed a smaller error. A pinned thread takes the time that its core was neither idle nor in other programs' own code for the kernel's packet work. It
+subtracted its children's whole time from the core's *user* time, and so counted their time in the kernel twice: by the profile, 1 to 2% of a core. It has no test.
+
+## Where the time is
+
+These machines have no counters of instructions, so these are samples of the CPU clock, in µs for one match's tick over its three seats. They are of the fifth runs above.
+The host's speed moves by a tenth between runs, and the two kernel figures for Brawl differ by some of that.
+
+| | Brawl, 0.5.0 | Brawl, children | Heavy, 0.5.0 | Heavy, children |
+|---|---|---|---|---|
+| The shard in the kernel | 67 | 76 | 72 | 73 |
+| The shard's own code and libraries | 32 | 35 | 89, of which 44 copy states | 35 |
+| The child in the kernel | | 3.8 | | 5.0 |
+| The child's own code and libraries | | 7.4 | | 21 |
+| The game's steps | 1.9 | 1.8 | 2.6 | 3.8 |
+| Hand-overs a second, for each thread | | 995 | | 829 |
+| Context switches | 1,015 | 3,760 | 1,011 | 3,378 |
+| System calls | 2,939 | 11,319 | 1,678 | 8,473 |
+
+**Brawl.** The prototype paid 1 µs a tick. The relay pays about 17, and 97% allows 3.
+
+- The prototype counted only an authority's calls. Of the 995 hand-overs, 480 are the beats': one for each, as designed. But 450 are standbys', one for every 16 records of every
+  match, and 56 fetch a state for snapshots. Stack traces at each hand-over agreed with that split.
+- A hand-over is three context switches and eight system calls. The third switch is there because the shard preempts the child at its notice, and the child must run
+  again just to block. In the child's kernel time alone that is 14 µs, and a beat shares it among 7 or 8 matches.
+- The child begins each batch cold, since a beat's datagrams have passed through the cache since its last.
+- A tick is written out, checksummed and read again, and a small state is hashed before use as well as after each step.
+
+**Heavy.** The copies are gone, as hoped, and 44 µs with them. But 1.4 times allows about 118 µs, and the shard takes 108 with no game at all. The rest is
+memory: a step marks about 20 scattered blocks of 512 bytes, which recordings' hash must read whole, and an authority must compare with their earlier copies.
+That is about 700 cold lines a tick, or 10 µs at the least. So the goal is at the roofline only if hand-overs are free.
+
+## What each change gained
+
+Runs differ by more than any of these. So some figures are from the profile's symbols, and others from a relay that switched between variants every 67 ms and added up each one's time.
+The second kind ran on a busy Zen 5, and is good to about 1 µs.
+
+| Change | µs a tick | How known |
+|---|---|---|
+| Fetch all ten sessions ahead, and only their hot parts (F261) | 1.3 | `take_acks`, 1.6 to 0.3 |
+| Fetch views and sealing keys after the batch, and not before it | 0.4 | Switching |
+| Fetch the seat and its sessions on both sides of the batch | 1.0; heavy 1.5 | Switching |
+| Fetch marked blocks before comparing or hashing them, on standbys too | Heavy 6 | Switching |
+| Keep no cursor on old states while nobody reads one | Heavy 3.3 | `move_cursor` left the profile |
+| Find marks 16 at a time, with no branch on each | None shown | `StateHash::of`, 2.4 before, and 1.3 and 2.0 after |
+| Hand inputs over by whole words | None shown | `TickReader::read` is still 0.8 in the heavy game |
+| A light build's child serves four beats | Not measured by itself | |
+
+The cursor served views of confirmed ticks. Those are now made with each state, so it was moved on every tick to be read once a second. It is given up once keeping it has cost
+as much as making it again, so a game that does read old states still pays only for what changes.
+
+## What failed
+
+- **Fetching the next slot's state in the child**, with a footprint for each. The misses only moved into the prefetches: 61.5 µs with it and 60.7 without, and 53.3 against 54.7 for the heavy game. It was taken out.
+- **Sips of 14 or 40 lines**, in place of 24: no difference.
+- **Standbys that wait for 32 records** when steps are cheap, which halves their hand-overs. With it, three runs at 80 matches gave 161, 134 and 128 against 182, 161 and 156, a ratio of 0.83,
+  though with two benchmarks on the machine at once, and before checkpoints came by cost. But a game that had *become* slow then held its heir's thread for 684 ms
+  (`SlowGames.AreTakenOverInPieces`), and a drain in `DelayedShow` took 22 s. It was taken out.
+
+## Not built
+
+- **Standbys that share a hand-over** are the largest thing left. I put that at 2% from the child's kernel time and left it. The 0.83 above, beside 0.77, says that it may be three times that.
+  It needs no added lag: when one standby is due, take along those with 12 records or more, oldest first, and they stay in step afterwards. `Replica::replay` must be split into reading the
+  records and comparing the hashes, with one `GameHost::run` between, and each seat must be charged its own job's time.
+- **The state for snapshots** could come with the beat's job, for 56 hand-overs a second.
+- **Fewer, fuller beats** would share every fixed cost better, but frames would leave later.
+- **No third switch:** at the shard's own priority a hung child would keep the core.
