@@ -46,7 +46,7 @@ The host's speed moves by a tenth between runs, and the two kernel figures for B
 **Brawl.** The prototype paid 1 µs a tick. The relay pays about 17, and 97% allows 3.
 
 - The prototype counted only an authority's calls. Of the 995 hand-overs, 480 are the beats': one for each, as designed. But 450 are standbys', one for every 16 records of every
-  match, and 56 fetch a state for snapshots. Stack traces at each hand-over agreed with that split.
+  match, and 56 fetch a state for snapshots. That split is reckoned from the rates. Stack traces, at another load, showed those three callers and few others.
 - A hand-over is three context switches and eight system calls. The third switch is there because the shard preempts the child at its notice, and the child must run
   again just to block. In the child's kernel time alone that is 14 µs, and a beat shares it among 7 or 8 matches.
 - The child begins each batch cold, since a beat's datagrams have passed through the cache since its last.
