@@ -123,6 +123,22 @@ void await_exit(api::Client& client, const api::Json& first) {
   }
 }
 
+/// By way of a listed relay, since the mesh file has no address for it. False if no joined one has the name.
+bool drain_joined(const Target& target, bool wait) {
+  if (!target.url.empty() || read_mesh_file(target.mesh).find(target.relay) != nullptr) return false;
+  api::Client client = connect({.mesh = target.mesh, .ca_file = target.ca_file});
+  const api::Json peers = body_of(client.status()).at("peers");
+  const auto peer = std::ranges::find_if(peers, [&](const api::Json& each) {
+    return each.value("joined", false) && text(each, "relay") == target.relay;
+  });
+  if (peer == peers.end()) return false;
+  if (wait)
+    throw std::runtime_error("only a joined relay itself can say how its drain ended: give its --api");
+  body_of(client.post(fmt::format("/v1/relays/{}/drain", target.relay)));
+  fmt::print("{} is handing over {} matches\n", target.relay, count(*peer, "leading"));
+  return true;
+}
+
 }  // namespace
 
 void print_status(const Target& target, bool as_json) {
@@ -138,6 +154,7 @@ void print_status(const Target& target, bool as_json) {
 void drain(const Target& target, bool wait) {
   if (target.relay.empty() && target.url.empty())
     throw std::runtime_error("say which relay, with --relay or --api");
+  if (drain_joined(target, wait)) return;
   api::Client client = connect(target);
   const api::Json status = body_of(client.status());
   body_of(client.drain());

@@ -78,6 +78,17 @@ TEST_F(Joining, ARelayLeadsAMatchAndLeavesItWithTicketsThatStillWork) {
   EXPECT_EQ(finish(created.body["match"]).at("diverged"), false);
 }
 
+TEST_F(Joining, ARelayIsDrainedByItsName) {
+  start_relays();
+  join("paris");
+  EXPECT_THAT(run({"drain", "--relay", "oslo"}).output, HasSubstr("has no relay named"));
+  EXPECT_THAT(run({"drain", "--relay", "paris", "--wait"}).output, HasSubstr("give its --api"));
+  EXPECT_EQ(joined("paris").status().body["draining"], false);
+  ASSERT_EQ(run({"drain", "--relay", "paris"}).ending, kSuccess);
+  ASSERT_TRUE(eventually([&] { return relays_.at("paris").ending().has_value(); }));
+  EXPECT_EQ(relays_.at("paris").ending(), kSuccess);
+}
+
 TEST_F(Joining, ATicketOutlastsItsEntryRelay) {
   start_relays();
   join("london", {"--entry"});
