@@ -48,7 +48,8 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
                         .proven = static_cast<double>(load.link_proven_bytes_per_s),
                         .limited = load.link_limit_found,
                         .full = load.link_limit_met,
-                        .busy = load.busy};
+                        .busy = load.busy,
+                        .spare = load.datagrams_spare * kDatagramBytesMax};
   if (load.link_probing || load.allowance_probing) return;
   const Link link = whole_link();
   follow(link);
@@ -62,7 +63,7 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
     proven_before_ = 0;
     return;
   }
-  const double rate = target(link);
+  const double rate = within_allowance(link, target(link));
   const Duration rush =
       link.limited || now < full_at_ + kRushOfTakeovers ? kRushOnAFullLink : kRushOfTakeovers;
   if (now < took_over_at_ + rush) return;
@@ -87,8 +88,13 @@ void LinkProber::order_all(const order::ProbeLink& order) {
 LinkProber::Link LinkProber::whole_link() const {
   Link link;
   for (const Link& shard : shards_) {
-    link = {link.use + shard.use,          link.coming + shard.coming, link.proven + shard.proven,
-            link.limited || shard.limited, link.full || shard.full,    std::max(link.busy, shard.busy)};
+    link = {link.use + shard.use,
+            link.coming + shard.coming,
+            link.proven + shard.proven,
+            link.limited || shard.limited,
+            link.full || shard.full,
+            std::max(link.busy, shard.busy),
+            std::min(link.spare, shard.spare)};
   }
   return link;
 }
@@ -115,6 +121,13 @@ double LinkProber::target(const Link& link) const {
   const double rate =
       std::max(kTriedAhead * link.use, std::min(std::max(kTriedAhead * expected, foreseen), most));
   return rate > kMoved * link.proven ? rate : 0;
+}
+
+/// An allowance that one shard has found is the whole relay's.
+double LinkProber::within_allowance(const Link& link, double rate) const {
+  const double most = link.use + link.spare * static_cast<double>(shards_.size());
+  if (rate <= most) return rate;
+  return link.limited || most > kMoved * link.proven ? most : 0;
 }
 
 bool LinkProber::has_given_way(const Link& link) const {

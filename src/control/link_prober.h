@@ -24,6 +24,7 @@ class LinkProber {
     bool limited = false;
     bool full = false;
     double busy = 0;
+    double spare = HUGE_VAL;  ///< The padding that an allowance of datagrams leaves room for, in one shard.
   };
 
   [[nodiscard]] Link whole_link() const;
@@ -31,6 +32,7 @@ class LinkProber {
   void follow(const Link& link);
   /// The rate to try, or 0 if there is no call for a probe.
   [[nodiscard]] double target(const Link& link) const;
+  [[nodiscard]] double within_allowance(const Link& link, double rate) const;
   [[nodiscard]] bool has_given_way(const Link& link) const;
   [[nodiscard]] bool is_narrowed(const Link& link) const;
   [[nodiscard]] Duration pause(const Link& link) const;

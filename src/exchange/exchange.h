@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <map>
 #include <memory>
 #include <optional>
@@ -279,6 +280,7 @@ struct Load {
   /// was found or told to be allowed. The latter is 0 while none is known.
   std::uint64_t datagram_use = 0;
   std::uint64_t datagram_limit = 0;
+  double datagrams_spare = HUGE_VAL;   ///< For padding, within that.
   double padding_share = 0;            ///< Of the datagrams that it has lately sent and received.
   bool allowance_wants_probe = false;  ///< For this and the next two, see Allowance.
   bool allowance_probing = false;

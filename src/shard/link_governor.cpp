@@ -40,6 +40,10 @@ constexpr double kTimeForPadding = 0.1;
 constexpr double kBusyToPadMax = 0.6;
 /// Trunks hardly grow with the matches, so they need look only a little way ahead.
 constexpr double kPaddingPerTrunkDatagram = 0.25;
+/// An allowance lets a burst through, so it shows only well past its rate.
+constexpr double kPastLimit = 1.5;
+constexpr double kPaddingNoticed = 0.1;
+constexpr double kLossInSilence = 0.15;
 
 constexpr double kSmoothing = 8;
 
@@ -65,12 +69,7 @@ LinkGovernor::Totals LinkGovernor::totals() const {
 void LinkGovernor::probe(const order::ProbeLink& order) {
   if (limit_.is_probing() || allowance_.is_probing()) return;
   if (order.for_datagrams) return allowance_.probe();
-  const double extra = std::min(order.extra_bytes_per_s, datagram_budget_.spare() * kDatagramBytesMax);
-  // The allowance leaves no room to prove more than is known.
-  if (extra < order.extra_bytes_per_s && limit_.limit() == 0 &&
-      kFullFrom * (limit_.use() + extra) < limit_.proven())
-    return;
-  if (!context_.trunks_apart) limit_.probe(extra, context_.host.now());
+  if (!context_.trunks_apart) limit_.probe(order.extra_bytes_per_s, context_.host.now());
 }
 
 void LinkGovernor::pad(Instant now) {
@@ -115,12 +114,16 @@ void LinkGovernor::review_allowance(const Datagrams& rates, const std::optional<
   const double players = apart ? 0 : datagram_rates_.players;
   const double all = datagram_rates_.players + datagram_rates_.trunks;
   const double bytes_left = apart ? HUGE_VAL : kProvenForPadding * limit_.proven() - limit_.use();
-  const double affordable = std::min({DatagramBudget::kPartialMax - datagram_rates_.partial,
-                                      players + kPaddingPerTrunkDatagram * datagram_rates_.trunks,
-                                      bytes_left / static_cast<double>(Trunks::kEmptyBytes),
-                                      kTimeForPadding * all / std::max(busy_, 0.01)});
+  const double ahead = std::min(players + kPaddingPerTrunkDatagram * datagram_rates_.trunks,
+                                kTimeForPadding * all / std::max(busy_, 0.01));
+  // A probe for bytes that met a limit with so much padding may have run out of datagrams.
+  const double to_limit = apart ? 0 : kPastLimit * (limit_.limit() - limit_.use()) / kDatagramBytesMax;
+  const double affordable = std::min({std::max({ahead, to_limit, allowance_.padding_that_met_it()}),
+                                      DatagramBudget::kPartialMax - datagram_rates_.partial,
+                                      bytes_left / static_cast<double>(Trunks::kEmptyBytes)});
   const bool is_calm =
       context_.transport.liveness.hears_all() && !trunks_link().is_tight() && busy_ < kBusyToPadMax;
+  const bool is_clear = elapsed < 3 * LinkLimit::kReviewPeriod && !limit_.is_probing();
   allowance_.review({.offered = (apart ? 0 : rates.players) + rates.trunks + rates.padding,
                      .use = players + datagram_rates_.trunks,
                      .players = players,
@@ -128,8 +131,11 @@ void LinkGovernor::review_allowance(const Datagrams& rates, const std::optional<
                      .was_full = trunks_link().was_surely_full_lately(),
                      .has_limit = trunks_link().limit() > 0,
                      .peers_are_short = trunks_heard_.ask_for_rest,
-                     .evidence = elapsed < 3 * LinkLimit::kReviewPeriod ? evidence : std::nullopt},
+                     .evidence = is_clear ? evidence : std::nullopt},
                     elapsed);
+  if (allowance_.found() > 0 && to_limit > 0 &&
+      players + datagram_rates_.trunks + to_limit > allowance_.found())
+    limit_.forget_if_unreached();
 }
 
 /// Where datagrams are half full anyway, the probes for bytes send enough of them.
@@ -188,11 +194,14 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   const Datagrams datagrams = count_datagrams(period);
 
   const std::optional<Evidence> evidence = gather_evidence(now);
-  const std::optional<Evidence> of_trunks = context_.trunks_apart ? gather_backbones_evidence(now) : evidence;
+  const std::optional<Evidence> of_trunks =
+      explain_silence(context_.trunks_apart ? gather_backbones_evidence(now) : evidence);
   review_allowance(datagrams, of_trunks, elapsed);
   context_.egress.padded_to_allowance = allowance_.was_met() && datagram_rates_.padding > 1;
-  // What empty datagrams cause says nothing of bytes.
-  const std::optional<Evidence> of_bytes = allowance_.is_probing() ? std::nullopt : of_trunks;
+  // What empty datagrams cause says nothing of bytes, and nor does what peers' padding does to an allowance.
+  const bool is_padded = allowance_.was_met() && !limit_.is_probing() &&
+                         datagram_rates_.padding > kPaddingNoticed * datagram_rates_.trunks;
+  const std::optional<Evidence> of_bytes = allowance_.is_probing() || is_padded ? std::nullopt : of_trunks;
   limit_.review({totals_.all, demand(frames), frames.exhausted, context_.trunks_apart ? evidence : of_bytes},
                 now);
   if (context_.trunks_apart)
@@ -219,6 +228,14 @@ std::optional<Evidence> LinkGovernor::gather_backbones_evidence(Instant now) {
   const std::optional<Trunks::Testimony> trunks = context_.egress.trunks.testify(now);
   trunks_heard_ = trunks.value_or(Trunks::Testimony{});
   return trunks && trunks->of_several_relays ? std::optional(trunks->evidence) : std::nullopt;
+}
+
+/// Padding that is being dropped takes the trunks' receipts with it, and the probe must not end with no
+/// finding.
+std::optional<Evidence> LinkGovernor::explain_silence(std::optional<Evidence> evidence) {
+  if (!evidence && last_evidence_ && (limit_.is_probing() || allowance_.is_probing()))
+    evidence = {last_evidence_->queueing, std::max(last_evidence_->loss, kLossInSilence)};
+  return last_evidence_ = evidence;
 }
 
 double LinkGovernor::demand(const Frames& frames) const {
@@ -297,6 +314,7 @@ void LinkGovernor::describe(const Frames& frames, report::Load& load) const {
   load.padding_share =
       datagram_rates_.padding /
       std::max(datagram_rates_.padding + datagram_rates_.players + datagram_rates_.trunks, 1.0);
+  load.datagrams_spare = datagram_budget_.spare();
   load.allowance_wants_probe = allowance_.wants_probe();
   load.allowance_probing = allowance_.is_probing();
   // A link that is too short of bytes for a probe is booked by those.

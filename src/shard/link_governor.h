@@ -63,6 +63,7 @@ class LinkGovernor {
 
   [[nodiscard]] const LinkLimit& trunks_link() const { return context_.trunks_apart ? backbone_ : limit_; }
   [[nodiscard]] std::optional<Evidence> gather_backbones_evidence(Instant now);
+  [[nodiscard]] std::optional<Evidence> explain_silence(std::optional<Evidence> evidence);
   [[nodiscard]] Totals totals() const;
   void pad(Instant now);
   /// Returns the period's own rates.
@@ -105,6 +106,7 @@ class LinkGovernor {
   Instant padded_at_ = kLongAgo;
   double empty_due_ = 0;
   double busy_ = 0;
+  std::optional<Evidence> last_evidence_;
   Trunks::Testimony trunks_heard_;
   DatagramBudget datagram_budget_;
   /// What headers multiply the frames' bytes by, and what else is useful beside them. These are smoothed.

@@ -39,8 +39,8 @@ bool is_troubled(const Evidence& evidence, const Evidence& usual) {
 }  // namespace
 
 void Allowance::review(const Reading& reading, Duration elapsed) {
+  is_unexplained_ = reading.was_full || (reading.has_limit && (is_unexplained_ || !last_.has_limit));
   last_ = reading;
-  is_unexplained_ = reading.was_full || (is_unexplained_ && reading.has_limit);
   std::shift_right(offered_.begin(), offered_.end(), 1);
   offered_[0] = reading.offered;
   std::shift_right(queueing_.begin(), queueing_.end(), 1);
@@ -83,9 +83,9 @@ std::optional<double> Allowance::proven_ahead() const {
 
 void Allowance::probe() {
   if (probe_ || !last_.evidence || is_troubled(*last_.evidence, usual_)) return;
-  // It goes little past a finding, since players share the drops.
+  // It goes little past a sure finding, since players share the drops. A first one may be far too low.
   const double top =
-      findings_ > 0 ? std::min(last_.affordable, kRetriedUpTo * found_ - last_.use) : last_.affordable;
+      findings_ > 1 ? std::min(last_.affordable, kRetriedUpTo * found_ - last_.use) : last_.affordable;
   if (last_.affordable >= kPaddingWorthSending)
     probe_ = {.from = last_.use, .top = std::max(top, kPaddingWorthSending)};
 }
@@ -135,11 +135,12 @@ void Allowance::conclude_probe(double carried) {
     }
     if (findings_ > 1 && probe.loss > kLossToExplain + usual_.loss) return;
     const double tried = last_.use + probe.top;
-    if (is_suspected() || tried > kSameAllowance * found_) findings_ = 0;
+    if (is_suspected() || tried > kSameAllowance * found_) findings_ = findings_ > 1 ? 1 : 0;
     found_ = std::max(found_, tried * (1 - kSignOfALimit.loss));
     return;
   }
   found_ = findings_ > 0 ? std::min(std::midpoint(found_, carried), kSameAllowance * carried) : carried;
+  if (findings_ == 0) first_top_ = probe.top;
   had_players_ = last_.players > kPlayersWorthProbing;
   if (++findings_ == 1) reviews_between_probes_ = kReviewsBetweenMin;
 }

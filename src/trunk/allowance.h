@@ -21,7 +21,7 @@ class Allowance {
     double players = 0;            ///< The part of that which grows with the matches.
     double affordable = 0;         ///< The most padding that it could add.
     bool was_full = false;         ///< The link has lately been short of bytes or datagrams.
-    bool has_limit = false;        ///< And is still thought to be.
+    bool has_limit = false;        ///< For that reason, or because a probe for bytes has met one.
     bool peers_are_short = false;  ///< Of datagrams. Their machines are probably like this one.
     std::optional<Evidence> evidence;
   };
@@ -41,6 +41,8 @@ class Allowance {
   [[nodiscard]] double found_with_players() const;
   /// While none is found but one seems near: how far the players may grow before the next probe.
   [[nodiscard]] std::optional<double> proven_ahead() const;
+  /// While a finding is in doubt, a probe must go as far as the one that made it.
+  [[nodiscard]] double padding_that_met_it() const { return is_suspected() ? first_top_ : 0; }
   [[nodiscard]] bool was_met() const { return findings_ > 0 || (probe_ && probe_->carried > 0); }
 
  private:
@@ -53,7 +55,7 @@ class Allowance {
     double carried = 0;  ///< Set once it has met a limit, and stopped padding.
   };
 
-  /// One probe has met a limit, which a stall of the host would explain too.
+  /// One probe has met a limit, which a stall of the host would explain too. Or one has passed it.
   [[nodiscard]] bool is_suspected() const { return findings_ == 1; }
   void follow_probe(const Evidence& evidence);
   void conclude_probe(double carried);
@@ -64,11 +66,12 @@ class Allowance {
   std::array<Duration, 5> queueing_{};
   double found_ = 0;
   int findings_ = 0;
+  double first_top_ = 0;
   double players_probed_ = 0;
   double players_proven_ = 0;
   bool had_players_ = false;
-  bool is_unexplained_ =
-      false;  ///< The link has been full, and no probe has shown that it was not of datagrams.
+  /// The link has met a limit, and no probe has shown that it was not one of datagrams.
+  bool is_unexplained_ = false;
   int reviews_since_probe_ = 0;
   int reviews_between_probes_ = 0;
   std::optional<Probe> probe_;

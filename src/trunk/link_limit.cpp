@@ -274,6 +274,13 @@ void LinkLimit::drop_doubted_limit() {
   doubt_.reset();
 }
 
+void LinkLimit::forget_if_unreached() {
+  if (probe_ || limit_ <= kLifted * use_) return;
+  proven_ = std::exchange(limit_, 0);
+  limit_probed_ = 0;
+  doubt_.reset();
+}
+
 double LinkLimit::proven() const {
   if (sure_limit() > 0) return sure_limit();
   // What a probe sent one doubling ago has been heard of by now.
@@ -284,7 +291,9 @@ void LinkLimit::probe(double extra, Instant now) {
   // Frames that are still thinned would stay so until it ended.
   if (probe_ || tight_ || now < blind_until_ || (doubt_ && limit_ > 0 && limit_ < use_)) return;
   if (doubt_ && doubt_->limit_before > 0) drop_doubted_limit();
-  const double first = std::max({use_, kProbeFrom * proven(), limit_ > 0 ? 0 : extra / kProbeRangeMax});
+  // What was proven long ago may be far beyond what the link now allows, and then nothing would be heard.
+  const double proven_part = std::min(kProbeFrom * proven(), kProbeRangeMax * use_);
+  const double first = std::max({use_, proven_part, limit_ > 0 ? 0 : extra / kProbeRangeMax});
   // Frames leave in bursts, so a link that is half full has a short queue already, and a probe that stopped
   // at that would find too low a limit.
   probe_ = {std::min(first, use_ + extra), use_ + extra, now, standing_queue()};

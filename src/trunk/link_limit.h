@@ -36,6 +36,8 @@ class LinkLimit {
   void probe(double extra, Instant now);
   /// How many bytes of padding the probe lacks just now.
   [[nodiscard]] std::size_t padding_due(std::uint64_t bytes_sent, Instant now);
+  /// It was not bytes that ran out. A limit that the traffic itself is near stays all the same.
+  void forget_if_unreached();
 
   /// 0 while the link is not known to fill at any rate that matters.
   [[nodiscard]] double limit() const { return limit_; }

@@ -107,6 +107,20 @@ TEST(Allowance, OneThatWasFoundIsForgottenOnceItIsLifted) {
   for (const report::Load& load : cloud.loads()) EXPECT_EQ(load.datagram_limit, 0U);
 }
 
+/// Probes for bytes go as far as absent players would need, and their padding is datagrams too.
+TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
+  Cloud cloud(Limit::kDrops, 6000, 1);
+  cloud.offer(4, 1s);
+  for (std::size_t count = 0; count < 120; ++count, cloud.run_for(30ms)) {
+    request::Create wanted = cloud.lobby(10);
+    for (auto& player : wanted.players) player.rtt_ms = {{cloud.mesh->sites[count % 4].name, 5}};
+    cloud.machines[count % 4]->ask(wanted, [](const Reply& /*reply*/) {});
+  }
+  cloud.run_for(5s);
+  EXPECT_LT(cloud.watch(5s).dropped, 0.01);
+  for (const report::Load& load : cloud.loads()) EXPECT_FALSE(load.link_limit_found);
+}
+
 TEST(Allowance, NoneIsFoundOnPathsThatLoseAndJitterByThemselves) {
   Cloud cloud(Limit::kQueues, 0, 1);
   fault::degrade(cloud, 0, {.jitter = 4ms, .loss_pct = 2}, kForGood);
