@@ -143,14 +143,33 @@ void Leader::replicate(Standby& standby, Instant now, Traffic traffic) {
   if (standby.sent >= log_.last() || standby.sent < log_.base()) return;
 
   const LogIndex previous = start_for(standby, now);
-  const Log::Run run = log_.run_from(previous + 1, Group::kRunBytesMax);
+  standby.sent = send_run(standby, previous, Group::kRunBytesMax,
+                          previous < standby.sent ? class_of_repeats(established()) : traffic, now);
+}
+
+/// A member keeps what came after a gap. So where the link has nothing to spare, one datagram from the gap
+/// goes in place of all that followed it, whose loss in turn would keep the link full.
+void Leader::repair(Standby& standby, LogIndex previous, Instant now) {
+  if (standby.is_member() && established() && previous >= log_.base() && previous < log_.last() &&
+      !group_.admits(standby, Traffic::kSpare, 0)) {
+    standby.mended = send_run(standby, previous, kRepeatBytesMax, Traffic::kRepair, now);
+    return;
+  }
+  standby.sent = previous;
+  replicate(standby, now, Traffic::kRepair);
+  standby.mended = standby.sent;
+}
+
+LogIndex Leader::send_run(Standby& standby, LogIndex previous, std::size_t bytes_max, Traffic traffic,
+                          Instant now) {
+  const Log::Run run = log_.run_from(previous + 1, bytes_max);
   group_.send(standby,
               seat::Append{heading(standby),
                            static_cast<std::int32_t>(log_.committed() - previous),
                            {{log_.epoch_at(previous), previous}, run.bytes}},
-              now, previous < standby.sent ? class_of_repeats(established()) : traffic);
-  standby.sent = run.last;
+              now, traffic);
   standby.asked = std::min(standby.asked, now);
+  return run.last;
 }
 
 /// A record is of no use without the one before it, and mending a gap takes two more datagrams, either of
@@ -210,10 +229,7 @@ void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
     const bool is_another = standby->mended != LogIndex{} && ack.index >= standby->mended;
     if ((now < standby->may_rewind && !is_another) || !group_.admits(*standby, Traffic::kRepair, 0)) return;
     standby->may_rewind = now + answer_time(*standby);
-    standby->sent = std::max(standby->held, ack.index);
-    replicate(*standby, now, Traffic::kRepair);
-    standby->mended = standby->sent;
-    return;
+    return repair(*standby, std::max(standby->held, ack.index), now);
   }
   if (ack.index <= standby->held) return;
   standby->held = ack.index;

@@ -122,6 +122,9 @@ class Leader {
   [[nodiscard]] seat::Heading heading(const Standby& standby) const;
   void pump_snapshot(Standby& standby, Instant now);
   void replicate(Standby& standby, Instant now, Traffic traffic = Traffic::kLog);
+  void repair(Standby& standby, LogIndex previous, Instant now);
+  /// Returns the last record that went.
+  LogIndex send_run(Standby& standby, LogIndex previous, std::size_t bytes_max, Traffic traffic, Instant now);
   /// The record after which its next append starts.
   [[nodiscard]] LogIndex start_for(const Standby& standby, Instant now);
   [[nodiscard]] bool can_wait(const Standby& standby, Instant now) const;

@@ -77,6 +77,8 @@ class Egress final : public Downlink {
   bool congested = false;
   /// And it has not got over that yet, so no match should move here.
   bool short_of_link = false;
+  /// It has had a long queue lately, and cannot carry even the thinnest frames.
+  bool flooded = false;
   /// Probes have lately met the relay's allowance of datagrams, so a loss is no sign of a bad line.
   bool padded_to_allowance = false;
   /// By the matches' own account, which leaves IP and UDP headers out.

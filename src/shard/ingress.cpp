@@ -191,9 +191,10 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
     return context_.egress.links.shrink(*link, *shrink);
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return answer_where(*link, *where, arrival);
-  // Late frames have every client probe every path. Answers would take the time that the frames lack, and
-  // each would have a client try that path again.
-  if (std::holds_alternative<up::Probe>(*message) && context_.transport.liveness.starvation() > Duration{})
+  // Late frames have every client probe every path. Answers would take the time or the bytes that the frames
+  // lack, and each would have a client try that path again.
+  if (std::holds_alternative<up::Probe>(*message) &&
+      (context_.egress.flooded || context_.transport.liveness.starvation() > Duration{}))
     return void(++counters.throttled_datagrams);
 
   take(*link->local,
@@ -311,8 +312,12 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
     link.claimed_epoch = where.epoch;
     link.claimed_authority = context_.mesh().id_for(where.authority);
   }
-  if (local.seat && !local.seat->adrift(now))
-    return tell(link, context_.readdressed ? renewed_route(local, now) : local.seat->route());
+  if (local.seat && !local.seat->adrift(now)) {
+    const down::Route route = context_.readdressed ? renewed_route(local, now) : local.seat->route();
+    const bool is_news = where.epoch != route.epoch || link.claimed_authority != route.authority;
+    if (is_news || !context_.egress.flooded) tell(link, route);
+    return;
+  }
   keep_track(link, false, now);
   const down::Route* const route = local.forwarding.route(now);
   if (route == nullptr) return;

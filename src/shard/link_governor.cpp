@@ -10,12 +10,10 @@ namespace {
 constexpr double kFullFrom = 0.9;
 constexpr double kBulkShareMin = 0.08;
 constexpr double kBulkMin = 16'000;
-/// While a queue stands. A lost record is sent again with all that followed it, which would keep the link
-/// full.
-constexpr double kRepairShare = 0.3;
-constexpr double kRepairMin = 64'000;
-/// To pace frames more slowly would relieve no link that a relay can live on.
-constexpr double kFramesMin = 32'000;
+/// While a queue stands.
+constexpr double kRepairShare = 0.15;
+/// For repairs, and for frames. To pace either more slowly would relieve no link that a relay can live on.
+constexpr double kPaceMin = 8000;
 /// How far above the truth the limit of a link that stays full may be.
 constexpr double kSwingMax = 1.3;
 /// Leaves room for the frames' sizes to waver.
@@ -211,6 +209,7 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   context_.egress.short_of_link =
       limit_.is_untried() || (context_.egress.congested && (!limit_.was_full_lately() || limit_.is_tight() ||
                                                             limit_.is_met() || excess(frames) > 0));
+  context_.egress.flooded = limit_.was_flooded_lately() && frames.exhausted;
   using enum Exodus::Link;
   context_.exodus.review(!limit_.was_flooded_lately() ? kNotFlooded
                          : limit_.is_tight()          ? kFlooded
@@ -296,9 +295,9 @@ void LinkGovernor::set_budgets(const Frames& frames) {
       {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, 0.0) : Budgets::kUnlimited,
        .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
-       .repair = tight ? std::max(kRepairShare * link, kRepairMin) : Budgets::kUnlimited,
+       .repair = tight ? std::max(kRepairShare * link, kPaceMin) : Budgets::kUnlimited,
        .all = demand(frames) > limit_.allowed() && known
-                  ? std::max(limit_.allowed(), beside_frames_ + kFramesMin)
+                  ? std::max(limit_.allowed(), beside_frames_ + kPaceMin)
                   : 0});
 }
 
