@@ -120,7 +120,8 @@ double LinkProber::target(const Link& link) const {
   const double most = kForeseenPerThreadMax * static_cast<double>(context_.me().threads);
   const double rate =
       std::max(kTriedAhead * link.use, std::min(std::max(kTriedAhead * expected, foreseen), most));
-  return rate > kMoved * link.proven ? rate : 0;
+  // Where foresight has reached its bound, a little more is not worth so much padding.
+  return rate > kProvenAhead * link.proven ? rate : 0;
 }
 
 /// An allowance that one shard has found is the whole relay's.
