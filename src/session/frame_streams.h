@@ -22,7 +22,8 @@ class FrameStreams {
     std::uint8_t stride = 1;
     bool one_path = false;
     Instant lease_end;
-    bool lossy = false;  ///< Many frames are being lost, so some confirmed views should lean on no other.
+    bool lossy = false;      ///< Many frames are being lost, so some confirmed views should lean on no other.
+    std::uint8_t turns = 1;  ///< It goes to one in so many players.
   };
 
   FrameStreams(FrameBodies& bodies, std::size_t players, std::uint32_t tick_rate);

@@ -70,6 +70,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record ||
         session.events.holds_frames(now) || must_wait(player))
       continue;
+    if (terms.turns > 1 && (bodies_.number().value + player) % terms.turns != 0) continue;
     expected_ &= ~(1U << player);
     if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
     const Path path = session.detour.value_or(session.path);

@@ -79,6 +79,9 @@ class Egress final : public Downlink {
   bool short_of_link = false;
   /// It has had a long queue lately, and cannot carry even the thinnest frames.
   bool flooded = false;
+  /// Each of those then goes to one in so many of its players, since a whole match's at once would overflow
+  /// the queue.
+  std::uint8_t frame_turns = 1;
   /// Probes have lately met the relay's allowance of datagrams, so a loss is no sign of a bad line.
   bool padded_to_allowance = false;
   /// By the matches' own account, which leaves IP and UDP headers out.

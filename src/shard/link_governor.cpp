@@ -14,6 +14,7 @@ constexpr double kBulkMin = 16'000;
 constexpr double kRepairShare = 0.15;
 /// For repairs, and for frames. To pace either more slowly would relieve no link that a relay can live on.
 constexpr double kPaceMin = 8000;
+constexpr double kTurnsMax = 4;
 /// How far above the truth the limit of a link that stays full may be.
 constexpr double kSwingMax = 1.3;
 /// Leaves room for the frames' sizes to waver.
@@ -291,6 +292,9 @@ void LinkGovernor::set_budgets(const Frames& frames) {
   const bool tight = limit_.is_tight() || trunks_link().is_tight();
   const double bytes = known ? std::max(kFullFrom * link - useful, 0.0) : Budgets::kUnlimited;
   const double room = tight ? 0 : std::min(bytes, datagram_budget_.spare() * kDatagramBytesMax);
+  const double for_frames = std::max(limit_.allowed() - beside_frames_, kPaceMin);
+  context_.egress.frame_turns = static_cast<std::uint8_t>(
+      context_.egress.flooded ? std::clamp(frames.now * overhead_ / for_frames, 1.0, kTurnsMax) : 1);
   context_.egress.budgets.set_rates(
       {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, 0.0) : Budgets::kUnlimited,

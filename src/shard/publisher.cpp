@@ -46,24 +46,24 @@ void Publisher::send_frames(Tick due, Tick head, Sessions::To to) {
   const Instant now = context_.host.now();
   // A group of one has a lease without end, but may grow while a frame waits on its way.
   const Instant lease_end = std::min(leader_.lease_end(), now + timing::kLeaselessMax);
+  const std::uint8_t turns = context_.egress.frame_turns;
   if (now >= lease_end || now < rests_until_ ||
-      !context_.egress.admits_frames(now - referee_.clock().due(frame_due_)))
+      (turns > 1 ? due < frame_due_ : !context_.egress.admits_frames(now - referee_.clock().due(frame_due_))))
     return;
   will_.note_head(head);
   frame_due_ = due + pace_.stride;
   const std::size_t bytes = sessions_.publish(
-      {head, pace_.stride, context_.one_path, lease_end, line_is_poor_}, to, now, time_for_views(now));
+      {head, pace_.stride, context_.one_path, lease_end, line_is_poor_, turns}, to, now, time_for_views(now));
   if (sessions_.ran_out_of_time()) rests_until_ = context_.host.now() + kViewsRest;
-  if (to == Sessions::To::kAll) pace_.sent(bytes);
+  if (to == Sessions::To::kAll) pace_.sent(bytes * turns);
   context_.egress.frame_bytes += bytes;
 }
 
 /// One that is cut off from its seats may have a successor, whom players must be free to look for.
 void Publisher::retry_or_hold(Tick due, Instant now) {
-  if (due < frame_due_) return;
-  publish(due, false);
-  if (due < frame_due_ || now < held_at_ + down::Hold::kPeriod || !referee_.gate().open() ||
-      now - timing::kHarmAfter > leader_.quorum_heard_at())
+  if (due >= frame_due_) publish(due, false);
+  if ((due < frame_due_ && context_.egress.frame_turns == 1) || now < held_at_ + down::Hold::kPeriod ||
+      !referee_.gate().open() || now - timing::kHarmAfter > leader_.quorum_heard_at())
     return;
   held_at_ = now;
   sessions_.hold_all(now);

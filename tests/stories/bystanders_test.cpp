@@ -140,6 +140,24 @@ TEST(BadLines, MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic) {
   KNOWN_BUG("K25") EXPECT_LT(wait_ms, 5000);
 }
 
+/// Frames are most of this game's traffic, so its inputs and its log still fit.
+TEST(BadLines, FullMatchesTakeTurnsWithEveryLinkAtAThirdOfItsTraffic) {
+  Stage stage(prop_region({.view_bytes = 600}, 4));
+  for (std::size_t count = 0; count < 16; ++count) {
+    request::Create lobby = stage.lobby(10, {.churn_bytes = 120});
+    lobby.pin = stage.mesh->sites[count / 4].name;
+    for (const Ticket& ticket : stage.create(lobby).tickets) stage.guests.emplace_back(stage, ticket);
+  }
+  stage.run_for(2s);
+  const Service usual = Service::during(stage, 1s);
+  for (Node relay = 0; relay < 4; ++relay)
+    fault::throttle(stage, relay, {8 * usual.bytes_per_s[relay] / 3, 100ms}, 6s);
+  EXPECT_LT(stage.longest_wait_ms(6s), 2000);
+  EXPECT_EQ(stage.tally.takeovers, 0);
+  stage.run_for(1500ms);
+  EXPECT_LT(stage.longest_wait_ms(1s), 50);
+}
+
 /// Four matches, on three relays that take so long over each datagram from now on.
 class Starved : public Stage {
  public:
