@@ -49,6 +49,22 @@ TEST(Loss, AGapJustAfterARepairIsMendedInARoundTripHoweverLongTheSupport) {
   }
 }
 
+TEST(Loss, OnAFullLinkWhatFollowedAGapIsNotSentAgain) {
+  Table table(3, kOneWay);
+  table[3].running = false;
+  table.run(500ms);
+  table.links_are_full = true;
+  table.record_bytes_sent = 0;
+  table.cut(1, 2);
+  LogIndex last = table[1].leader()->append(Record::Kind::kPlay, Bytes(900), table.now);
+  table.cuts.clear();
+  for (int count = 0; count < 3; ++count)
+    last = table[1].leader()->append(Record::Kind::kPlay, Bytes(900), table.now);
+  table.run(4 * kOneWay + 20ms);
+  EXPECT_GE(table[1].log().committed(), last);
+  EXPECT_LT(table.record_bytes_sent, 6 * 900U);
+}
+
 TEST(Loss, AppendsThatDoNotFitHoldBackNoElection) {
   Table table(3, kOneWay);
   table.cut(2, 1);

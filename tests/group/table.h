@@ -24,9 +24,13 @@ class Table {
       PeerHealth* const known = liveness.find({relay, 1});
       return known != nullptr ? *known : liveness.add({relay, 1}, 2 * table.one_way);
     }
-    bool admits(Peer /*to*/, Traffic /*traffic*/, std::size_t /*bytes*/) override { return true; }
+    bool admits(Peer /*to*/, Traffic traffic, std::size_t /*bytes*/) override {
+      return !table.links_are_full || traffic <= Traffic::kRepair;
+    }
     void send(Peer to, SeatToken /*seat*/, Traffic /*traffic*/, const seat::Message& message) override {
       ++table.sent[message.index()];
+      if (const auto* const append = std::get_if<seat::Append>(&message))
+        table.record_bytes_sent += append->run.records.size();
       post(to, message);
     }
     void post(Peer to, const Letter& letter) {
@@ -133,6 +137,8 @@ class Table {
   std::set<std::pair<RelayId, RelayId>> cuts;
   std::size_t most_serving = 0;
   std::array<int, std::variant_size_v<seat::Message>> sent{};  ///< By kind.
+  std::size_t record_bytes_sent = 0;
+  bool links_are_full = false;
   Bytes state = Bytes(5000, 7);
 
  private:
