@@ -21,8 +21,13 @@ TEST(LastInputs, GetTheirVerdictsThoughTheStandbysDoubtsCrossTheRecordThatCloses
       const Player& stalled = *match.players[1];
       // Its last inputs arrive once the log is closed.
       fault::isolate(story, stalled.node(), 400ms, fault::From::kAll, fault::Way::kOutOnly);
+      std::map<Node, Instant> seated_at;
+      Instant finished_at = kNever;
       story.on_report = [&](Node relay, const Report& report) {
+        if (const auto* load = std::get_if<report::Load>(&report); load != nullptr && load->memory_booked > 0)
+          seated_at[relay] = story.timeline.now();
         if (!std::holds_alternative<report::Finished>(report) || story.tally.faults > 1) return;
+        finished_at = std::min(finished_at, story.timeline.now());
         story.timeline.after(after, [&story, relay] { fault::pause(story, relay, 50ms); });
       };
       match.end();
@@ -30,6 +35,11 @@ TEST(LastInputs, GetTheirVerdictsThoughTheStandbysDoubtsCrossTheRecordThatCloses
       story.on_report = nullptr;
       EXPECT_EQ(stalled.experience().closed, TW_CLOSE_SAVED);
       EXPECT_EQ(unanswered(stalled), 0U) << "seed " << seed << ", after " << to_ms(after) << " ms";
+      // A client of 0.5.0 waits for those verdicts to be committed, which takes a standby.
+      const auto stayed = [&](const auto& seat) {
+        return seat.first != match.authority() && seat.second - finished_at > 200ms;
+      };
+      EXPECT_TRUE(std::ranges::any_of(seated_at, stayed)) << "seed " << seed << ", after " << to_ms(after);
     }
   }
 }
