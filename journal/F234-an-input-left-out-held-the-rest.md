@@ -15,3 +15,5 @@
 **Cost.** A client whose round trip is over 150 ms repeats each input for that round trip.
 
 **Tests.** `Window.OfAFarPlayersInputIsNotSpent...`, `Arrivals.BeyondAGapKeepTheirOwnTimes` and `BehindALateInput.*`.
+
+**Repeats.** Fourteen runs of `world.toml` with measured round trips, on three later builds, had no violation in over 10 million inputs each. They had 16 busy cores, so their timings do not count.

@@ -5,11 +5,11 @@
 
 | Step | What the sweep then showed |
 |---|---|
-| 1. A result is due only when every home's copy is. A silent home is awaited for a sixteenth of the retention. | Seed 6: all five homes had one date, and a relay that was no home had one 16 s later. |
+| 1. A result is due only when every home's copy is. A silent home is awaited until the copy is a sixteenth of the retention overdue. | Seed 6: all five homes had one date, and a relay that was no home had one 16 s later. |
 | 2. Only homes' dates count. A copy elsewhere is not given if a home's is due, or if it is near expiry and no home has a young one. | 2 of 100 seeds. Both had restored a backup that was made while the copy had no date. |
 | 3. A copy without a date takes the other homes', and today's only if they have none. Repair and seats' copies date nothing. A refilling disk does not answer with such a copy. | 1 of 200: a mesh of two homes, with one mark and one such backup. |
 | 4. One mark outweighs copies without dates, once every home has answered. | 3 of 400 fresh seeds: a home's copy was given in the second before it took the others' date, and the two below. |
-| 5. A copy without a date never counts as young. | That seed holds. |
+| 5. A copy without a date never counts as young. | That seed holds, and so did 300 fresh ones. |
 
 **A wrong guess.** I took the dates to differ by the length of a save or an outage, which a wait can cover. A backup without a date differs by its own age, with no bound. Worse, the rule that the latest date wins ([K8](K8-wrong-dates.md)) spread its date to every home.
 So the store no longer dates old rows by itself. It lists them with those that are due.
@@ -26,7 +26,7 @@ So the store no longer dates old rows by itself. It lists them with those that a
 **Cost.** With a home down, a result that is due answers 503 in place of 410 for up to 45 hours of a 30-day retention. While any listed relay is silent, all disks empty results that much later, and hold 6% more.
 Otherwise a disk would list the copies that wait again and again, each time asking all their homes.
 
-**Left (F267).** A copy can still be dated later than that wait, if its home had no agreed date or heard no other home for as long. If that home is also silent for the whole wait, the others empty the result, and it gives it out when they in turn are silent.
+**Left (F267).** A copy can still be dated later than that wait, if its home had no agreed date or heard no other home for as long. The wait goes by the copy's age, so after a shorter retention or a stop of the mesh it may be over at once. If that home is silent then, the others empty the result, and it gives it out when they in turn are silent.
 To such a home this is a mesh in which its copy is the last, and must be given. So only a wait without end would remove it.
 
 Seed 1394 shows its other form. Five homes had dated a result on the line of `expired_through`, and a sixth relay a second later. That one was out of the file while the result was called expired, and was then put back as a home.

@@ -16,4 +16,6 @@ The two cases look the same from inside, so one answer serves both. Status 1 onl
 **Left (F266).** Relays that drained, and started again beyond a partition, look like relays that stayed down. The last drain on this side then exits with 0. The results are on its disk, and `unavailable` beyond the partition.
 The only other answer would fail the last drain of every stop.
 
+A review of the code found a second way, which could be closed and is not yet. A relay that has heard no other site since its start exits with 0, though its last run may have crashed with the only copies. The sweep excuses such a relay.
+
 **Tests.** `Drains.OfTwoRelaysThatAreCutOff...`, `Drains.OfTheWholeMesh...`, `Drains.NorAreThey...` and `Churn.*`.
