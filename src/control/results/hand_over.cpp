@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <numeric>
-#include <ranges>
 
 #include "control/endings/endings_feed.h"
 
@@ -49,7 +48,10 @@ bool HandOver::waits_for_joined(Instant drain_began_at) const {
     }
     return takes_turns && later < context_.homes.copies_needed();
   };
-  return seated && std::ranges::any_of(std::views::iota(Slot{0}, Slot{kSlotCount}), needs_us);
+  for (Slot slot = 0; seated && slot < kSlotCount; ++slot) {
+    if (needs_us(slot)) return true;
+  }
+  return false;
 }
 
 bool HandOver::may_exit(Instant drain_began_at, Duration patience) {
