@@ -143,8 +143,10 @@ CallTimer::Times ChildProcess::look() {
   return timer_->look(count_);
 }
 
-void ChildProcess::interrupt() {
-  if (shared_->progress.overdue.exchange(count_) != count_) tgkill(process_, process_, kOverdueSignal);
+bool ChildProcess::interrupt() {
+  if (shared_->progress.overdue.exchange(count_) == count_) return false;
+  tgkill(process_, process_, kOverdueSignal);
+  return true;
 }
 
 void ChildProcess::add_cpu_time(Duration& all, Duration& user) {

@@ -40,7 +40,8 @@ class ChildProcess {
   /// These two are of the last look.
   [[nodiscard]] bool is_in_call() const { return count_ % 2 == 1; }
   /// Has the child give that call up, and say where it was.
-  void interrupt();
+  /// False if this call has been interrupted before.
+  bool interrupt();
 
   /// It has been sent everything, and says that it has answered everything.
   [[nodiscard]] bool is_idle() const { return turn_ == Turn::kOurs && unsent_.empty(); }

@@ -59,6 +59,7 @@ struct ProcessHost::Child {
   bool is_late = false;  ///< It has jobs from an earlier run().
   bool is_dismissed = false;
   Duration idle_since;  ///< When it was asked for, or last had a tenant.
+  Duration charged_when_interrupted{};
   std::vector<Tenant*> tenants;
   std::deque<Job> jobs;
   ChildProcess process;
@@ -282,7 +283,7 @@ bool ProcessHost::is_ready(Tenant& tenant, Patience patience) {
     now_ = read_clock();
     if (tenant.child != nullptr && process.has_started()) return true;
     if (now_ >= deadline || (tenant.child == nullptr && ++losses == kLossesMax)) break;
-    if (on_wait_ && now_ < began + 3 * kGameCallTimeMax) on_wait_();
+    tell_of_wait(began);
   }
   if (may_wait) family.waited_in_vain_at = now_;
   tidy();
@@ -299,9 +300,15 @@ void ProcessHost::await(Tenant& tenant) {
   }
   for (Core core; tenant.receiver != nullptr;) {
     attend(*tenant.child, now_ + kHoldMax, core);
-    if (tenant.receiver != nullptr && on_wait_ && now_ < began + 3 * kGameCallTimeMax) on_wait_();
+    if (tenant.receiver != nullptr) tell_of_wait(began);
   }
   tidy();
+}
+
+void ProcessHost::tell_of_wait(Duration began) {
+  if (!on_wait_ || now_ >= began + 3 * kGameCallTimeMax || now_ < told_of_wait_at_ + kHoldMax) return;
+  told_of_wait_at_ = now_;
+  on_wait_();
 }
 
 void ProcessHost::attend(Child& child, Duration deadline, Core& core) {
@@ -377,10 +384,10 @@ void ProcessHost::examine(Child& child) {
     const bool delays_others =
         child.tenants.size() > 1 && times.seen > kHoldMax && times.charged > kHoldMax / 5;
     if (delays_others || times.charged > kGameCallTimeMax) blame(child);
-  } else if (times.charged > 2 * kGameCallTimeMax) {  // It has blocked the signal.
-    blame(child, fmt::format("a call did not return within {} ms", to_ms(kGameCallTimeMax)));
   } else if (times.charged >= kGameCallTimeMax) {
-    process.interrupt();
+    if (process.interrupt()) child.charged_when_interrupted = times.charged;
+    if (times.charged > child.charged_when_interrupted + kGameCallTimeMax)  // It has blocked the signal.
+      blame(child, fmt::format("a call did not return within {} ms", to_ms(kGameCallTimeMax)));
   }
 }
 

@@ -49,6 +49,7 @@ class ProcessHost final : public GameHost {
   [[nodiscard]] bool is_ready(Tenant& tenant, Patience patience);
   void await(Tenant& tenant);
   /// Until it has answered everything or has ended, or else until the deadline.
+  void tell_of_wait(Duration began);
   void attend(Child& child, Duration deadline, Core& core);
   void take_answers(Child& child, Duration waited);
   void examine(Child& child);
@@ -65,6 +66,7 @@ class ProcessHost final : public GameHost {
   bool has_dismissed_ = false;
   std::uint32_t slots_opened_ = 0;
   Duration now_{};
+  Duration told_of_wait_at_{};
   Duration next_return_{};  ///< Of a slot from a process of its own to a shared one.
   Duration next_tidying_{};
   Counters counters_;
