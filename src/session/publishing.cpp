@@ -276,7 +276,8 @@ bool Sessions::owes_the_end(Instant now) const {
     if (who.presence != Ledger::Presence::kPresent || now - session.heard >= kPlayerTimeout) continue;
     if (referee_.knows_the_events() && session.events.next() < referee_.ledger().next_event()) return true;
     if (referee_.aborted()) continue;
-    if (!has_final_frame(player) || session.first_open < who.next_seq) return true;
+    if (!has_final_frame(player) || (!session.has_its_account && session.first_open < who.next_seq))
+      return true;
   }
   return false;
 }

@@ -5,6 +5,8 @@
 namespace tw {
 namespace {
 
+constexpr Tick kNoMoreStamps{1U << 30};
+
 using Presence = Ledger::Presence;
 
 /// Frames move to another path when the one that the client chose has been silent for this long.
@@ -219,11 +221,13 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   }
   // The result gives verdicts even to inputs that never came. Otherwise only a datagram that others have
   // overtaken can be outside the span.
-  const InputSeq first_open =
-      referee_.ledger().outcome() ? std::min(message.first_open, player.next_seq) : message.first_open;
-  if (first_open > player.next_seq || player.next_seq - first_open > kOpenInputsMax) return false;
-
   Session& session = sessions_[origin.player];
+  const bool is_ahead = message.first_open > player.next_seq;
+  if (is_ahead ? !referee_.ledger().outcome() : player.next_seq - message.first_open > kOpenInputsMax)
+    return false;
+  session.has_its_account = session.has_its_account || is_ahead;
+  const InputSeq first_open = is_ahead ? session.first_open : message.first_open;
+
   if (!std::exchange(session.streaming, true)) session.path = origin.path;
   session.heard = std::max(session.heard, origin.arrival);
   const bool moves = origin.path != session.path && prefers(session, origin, message);
@@ -411,6 +415,8 @@ bool Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) 
       .first_tick = who.last_stamp + 1,
       .due = due,
       .due_for_us = static_cast<std::uint32_t>(std::max<std::int64_t>(0, to_us(now - clock.due(due))))};
+  // The result may have refused inputs that never came here, and their numbers must not be used again.
+  if (referee_.ledger().outcome() && !sessions_[player].streaming) standing.first_tick = kNoMoreStamps;
   standing.next_command = who.next_command;
   if (who.command_tick >= start.tick) standing.command_tick = who.command_tick;
   for (InputSeq seq = oldest; seq < standing.next_seq; ++seq)
