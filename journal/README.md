@@ -23,6 +23,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
 | [full-links.md](full-links.md) | How a relay finds its own link's limit, and where it still fails |
 | [false-limits.md](false-limits.md) | Why a stall passed for a full link, and how probes kept frames out |
+| [datagrams.md](datagrams.md) | Keeping within an allowance of packets, and finding one |
 | [one-client-and-another.md](one-client-and-another.md) | What one client can do to another, and forwarded frames' leases |
 
 ## The match and the game
