@@ -16,6 +16,7 @@ The two cases look the same from inside, so one answer serves both. Status 1 onl
 **Left (F266).** Relays that drained, and started again beyond a partition, look like relays that stayed down. The last drain on this side then exits with 0. The results are on its disk, and `unavailable` beyond the partition.
 The only other answer would fail the last drain of every stop.
 
-A review of the code found a second way, which could be closed and is not yet. A relay that has heard no other site since its start exits with 0, though its last run may have crashed with the only copies. The sweep excuses such a relay.
+**A second way**, found by reading. A relay that had heard no other site since its start exited with 0, on the ground that it had taken nothing new. But its last run may have crashed with the only copies,
+and the unit restarts a drain that failed. That rule is gone, and so is the sweep's excuse for it. The price is a minute and status 1 for a relay with results that is started and stopped alone.
 
 **Tests.** `Drains.OfTwoRelaysThatAreCutOff...`, `Drains.OfTheWholeMesh...`, `Drains.NorAreThey...` and `Churn.*`.

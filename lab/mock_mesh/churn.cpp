@@ -283,11 +283,9 @@ class Churn {
   void let_exit(RelayId id) {
     const reply::Status last = status(id);
     tell(last.drain_debt.empty() ? "exit 0" : "exit 1", id);
-    const bool met_any =
-        std::ranges::any_of(last.peers, [&](const auto& peer) { return peer.seat.id != id && peer.rtt; });
     world_.kill(id);
-    // One that failed, or never joined the mesh, is one whose disk the operator keeps.
-    states_[id] = last.drain_debt.empty() && met_any ? State::kDrained : State::kDead;
+    // One that failed is one whose disk the operator keeps.
+    states_[id] = last.drain_debt.empty() ? State::kDrained : State::kDead;
     if (states_[id] == State::kDead || disk_lost_ || !before_removal_.empty()) return;
     const auto stays = [&](RelayId other) { return world_.now() >= started_at_[other] + 2s; };
     if (std::ranges::none_of(those({State::kUp}), stays)) return;  // The whole mesh is stopping.

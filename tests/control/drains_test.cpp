@@ -139,6 +139,19 @@ TEST(Drains, FailIfTheRelayIsCutOffWithTheLastCopies) {
   EXPECT_FALSE(world.drain(world.relay_at("amsterdam"), 65s));
 }
 
+TEST(Drains, FailIfTheRelayRestartedBehindAPartitionWithTheLastCopies) {
+  Shrinking world(cities(0, 3));
+  const RelayId amsterdam = world.relay_at("amsterdam");
+  world.machine(world.relay_at("paris")).disk.set_full(true);
+  world.save(10);
+  ASSERT_TRUE(world.drain(world.relay_at("london")));
+  world.kill(amsterdam);
+  world.machine(amsterdam).cut_off = true;
+  world.start(amsterdam);
+  world.run_for(3s);
+  EXPECT_FALSE(world.drain(amsterdam, 65s));
+}
+
 TEST(Drains, OfTwoRelaysThatAreCutOffTogetherAreNotTakenForAStopOfTheMesh) {
   for (const std::size_t sites : {3, 5}) {
     Shrinking world(cities(0, sites));

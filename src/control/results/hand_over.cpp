@@ -90,21 +90,18 @@ void HandOver::read_disk() {
   });
 }
 
-/// A relay that fell silent without draining may only be cut off from us, and go on serving. But if we never
-/// heard another site, we have taken nothing since our last stop.
+/// A relay that fell silent without draining may only be cut off from us, and go on serving.
 bool HandOver::is_mesh_stopping(Instant drain_began_at) const {
   const MeshView& view = *watch_.view();
   bool all_leave = true;
-  bool heard_any = false;
   for (const Relay& relay : view.mesh->listed()) {
     if (relay.id == context_.self || !holds_results(*view.mesh, relay.id)) continue;
     const RelayCondition& its = view.of(relay);
     // It must know of our drain too, or it would wait for us.
     if (its.up && !knows_of_drain(relay, drain_began_at)) return false;
     all_leave = all_leave && (its.draining || context_.custody.absences().is_away(relay.id));
-    heard_any = heard_any || (context_.homes.are_apart(relay.id, context_.self) && its.since != kLongAgo);
   }
-  return all_leave || !heard_any;
+  return all_leave;
 }
 
 bool HandOver::hand_over_duties(Slot slot, const std::vector<RelayId>& staff) {
