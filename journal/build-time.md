@@ -31,3 +31,7 @@ A precompiled header for each folder would save the parsing but, with gcc, not t
 - An edit to one `.cpp` now rebuilds its group: 10 to 30 s in place of 5 to 10. `-DTIDEWATER_UNITY=OFF` is for those who mind.
 
 The client library used fmt for nine messages. It could not link Debian's shared copy on Windows or ARM, so it now uses none, and a studio has one dependency less.
+
+## The result
+
+A fresh clone's `scripts/build`, with 32 compilers side by side, takes 14.8 CPU-minutes and 84 s, in one run. It was 54, and the gateways, joined relays and game processes have been added since.

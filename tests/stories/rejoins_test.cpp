@@ -36,6 +36,27 @@ TEST(Rejoins, FromEverNewConnectionsMakeFewEventsForTheOthers) {
   EXPECT_TRUE(stage.run_until([&] { return last.applied > 0; }, 1s));
 }
 
+/// The result may have refused inputs of an earlier client that no relay heard, under the same numbers.
+TEST(Rejoins, AfterTheEndAreGivenNoTickToStamp) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(2));
+  const Guest opponent(stage, created.tickets[1]);
+  stage.run_for(1s);
+  fault::isolate(stage, opponent.node(), 10s, fault::From::kAll);  // The authority stays for it.
+  ASSERT_TRUE(stage.saves(0, created.match));
+
+  std::optional<down::Standing> standing;
+  Handmade client(stage, Hello{created.match, 0, ConnectionId{7}}, created.tickets[0].key,
+                  stage.seat(created.match, 0));
+  client.on_message = [&](const down::Message& message) {
+    if (const auto* const told = std::get_if<down::Standing>(&message)) standing = *told;
+  };
+  client.greet(1);
+  client.say(encode(up::Message{up::Join{}}));
+  ASSERT_TRUE(stage.run_until([&] { return standing.has_value(); }, 1s));
+  EXPECT_GT(standing->first_tick, standing->due + 3600);
+}
+
 TEST(Rejoins, AJoinThatItsLeaveHasOvertakenIsNotTaken) {
   Stage stage;
   const reply::Created created = stage.create(stage.lobby(2));

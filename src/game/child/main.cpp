@@ -239,7 +239,7 @@ class Spawner {
 }  // namespace
 }  // namespace tw::child
 
-/// A match moves between its relay's children, so a call must find nothing that tells them apart. It can
+/// A match moves between its relay's children, so a game that reads this must find it unchanged. It can
 /// signal no other process by then, so the relay's id is safe with it.
 extern "C" [[gnu::visibility("default")]] pid_t getpid() noexcept {
   return tw::child::shown_id != 0 ? tw::child::shown_id : static_cast<pid_t>(syscall(SYS_getpid));
