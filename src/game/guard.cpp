@@ -171,7 +171,8 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   if (failed_walk != nullptr) siglongjmp(*failed_walk, 1);
   const greg_t* const registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
   const auto instruction = static_cast<std::uintptr_t>(registers[REG_RIP]);
-  if (signal == kOverdueSignal) return on_overdue(instruction);
+  const bool is_filters = signal == SIGSYS && info->si_code > 0;
+  if (signal == kOverdueSignal && !is_filters) return on_overdue(instruction);
   if (supervisor != nullptr && !is_own_doing(*info)) return;
   if (!is_games_turn() || !is_own_doing(*info)) return pass_on(signal, info, context);
   if (signal == SIGABRT) {

@@ -16,7 +16,11 @@ namespace tw {
 /// A call has hung when it has run, or slept, for this long. Time in which it was stopped or waiting for a
 /// core does not count.
 inline constexpr Duration kGameCallTimeMax = 50ms;
+#ifdef TW_THREAD_SANITIZER  // It holds back all but the signals of faults while a game spins.
+inline constexpr int kOverdueSignal = SIGSYS;
+#else
 inline constexpr int kOverdueSignal = SIGXCPU;
+#endif
 inline constexpr std::size_t kCauseBytesMax = 400;
 
 /// What a thread that calls games shares with whoever times its calls.
