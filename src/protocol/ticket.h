@@ -32,7 +32,10 @@ struct TicketRelay {
 
   [[nodiscard]] bool is_entry() const { return site == kEntry; }
 
-  void fields(Reader& io) { io(relay, site, address); }
+  void fields(Reader& io) {
+    io(relay, site, address);
+    io.require(relay == number_of(relay));
+  }
   void fields(Writer& io) const { io(number_of(relay), site, address); }
 };
 
