@@ -13,7 +13,7 @@ A relay also stays until each that is up has answered a probe sent after its dra
 
 The two cases look the same from inside, so one answer serves both. Status 1 only says to keep the disk, which an operator who stops a mesh does anyway. A second SIGINT ends the wait.
 
-**Left (F266).** Relays that drained, and started again beyond a partition, look like relays that stayed down. The last drain on this side then exits with 0. The results are on its disk, and `unavailable` beyond the partition.
+**Left, and [since mended](F266-a-stop-needs-witnesses.md).** Relays that drained, and started again beyond a partition, look like relays that stayed down. The last drain on this side then exits with 0. The results are on its disk, and `unavailable` beyond the partition.
 The only other answer would fail the last drain of every stop.
 
 **A second way**, found by reading. A relay that had heard no other site since its start exited with 0, on the ground that it had taken nothing new. But its last run may have crashed with the only copies,

@@ -159,6 +159,10 @@ class Machine::ControlThread : public Thread, public ControlHost {
     for (const auto& errand : std::exchange(errands_, {})) errand(plane_, now);
     const Instant next = plane_.run(now);
     if (!plane_.drained()) return wake_after(next - now);
+    answers_.emplace_back([&machine = machine_](const Reply& last) {
+      machine.drain_debt = std::get<reply::Status>(last).drain_debt;
+    });
+    plane_.ask(answers_.size() - 1, request::Status{}, now);
     timeline_.note("{} has drained, and exits", machine_.relay().name);
     machine_.around_.observer.drained(machine_);
     machine_.crash();

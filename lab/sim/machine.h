@@ -108,6 +108,7 @@ class Machine : public Host {
   [[nodiscard]] Instant crashed_at(Instant started) const;
   [[nodiscard]] Instant now() const { return clock.read(around_.timeline.now()); }
 
+  std::string drain_debt;  ///< What its last drain gave up on. Empty if it exited with 0.
   LocalClock clock;
   /// Its calendar when the timeline began. If unset, the calendar is whatever `disk` was last told.
   std::optional<Duration> calendar_offset;

@@ -67,10 +67,11 @@ struct Beacon {
   std::vector<std::uint32_t> thread_standbys{};  ///< Empty if it has one thread.
   std::vector<std::uint32_t> games_in_play{};    ///< The places in `games` of those that it has seats of.
   std::vector<RelayId> last_ways_back{};         ///< See Context.
+  bool drained = false;                          ///< See RelayCondition.
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,
-       calendar, disk, standing, own_site, thread_standbys, games_in_play, last_ways_back);
+       calendar, disk, standing, own_site, thread_standbys, games_in_play, last_ways_back, drained);
     io.require(threads > 0);
   }
 };

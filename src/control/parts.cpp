@@ -4,8 +4,6 @@ namespace tw::control {
 namespace {
 
 constexpr Duration kViewPeriod = 250ms;
-/// Once its seats are gone, a draining relay waits this long for requests, which may never stop coming.
-constexpr Duration kDrainGrace = 1s;
 
 }  // namespace
 
@@ -136,19 +134,38 @@ void Parts::review_relief() {
   order_all(drain_order_);
 }
 
-void Parts::review_drain() {
-  review_relief();
-  if (!capacity_.is_empty(drain_began_at_) || !births_.idle() || leads_.is_last_way_back()) return;
-  if (hand_over_.waits_for_joined(drain_announced_at_)) return;
+bool Parts::has_emptied() {
+  if (!capacity_.is_empty(drain_began_at_) || !births_.idle() || leads_.is_last_way_back()) return false;
+  if (hand_over_.waits_for_joined(drain_announced_at_)) return false;
   emptied_at_ = std::min(emptied_at_, context.now);
   const auto owes_a_show = [](const report::Load& load) { return load.counters.spectating.spools_owed > 0; };
-  if (!recorder.may_exit(emptied_at_) || std::ranges::any_of(capacity_.reports(), owes_a_show)) return;
+  return recorder.may_exit(emptied_at_) && std::ranges::none_of(capacity_.reports(), owes_a_show);
+}
+
+void Parts::review_drain() {
+  review_relief();
+  const bool emptied = has_emptied();
+  mesh_stop_.beat(emptied);
   // A drain that has failed already does not wait as long again.
-  const bool failed = !recorder.figures.drain_debt.empty();
-  if (!hand_over_.may_exit(drain_announced_at_, failed ? kDrainGrace : recording::HandOver::kPatience))
-    return;
+  const Duration patience =
+      recorder.figures.drain_debt.empty() ? recording::HandOver::kPatience : kDrainGrace;
+  const bool ended = emptied && hand_over_.may_exit(mesh_stop_.verdict(), patience);
+  if (!is_joined(context.self)) watch.set_drained(ended);
+  if (!ended || mesh_stop_.is_witness()) return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
   if (drained) directory.say_farewell();
+}
+
+std::string Parts::drain_debt() const {
+  if (!context.draining || mesh_stop_.verdict() == MeshStop::Verdict::kCertain)
+    return recorder.figures.drain_debt;
+  if (!drained && leads_.is_last_way_back())
+    return "the end of the matches whose tickets name no other relay that is left";
+  if (hand_over_.waits_for_joined(drain_announced_at_))
+    return "the end of the matches on joined relays, or the return of a listed one";
+  if (!recorder.figures.drain_debt.empty()) return recorder.figures.drain_debt;
+  if (std::string debt = hand_over_.debt(); !debt.empty()) return debt;
+  return recorder.keeps_last_copies() ? "another relay to take its recordings" : "";
 }
 
 reply::Status Parts::status() const {
@@ -167,11 +184,7 @@ reply::Status Parts::status() const {
   std::ranges::copy(context.custody.stranded_without(), std::back_inserter(status.awaited));
   status.seat_memory_bytes = capacity_.seat_memory().value_or(0);
   status.recordings = recorder.figures;
-  status.drain_debt = recorder.figures.drain_debt.empty() ? hand_over_.debt() : recorder.figures.drain_debt;
-  if (context.draining && hand_over_.waits_for_joined(drain_announced_at_))
-    status.drain_debt = "the end of the matches on joined relays, or the return of a listed one";
-  if (context.draining && !drained && leads_.is_last_way_back())
-    status.drain_debt = "the end of the matches whose tickets name no other relay that is left";
+  status.drain_debt = drain_debt();
   status.dismissal = directory.dismissal();
   upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));

@@ -11,6 +11,7 @@
 #include "control/peers/activity_log.h"
 #include "control/peers/foreign_versions.h"
 #include "control/peers/inspections.h"
+#include "control/peers/mesh_stop.h"
 #include "control/recorder.h"
 #include "control/repair/archive.h"
 #include "control/results/backend_orders.h"
@@ -63,6 +64,9 @@ class Parts {
   void publish();
   void order_all(const Order& order);
   void review_drain();
+  /// Whether nothing but its results holds the drain up.
+  bool has_emptied();
+  [[nodiscard]] std::string drain_debt() const;
   void review_relief();
   [[nodiscard]] reply::Status status() const;
 
@@ -88,6 +92,7 @@ class Parts {
   Tidying tidying_{context, watch, upkeep_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};
   HandOver hand_over_{context, watch};
+  MeshStop mesh_stop_{context, watch};
   Archive archive_{context, home_, hand_over_};
   SilentMatches silent_matches_{context, home_, inquiries_};
   FeedReaders feed_readers_{context, watch};

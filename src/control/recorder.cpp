@@ -57,7 +57,7 @@ bool Recorder::may_exit(Instant emptied_at) {
     context_.host.log(
         ControlHost::Severity::kWarning,
         fmt::format("drain_stuck waited_for=\"{}\" advice=\"keep this disk\"", figures.drain_debt));
-  } else if (state == State::kLastToLeave && figures.usage.recordings > 0) {
+  } else if (keeps_last_copies()) {
     context_.host.log(
         ControlHost::Severity::kInfo,
         fmt::format("recordings_stay count={} why=\"no other relay stays\"", figures.usage.recordings));

@@ -18,6 +18,11 @@ class Recorder final : private recording::Host {
   void beat();
   /// Each beat, once a draining relay's last seat has gone, at `emptied_at`. Returns whether it may exit.
   bool may_exit(Instant emptied_at);
+  /// No relay stays to take them.
+  [[nodiscard]] bool keeps_last_copies() const {
+    return hand_over.state() == recording::HandOver::State::kLastToLeave &&
+           (figures.usage.recordings > 0 || !figures.usage.trouble.empty() || !keeper.knows_usage());
+  }
 
   recording::Figures figures;
   recording::Outbox outbox{*this, figures};

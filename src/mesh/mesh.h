@@ -128,6 +128,7 @@ struct Peer {
 struct RelayCondition {
   bool up = true;
   bool draining = false;
+  bool drained = false;  ///< Its drain has ended, well or not, and it is about to exit.
   /// While it drains: higher than that of every drain which it knew of when its own began.
   std::uint8_t drain_turn = 0;
   Instant since = kLongAgo;       ///< When it last came, went or began to drain.

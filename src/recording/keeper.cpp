@@ -33,6 +33,7 @@ void Keeper::on(RelayId from, Task task) {
 void Keeper::task_done(TaskDone task_done) {
   TW_CHECK(task_done.answers.size() <= jobs_.size());
   figures_.usage = std::move(task_done.usage);
+  knows_usage_ = true;
   for (Answer& given : task_done.answers) {
     queued_bytes_ -= jobs_.front().cost_bytes;
     answer(jobs_.front(), std::move(given), !figures_.usage.trouble.empty());

@@ -19,6 +19,7 @@ class Keeper {
   void on(RelayId from, Task task);
   void task_done(TaskDone task_done);
   void beat();
+  [[nodiscard]] bool knows_usage() const { return knows_usage_; }
 
  private:
   struct Job {
@@ -39,6 +40,7 @@ class Keeper {
   /// The matches of which a piece was kept in this period, and in the one before.
   std::array<std::unordered_set<MatchId>, 2> growing_;
   Instant period_ends_ = kLongAgo;
+  bool knows_usage_ = false;
 };
 
 }  // namespace tw::recording

@@ -1,6 +1,5 @@
 // Drains of homes that stay in the mesh file.
 #include "control/results/home.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -170,8 +169,15 @@ TEST(Drains, NorAreTheyIfTheRestHaveDrainedAndComeBackUnseen) {
   world.start(world.relay_at("amsterdam"));
   world.run_for(3s);
   for (const RelayId id : island) world.machine(id).plane->drain(world.now());
-  const auto exits_with_0 = std::ranges::count_if(island, [&](RelayId id) { return world.drain(id, 65s); });
-  KNOWN_BUG("F266") EXPECT_LT(exits_with_0, 2);
+  for (const RelayId id : island) EXPECT_FALSE(world.drain(id, 65s));
+}
+
+TEST(Drains, OfTheWholeMeshInTurnEndAtOnceAndOnlyTheLastIsUnsure) {
+  Shrinking world;
+  world.save(100);
+  const std::vector<RelayId> all = world.running();
+  for (const RelayId id : all) EXPECT_EQ(world.drain(id), id != all.back());
+  EXPECT_THAT(world.machine(all.back()).disk.copies(), testing::SizeIs(100));
 }
 
 TEST(Drains, OfTheWholeMeshAtOnceCopyNothingAndFailOnlyIfARelayIsSilent) {
@@ -198,7 +204,9 @@ TEST(Drains, OfTheWholeMeshEndWellThoughSomeNewsOfThemIsLost) {
   }
   const auto have_all_left = [&] {
     for (const RelayId id : world.running()) {
-      if (world.machine(id).plane->drained()) world.kill(id);
+      if (!world.machine(id).plane->drained()) continue;
+      EXPECT_EQ(world.status(id).drain_debt, "");
+      world.kill(id);
     }
     return world.running().empty();
   };

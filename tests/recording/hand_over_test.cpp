@@ -157,6 +157,37 @@ TEST(HandOver, HoldsUpNoMeshThatIsBeingStopped) {
   }
 }
 
+bool exits_with_0(Recorded& story, Node relay) {
+  EXPECT_TRUE(drains_within(story, relay, 10s));
+  story.run_for(1ms);
+  return story.machines[relay]->drain_debt.empty();
+}
+
+TEST(HandOver, LeavesLastCopiesWithSuccessOnlyIfEveryRelayIsSeenToStop) {
+  for (const bool together : {false, true}) {
+    Recorded story(three_sites());
+    plant(story, 2, 1);
+    fault::crash(story, 2, 1s);
+    story.run_for(10s);
+    for (Node relay = 0; together && relay < 3; ++relay) story.machines[relay]->drain();
+    for (Node relay = 0; relay < 3; ++relay) EXPECT_EQ(exits_with_0(story, relay), together || relay < 2);
+  }
+}
+
+TEST(HandOver, IsUnsureOfAStopOnceAMatchHasHeldItUpBeyondTheRest) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  for (const auto& machine : story.machines) machine->drain();
+  story.run_for(10s);
+  std::vector<Node> late;
+  for (const auto& machine : story.machines) {
+    if (machine->is_running()) late.push_back(machine->node());
+  }
+  ASSERT_EQ(late.size(), 2);
+  story.ask(late[0], request::End{match.id()});
+  for (const Node relay : late) EXPECT_FALSE(exits_with_0(story, relay));
+}
+
 TEST(HandOver, ReachesARelayThatIsNoHomeIfNoHomeStays) {
   Layout layout = region();
   layout.sites.resize(7, {{5, 5}});

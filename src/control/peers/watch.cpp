@@ -133,6 +133,13 @@ void Watch::announce_drain() {
   tell_all();
 }
 
+void Watch::set_drained(bool drained) {
+  if (std::exchange(own_.drained, drained) || !drained) return;
+  for (auto& [id, record] : records_) {
+    if (record.condition.up) probe(id, record);
+  }
+}
+
 void Watch::check(RelayId id) {
   if (records_.contains(id) && !unanswered_.contains(id)) to_check_.insert(id);
 }
@@ -154,6 +161,7 @@ Beacon Watch::beacon() {
     if (context_.games_in_play.contains(beacon.games[index])) beacon.games_in_play.push_back(index);
   }
   beacon.last_ways_back = context_.last_ways_back;
+  beacon.drained = own_.drained;
   if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
@@ -233,6 +241,7 @@ bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   unanswered_.erase(from);
   const SiteIndex site = context_.mesh->find(from)->site;
   answered_at_ = site_answered_at_[site] = record.answered_at = context_.now;
+  record.alive_at = std::max(record.alive_at, Instant(std::chrono::microseconds(echo.probe_clock_us)));
   if (!echo.distances.empty()) round_trips_.learn(site, echo.distances, context_.now);
 
   // The least of the last few: a queue or a stall only ever adds to a round trip.
@@ -268,6 +277,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     condition.since = context_.now;
     outdated_ = true;
   }
+  outdated_ |= std::exchange(condition.drained, beacon.drained) != beacon.drained;
   outdated_ |= std::exchange(condition.own_site, beacon.own_site) != beacon.own_site;
   take_load(record, beacon.load, beacon.clock_us);
   if (!condition.games || *condition.games != beacon.games) {

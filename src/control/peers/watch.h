@@ -42,6 +42,8 @@ class Watch {
   void tell_all();
   /// Takes the next turn to drain, and tells every relay.
   void announce_drain();
+  /// Those that are up are told at once, since there may be no other beat.
+  void set_drained(bool drained);
   /// Finds out whether a relay is still there.
   void check(RelayId id);
 
@@ -68,8 +70,8 @@ class Watch {
   /// Some relay that is up gives matches other homes than we do.
   [[nodiscard]] bool layouts_differ() const { return layouts_differ_ || strangers.may_have_matches(); }
   [[nodiscard]] bool has_tried_everyone() const { return undecided_ == 0; }
-  /// When another relay of the mesh last answered a probe.
-  [[nodiscard]] Instant answered_at(RelayId id) const { return records_.find(id)->second.answered_at; }
+  /// When we sent the last probe that it answered.
+  [[nodiscard]] Instant alive_at(RelayId id) const { return records_.find(id)->second.alive_at; }
   /// How long to wait for an answer before asking again.
   [[nodiscard]] Duration patience_with(RelayId id) const;
 
@@ -81,6 +83,7 @@ class Watch {
     bool decided = false;   ///< Whether `condition.up` is more than a default.
     std::uint64_t run = 0;  ///< Of the process that answers us. Another's probes only have us ask again.
     Instant answered_at = kLongAgo;
+    Instant alive_at = kLongAgo;
     std::uint64_t other_run = 0;
     Instant other_since;
     Instant twin_heard_at = kLongAgo;

@@ -15,10 +15,6 @@ void HandOver::start_over() {
   std::iota(owed_.begin(), owed_.end(), Slot{0});
 }
 
-bool HandOver::knows_of_drain(const Relay& relay, Instant drain_began_at) const {
-  return watch_.answered_at(relay.id) >= drain_began_at + watch_.view()->of(relay).rtt.value_or(0s);
-}
-
 bool HandOver::waits_for_joined(Instant drain_began_at) const {
   if (has_begun()) return false;
   const MeshView& view = *watch_.view();
@@ -39,7 +35,7 @@ bool HandOver::waits_for_joined(Instant drain_began_at) const {
       if (home == context_.self) continue;
       const Relay& relay = *view.mesh->find(home);
       const RelayCondition& its = view.of(relay);
-      if (its.up && knows_of_drain(relay, drain_began_at) &&
+      if (its.up && watch_.alive_at(home) > drain_began_at &&
           view.drain_order(context_.self) < view.drain_order(home)) {
         ++later;
       } else {
@@ -54,7 +50,7 @@ bool HandOver::waits_for_joined(Instant drain_began_at) const {
   return false;
 }
 
-bool HandOver::may_exit(Instant drain_began_at, Duration patience) {
+bool HandOver::may_exit(MeshStop::Verdict stop, Duration patience) {
   if (is_joined(context_.self)) return true;
   if (!has_begun()) start_over();
   if (disk_ == Disk::kUnread) read_disk();
@@ -68,8 +64,11 @@ bool HandOver::may_exit(Instant drain_began_at, Duration patience) {
       return hand_over_results(slot, staff) && relieved;
     };
     if (std::erase_if(owed_, is_done) > 0) progress_at_ = context_.now;
-  } else if (is_mesh_stopping(drain_began_at) || (disk_ == Disk::kRead && held_.none())) {
+  } else if (disk_ == Disk::kRead && held_.none()) {
     owed_.clear();
+  } else if (stop == MeshStop::Verdict::kCertain ||
+             (stop == MeshStop::Verdict::kUnsure && disk_ != Disk::kReading)) {
+    return true;
   }
   if (owed_.empty()) return true;
   if (disk_ == Disk::kFailed && context_.store_trouble().empty()) disk_ = Disk::kUnread;
@@ -88,20 +87,6 @@ void HandOver::read_disk() {
     if (summary == nullptr) return;
     for (const store::SlotDigest& digest : summary->slots) held_.set(digest.slot);
   });
-}
-
-/// A relay that fell silent without draining may only be cut off from us, and go on serving.
-bool HandOver::is_mesh_stopping(Instant drain_began_at) const {
-  const MeshView& view = *watch_.view();
-  bool all_leave = true;
-  for (const Relay& relay : view.mesh->listed()) {
-    if (relay.id == context_.self || !holds_results(*view.mesh, relay.id)) continue;
-    const RelayCondition& its = view.of(relay);
-    // It must know of our drain too, or it would wait for us.
-    if (its.up && !knows_of_drain(relay, drain_began_at)) return false;
-    all_leave = all_leave && (its.draining || context_.custody.absences().is_away(relay.id));
-  }
-  return all_leave;
 }
 
 bool HandOver::hand_over_duties(Slot slot, const std::vector<RelayId>& staff) {

@@ -8,6 +8,7 @@
 #include <bitset>
 #include <map>
 
+#include "control/peers/mesh_stop.h"
 #include "control/results/stand_ins.h"
 
 namespace tw::control {
@@ -19,8 +20,9 @@ class HandOver {
   /// Joined relays have no disk, so their matches' results need homes that are up. While they hold seats,
   /// drains therefore take turns, and leave each slot enough homes to save one. The hand-over waits for that.
   [[nodiscard]] bool waits_for_joined(Instant drain_began_at) const;
-  /// Each beat, once nothing else holds the drain up. Gives up after `patience` with no progress.
-  bool may_exit(Instant drain_began_at, Duration patience);
+  /// Each beat, once nothing else holds the drain up. Gives up after `patience` with no progress, or
+  /// at once if all relays leave.
+  bool may_exit(MeshStop::Verdict stop, Duration patience);
   void on(RelayId from, const Taken& taken);
   /// The homes have changed.
   void start_over();
@@ -45,9 +47,6 @@ class HandOver {
   enum class Disk : std::uint8_t { kUnread, kReading, kFailed, kRead };
 
   void read_disk();
-  /// It has answered since it could have heard of our drain.
-  [[nodiscard]] bool knows_of_drain(const Relay& relay, Instant drain_began_at) const;
-  [[nodiscard]] bool is_mesh_stopping(Instant drain_began_at) const;
   /// Each asks for what is still needed, and returns whether the slot is done with.
   bool hand_over_duties(Slot slot, const std::vector<RelayId>& staff);
   bool hand_over_results(Slot slot, const std::vector<RelayId>& staff);
