@@ -163,7 +163,7 @@ void RecordingsFile::skip_to(std::int64_t now_us) {
 
 /// `guarded` holds the latest date that we gave. A later one is an earlier release's, with a bare length.
 void RecordingsFile::guard_bare_lengths() {
-  database_.run("BEGIN");
+  begin();
   database_.run("CREATE TABLE IF NOT EXISTS guarded(only INTEGER PRIMARY KEY, written INTEGER NOT NULL)");
   const std::int64_t noted = database_.integer("SELECT written FROM guarded");
   std::vector<std::pair<MatchId, Entry>> guarded;
@@ -183,6 +183,11 @@ void RecordingsFile::guard_bare_lengths() {
   has_written_ = now_us_ > noted;
   now_us_ = std::max(now_us_, noted);
   commit();
+}
+
+/// SQLite waits for a lock only if the transaction has not read yet, and any of ours may come to write.
+void RecordingsFile::begin() {
+  database_.run("BEGIN IMMEDIATE");
 }
 
 void RecordingsFile::commit() {
@@ -210,7 +215,7 @@ void RecordingsFile::check_format() {
 
 std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks, const TaskTime& time) {
   std::vector<Answer> answers;
-  database_.run("BEGIN");
+  begin();
   keep_time(time);
   for (const Task& task : tasks)
     answers.push_back(std::visit([this](const auto& kind) { return this->perform(kind); }, task));
@@ -376,7 +381,7 @@ void RecordingsFile::add_piece(const Entry& entry, const Label& label, ByteView 
 
 std::vector<bool> RecordingsFile::take_in(std::span<const LooseRow> rows) {
   std::vector<bool> taken;
-  database_.run("BEGIN");
+  begin();
   for (const LooseRow& row : rows) taken.push_back(take_in(row));
   has_written_ = true;
   commit();

@@ -44,6 +44,7 @@ class RecordingsFile : public Refuge {
   /// So much time had passed before the file was opened. What it has taken since gets no older by that.
   void skip_to(std::int64_t now_us);
   void guard_bare_lengths();
+  void begin();
   void commit();
   bool take_in(const LooseRow& row);
   recording::Answer perform(const recording::Offer& offer);

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <thread>
 
 #include "store/directory.h"
 #include "tests/base/scratch.h"
@@ -75,6 +76,17 @@ TEST_F(OnDisk, ThereIsNoFileUntilAPieceComes) {
   EXPECT_TRUE(seek(1).readable);
   EXPECT_EQ(put(1, {0, 1}, 0), State::kLacking);
   EXPECT_TRUE(fs::is_empty(folder));
+}
+
+TEST_F(OnDisk, APieceWaitsForAnotherProgramsBriefLock) {
+  put(1, {0, 1});
+  sqlite::Database other(file, SQLITE_OPEN_READWRITE);
+  other.run("BEGIN IMMEDIATE");
+  const std::jthread unlock([&] {
+    std::this_thread::sleep_for(20ms);
+    other.run("COMMIT");
+  });
+  EXPECT_EQ(put(1, {1, 2}), State::kHeld) << usage.trouble;
 }
 
 TEST_F(OnDisk, PiecesCutDifferentlyAddUpAndOutliveARestart) {
