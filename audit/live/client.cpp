@@ -101,7 +101,7 @@ void Client::deliver(const Datagram& datagram) {
   frame.arrived = datagram.arrived;
   frame.authority =
       static_cast<uint8_t>(stats.authority == 0 ? kRelaysMax : (stats.authority - 1) % kRelaysMax);
-  frame.direct = frame.authority == *relay;
+  frame.direct = frame.authority == *relay && wiretap_.authority_of(frame.epoch) == stats.authority;
   direct_authority_ = frame.direct ? relay : std::nullopt;
 }
 

@@ -29,6 +29,18 @@ void enter_namespace(int descriptor) {
   if (setns(descriptor, CLONE_NEWNET) != 0) std::abort();
 }
 
+// A veth's queue is emptied by the core that found it empty. What another core sends meanwhile has not
+// arrived when its call returns, and waits for as long as the first core is away. So each gets its own queue.
+void give_each_core_a_queue(const std::string& interface, uint32_t cores) {
+  std::string script = "mount -t sysfs sysfs /sys\n";
+  for (uint32_t core = 0; core < cores; ++core) {
+    std::string mask = fmt::format("{:x}", 1U << core % 32);
+    for (uint32_t word = 0; word < core / 32; ++word) mask += ",00000000";
+    script += fmt::format("echo {} >/sys/class/net/{}/queues/tx-{}/xps_cpus\n", mask, interface, core);
+  }
+  if (cores > 1) run_script(fmt::format("unshare --mount sh -ec '{}'", script));
+}
+
 }  // namespace
 
 std::string run_script(const std::string& script) {
@@ -43,6 +55,7 @@ Hosts::Hosts(const std::vector<std::string>& hub, const std::vector<std::string>
   run_script(
       "ip link set lo up\nfor all in all default; do echo 0 >/proc/sys/net/ipv4/conf/$all/arp_ignore; done");
   for (const std::string& address : hub) run_script(fmt::format("ip address add {}/32 dev lo", address));
+  const auto cores = static_cast<uint32_t>(sysconf(_SC_NPROCESSORS_CONF));
   for (const std::string& address : relays) {
     relays_.push_back(enter_new_namespace());
     // As on a wire, checksums are filled in. A veth takes packets from its peer's XDP only with GRO on.
@@ -55,13 +68,15 @@ Hosts::Hosts(const std::vector<std::string>& hub, const std::vector<std::string>
       ip address add {5}/32 dev {0}
       ip route add {6}/32 dev {0}
       ip route add default via {6})",
-                           kInterface, queues, relays_.size(), getpid(), hub_, address, hub.front()));
+                           kInterface, std::max(queues, cores), relays_.size(), getpid(), hub_, address,
+                           hub.front()));
     enter_hub();
     run_script(fmt::format(R"(
       ethtool -K to{0} gro on tx off
       ip link set to{0} up
       ip route add {1}/32 dev to{0} src {2})",
                            relays_.size(), address, hub.front()));
+    give_each_core_a_queue(fmt::format("to{}", relays_.size()), cores);
   }
 }
 

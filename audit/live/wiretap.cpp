@@ -16,12 +16,15 @@ using View = std::span<const uint8_t>;
 
 constexpr uint8_t kHello = 0x10;
 constexpr uint8_t kWelcome = 0x11;
+constexpr uint8_t kDown = 0x13;
 constexpr uint8_t kInputs = 2;
+constexpr uint8_t kRoute = 2;
 constexpr size_t kTicketKeyAt = 18;
 constexpr size_t kHelloBytes = 42;
 constexpr size_t kHelloLinkAt = 25;
 constexpr size_t kWelcomeBytes = 21;
 constexpr size_t kUpHeaderBytes = 9;
+constexpr size_t kDownHeaderBytes = 6;
 constexpr size_t kTagBytes = 16;
 
 uint32_t le32(View bytes) {
@@ -36,19 +39,21 @@ struct Run {
   uint32_t end = 0;
 };
 
-// Throws std::out_of_range if the message is cut short.
+// These two throw std::out_of_range if the message is cut short.
+uint32_t read_var(const std::vector<uint8_t>& message, size_t& at) {
+  uint32_t value = 0;
+  for (uint32_t shift = 0, more = 0x80; more != 0 && shift < 32; shift += 7) {
+    const uint32_t part = message.at(at++);
+    value |= (part & 0x7f) << shift;
+    more = part & 0x80;
+  }
+  return value;
+}
+
 Run run_in(const std::vector<uint8_t>& inputs) {
   size_t at = 1;
   const auto byte = [&] { return inputs.at(at++); };
-  const auto var = [&] {
-    uint32_t value = 0;
-    for (uint32_t shift = 0, more = 0x80; more != 0 && shift < 32; shift += 7) {
-      const uint32_t part = byte();
-      value |= (part & 0x7f) << shift;
-      more = part & 0x80;
-    }
-    return value;
-  };
+  const auto var = [&] { return read_var(inputs, at); };
   const uint32_t skipped = byte() / 2;
   var();   // epoch
   var();   // frame
@@ -78,29 +83,55 @@ Wiretap::Wiretap(const std::string& ticket) {
 }
 
 void Wiretap::note_arriving(View datagram) {
+  if (!datagram.empty() && datagram.front() == kDown) {
+    if (const auto message = open(datagram); message && message->front() == kRoute) note_route(*message);
+    return;
+  }
   if (datagram.size() != 1 + kWelcomeBytes + kTagBytes || datagram.front() != kWelcome) return;
   const View welcome = datagram.subspan(1, kWelcomeBytes);
   for (auto [hello, end] = hellos_.equal_range(welcome.front()); hello != end; ++hello) {
-    Bytes text = {2, 'u', 'p'};
-    std::ranges::copy(hello->second, std::back_inserter(text));
-    std::ranges::copy(welcome, std::back_inserter(text));
-    Key& key = up_keys_.emplace(le32(welcome.subspan(1)), Key{})->second;
-    crypto_generichash(key.data(), key.size(), text.data(), text.size(), secret_.data(), secret_.size());
+    const Bytes& greeting = hello->second;
+    const auto key_for = [&](Bytes text) {
+      std::ranges::copy(greeting, std::back_inserter(text));
+      std::ranges::copy(welcome, std::back_inserter(text));
+      Key key{};
+      crypto_generichash(key.data(), key.size(), text.data(), text.size(), secret_.data(), secret_.size());
+      return key;
+    };
+    up_keys_.emplace(le32(welcome.subspan(1)), key_for({2, 'u', 'p'}));
+    down_keys_.emplace(welcome.front(), key_for({4, 'd', 'o', 'w', 'n'}));
   }
 }
 
+void Wiretap::note_route(const Bytes& route) {
+  size_t at = 1;
+  const uint32_t epoch = read_var(route, at);
+  const bool is_decided = read_var(route, at) != 0;  // A candidate's has no revision.
+  const uint32_t authority = read_var(route, at);
+  if (is_decided && authority != 0) authorities_.emplace(epoch, authority);
+}
+
+std::optional<uint32_t> Wiretap::authority_of(uint32_t epoch) const {
+  const auto found = authorities_.find(epoch);
+  return found == authorities_.end() ? std::nullopt : std::optional(found->second);
+}
+
 std::optional<Wiretap::Bytes> Wiretap::open(View datagram) const {
-  if (datagram.size() <= kUpHeaderBytes + kTagBytes) return std::nullopt;
-  Bytes message(datagram.size() - kUpHeaderBytes - kTagBytes);
+  const bool is_up = datagram.front() == kUp;
+  const size_t header_bytes = is_up ? kUpHeaderBytes : kDownHeaderBytes;
+  if (datagram.size() <= header_bytes + kTagBytes) return std::nullopt;
+  Bytes message(datagram.size() - header_bytes - kTagBytes);
   std::array<uint8_t, GCM_IV_SIZE> nonce{};
-  std::ranges::copy(datagram.subspan(5, 4), nonce.begin());
-  for (auto [key, end] = up_keys_.equal_range(le32(datagram.subspan(1))); key != end; ++key) {
+  std::ranges::copy(datagram.first(header_bytes).last(4), nonce.begin());
+  auto [key, end] =
+      is_up ? up_keys_.equal_range(le32(datagram.subspan(1))) : down_keys_.equal_range(datagram[1]);
+  for (; key != end; ++key) {
     gcm_aes128_ctx cipher;
     std::array<uint8_t, kTagBytes> tag{};
     gcm_aes128_set_key(&cipher, key->second.data());
     gcm_aes128_set_iv(&cipher, nonce.size(), nonce.data());
-    gcm_aes128_update(&cipher, kUpHeaderBytes, datagram.data());
-    gcm_aes128_decrypt(&cipher, message.size(), message.data(), datagram.data() + kUpHeaderBytes);
+    gcm_aes128_update(&cipher, header_bytes, datagram.data());
+    gcm_aes128_decrypt(&cipher, message.size(), message.data(), datagram.data() + header_bytes);
     gcm_aes128_digest(&cipher, tag.size(), tag.data());
     if (std::ranges::equal(tag, datagram.last(kTagBytes))) return message;
   }

@@ -31,7 +31,7 @@ int bots_end(struct xdp_md* packet) {
 
   const __u32 socket = bpf_ntohs(udp->dest) - first_port;
   void* ring = bpf_map_lookup_elem(&rings, &socket);
-  if (!ring || record(packet, bpf_xdp_get_buff_len(packet), ring, BPF_RB_NO_WAKEUP) != 0) return XDP_DROP;
+  if (!ring || record(packet, bpf_xdp_get_buff_len(packet), ring, BPF_RB_NO_WAKEUP, 0) != 0) return XDP_DROP;
   __u64* count = bpf_map_lookup_elem(&lost, &socket);
   if (count) __sync_fetch_and_add(count, 1);
   return XDP_DROP;

@@ -10,12 +10,14 @@ namespace tw::net {
 
 /// The most datagrams that the kernel hands over as one.
 inline constexpr std::size_t kCoalescedMax = 128;
+/// And the most in one batch of a socket with the usual options.
+inline constexpr std::size_t kSocketBatchMax = 64 * kCoalescedMax;
 
 struct SocketOptions {
   /// For each direction. Without CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and wmem_max.
   int buffer_bytes = 8 << 20;
   /// The most datagrams in one system call. The port's own memory is in proportion.
-  std::size_t batch = 64;
+  std::size_t batch = kSocketBatchMax / kCoalescedMax;
   /// Lets a run of equal datagrams to or from one peer cross the kernel as one (GSO and GRO).
   bool coalesce = true;
   /// Several sockets may have this port, and the kernel gives each some of the peers.

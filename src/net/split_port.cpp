@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/check.h"
+#include "net/in_turn.h"
+#include "net/socket_port.h"
 
 namespace tw::net {
 namespace {
@@ -13,7 +15,8 @@ class SplitPort final : public Port {
  public:
   SplitPort(std::unique_ptr<Port> outer, std::unique_ptr<Port> inner, std::uint8_t inner_kind)
       : outer_(std::move(outer)), inner_(std::move(inner)), inner_kind_(inner_kind) {
-    received_.reserve(kDatagramsPerTurn);
+    from_outer_.reserve(kDatagramsPerTurn);
+    from_inner_.reserve(kDatagramsPerTurn);
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
@@ -24,10 +27,8 @@ class SplitPort final : public Port {
   }
 
   Batch receive() override {
-    received_.clear();
-    const Batch inner = take_from(*inner_);
-    const Batch outer = take_from(*outer_);
-    return {received_, std::min(inner.heard_until, outer.heard_until), inner.more || outer.more};
+    return in_turn_.receive([this] { return read(*outer_, from_outer_); },
+                            [this] { return read(*inner_, from_inner_); });
   }
 
   void flush() override {
@@ -74,16 +75,17 @@ class SplitPort final : public Port {
       std::ranges::copy(bytes, port_for(bytes).datagram(draft_.to, bytes.size(), draft_.not_after).begin());
   }
 
-  Batch take_from(Port& port) {
+  Batch read(Port& port, std::vector<Datagram>& kept) {
+    kept.clear();
     const Batch batch = port.receive();
     for (const Datagram& datagram : batch.datagrams) {
       if (&port_for(datagram.bytes) == &port) {
-        received_.push_back(datagram);
+        kept.push_back(datagram);
       } else {
         ++strays_;
       }
     }
-    return batch;
+    return {kept, batch.heard_until, batch.more};
   }
 
   std::unique_ptr<Port> outer_;
@@ -91,7 +93,9 @@ class SplitPort final : public Port {
   std::uint8_t inner_kind_;
   Draft draft_;
   std::array<std::uint8_t, kPayloadBytesMax> buffer_{};
-  std::vector<Datagram> received_;
+  std::vector<Datagram> from_outer_;
+  std::vector<Datagram> from_inner_;
+  InTurn in_turn_{2 * kSocketBatchMax};
   std::uint64_t strays_ = 0;
 };
 

@@ -1,29 +1,17 @@
 // An AF_XDP port reads a ring and a socket, and must give what they hold in the order that it came.
 #include <arpa/inet.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/wait.h>
+
+#include <fstream>
 
 #include "net/descriptor.h"
-#include "net/xdp/in_turn.h"
 #include "net/xdp/receive_ring.h"
 #include "tests/xdp/fixture.h"
 
 namespace tw::testing {
 namespace {
-
-TEST(InTurn, WhatCameDuringAStallBetweenTheTwoReadsWaitsForTheOtherSource) {
-  const Instant start{1s};
-  const std::array<net::Datagram, 2> came{{{.arrival = start - 1ms}, {.arrival = start + 30ms}}};
-  const net::Port::Batch before_the_stall{.heard_until = start};
-  net::Port::Batch after_it{came, start + 50ms};
-  EXPECT_EQ(net::take_in_turn(after_it, before_the_stall).size(), 1U);
-  EXPECT_EQ(net::take_in_turn(after_it, {.heard_until = start + 51ms}).size(), 1U);
-}
-
-TEST(InTurn, NothingWaitsWhenTheTwoAreReadTogether) {
-  const Instant start{1s};
-  const std::array<net::Datagram, 1> came{{{.arrival = start + 5us}}};
-  net::Port::Batch second{came, start + 10us};
-  EXPECT_EQ(net::take_in_turn(second, {.heard_until = start}).size(), 1U);
-}
 
 TEST_F(Xdp, ABacklogOfMalformedPacketsDoesNotStopTime) {
   const auto ports = open();
@@ -47,6 +35,40 @@ TEST_F(Xdp, ABacklogOfMalformedPacketsDoesNotStopTime) {
   ASSERT_GT(port.counters().malformed, 0U);
   EXPECT_TRUE(first.datagrams.empty());
   EXPECT_GE(first.heard_until, before);
+}
+
+/// The exit status of a child that runs `body`.
+int status_of_child(const auto& body) {
+  const pid_t child = fork();
+  if (child == 0) _exit(body());
+  int status = 0;
+  return waitpid(child, &status, 0) == child && WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+TEST_F(Xdp, ArrivalsAreByTheClockOfTheRelaysTimeNamespace) {
+  constexpr int kNoNamespaces = 77;
+  for (const char* const offset : {"boottime -3 0", "boottime 3 0"}) {
+    const int status = status_of_child([&] {
+      if (unshare(CLONE_NEWTIME) != 0 ||
+          !(std::ofstream("/proc/self/timens_offsets") << offset << std::flush))
+        return kNoNamespaces;
+      return status_of_child([&] {
+        const auto ports = open(shard(0), 1);
+        pollfd waiting{.fd = ports[0]->descriptor(), .events = POLLIN};
+        const Instant before = net::now() + 10ms;
+        net::sleep_until(before + 1ms);
+        send_now(*player, shard(0), pattern(9));
+        EXPECT_EQ(poll(&waiting, 1, static_cast<int>(to_ms(kPatience))), 1);
+        const Instant queued = net::now();
+        const Instant arrival = receive(*ports[0], 1)[0].arrival;
+        EXPECT_GE(arrival, before);
+        EXPECT_LE(arrival, queued);
+        return HasFailure() ? 1 : 0;
+      });
+    });
+    if (status == kNoNamespaces) GTEST_SKIP() << "it needs time namespaces";
+    EXPECT_EQ(status, 0) << offset;
+  }
 }
 
 }  // namespace

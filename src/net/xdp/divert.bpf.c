@@ -130,7 +130,8 @@ int tidewater(struct xdp_md* packet) {
   const __u64 bytes = bpf_xdp_get_buff_len(packet);
   if (!ring || bytes > TW_PACKET_BYTES_MAX) return XDP_PASS;
 
-  const __s64 now_ns = record(packet, bytes, ring, frame_exchange->ring_flags);
+  const __s64 now_ns =
+      record(packet, bytes, ring, frame_exchange->ring_flags, frame_exchange->clock_offset_ns);
   if (now_ns != 0) return exchange(packet, bytes, frame_exchange, now_ns);
   __sync_fetch_and_add(&frame_exchange->overflowed, 1);
   return XDP_DROP;

@@ -42,10 +42,11 @@ struct tw_berth {
 
 /// One shard's berths. They are numbered for ever, and used in order.
 struct tw_exchange {
-  __u64 posted;      ///< The process moves it on, past berths that it has filled.
-  __u64 claimed;     ///< Whoever will send a berth's packet moves it on, by compare-and-swap.
-  __u64 overflowed;  ///< Packets for which the receive ring had no room.
-  __u64 ring_flags;  ///< Whether a record wakes those who poll the ring.
-  __u64 to_the_cache_line[4];
+  __u64 posted;           ///< The process moves it on, past berths that it has filled.
+  __u64 claimed;          ///< Whoever will send a berth's packet moves it on, by compare-and-swap.
+  __u64 overflowed;       ///< Packets for which the receive ring had no room.
+  __u64 ring_flags;       ///< Whether a record wakes those who poll the ring.
+  __s64 clock_offset_ns;  ///< What a time namespace adds to the machine's clock, which the program reads.
+  __u64 to_the_cache_line[3];
   struct tw_berth berths[TW_BERTHS];
 };

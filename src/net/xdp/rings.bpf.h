@@ -21,14 +21,14 @@ struct {
 
 /// The verifier wants `room` to be a constant.
 static __always_inline __s64 record_in(struct xdp_md* packet, __u64 bytes, void* ring, __u64 flags,
-                                       __u64 room) {
+                                       __s64 clock_offset_ns, __u64 room) {
   // It also has to see the very register checked that the helper is given.
   asm volatile("" : "+r"(bytes));
   if (bytes < ETH_HLEN || bytes > room) return 0;
   struct tw_arrival* arrival = bpf_ringbuf_reserve(ring, room, 0);
   if (!arrival) return 0;
   // Only now, so that a reader who finds the ring empty knows that no earlier time will show.
-  const __s64 now_ns = bpf_ktime_get_boot_ns();
+  const __s64 now_ns = bpf_ktime_get_boot_ns() + clock_offset_ns;
   bpf_xdp_load_bytes(packet, 0, arrival, bytes);
   *(__s64*)arrival = now_ns;
   ((__u32*)arrival)[2] = bytes;
@@ -37,10 +37,11 @@ static __always_inline __s64 record_in(struct xdp_md* packet, __u64 bytes, void*
 }
 
 /// Returns the time of arrival, or 0 if there is no room.
-static __always_inline __s64 record(struct xdp_md* packet, __u64 bytes, void* ring, __u64 flags) {
+static __always_inline __s64 record(struct xdp_md* packet, __u64 bytes, void* ring, __u64 flags,
+                                    __s64 clock_offset_ns) {
   // With the ring's own 8 bytes, each size is whole cache lines.
-  return bytes <= 120   ? record_in(packet, bytes, ring, flags, 120)
-         : bytes <= 248 ? record_in(packet, bytes, ring, flags, 248)
-         : bytes <= 696 ? record_in(packet, bytes, ring, flags, 696)
-                        : record_in(packet, bytes, ring, flags, 1528);
+  return bytes <= 120   ? record_in(packet, bytes, ring, flags, clock_offset_ns, 120)
+         : bytes <= 248 ? record_in(packet, bytes, ring, flags, clock_offset_ns, 248)
+         : bytes <= 696 ? record_in(packet, bytes, ring, flags, clock_offset_ns, 696)
+                        : record_in(packet, bytes, ring, flags, clock_offset_ns, 1528);
 }

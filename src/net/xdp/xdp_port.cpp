@@ -5,10 +5,10 @@
 
 #include "base/check.h"
 #include "net/clock.h"
+#include "net/in_turn.h"
 #include "net/socket_port.h"
 #include "net/xdp/diverter.h"
 #include "net/xdp/frame_exchange.h"
-#include "net/xdp/in_turn.h"
 #include "net/xdp/packet.h"
 #include "net/xdp/receive_ring.h"
 #include "net/xdp/route_watcher.h"
@@ -45,7 +45,6 @@ class XdpPort final : public Port {
         ring_heard_until_(now()) {
     attachment_->diverter.add_ring(shard, ring_.descriptor());
     datagrams_.reserve(ReceiveRing::kBatch);
-    merged_.reserve(datagrams_.capacity() + SocketOptions{}.batch * kCoalescedMax);
   }
 
   /// Before the program is attached. Throws std::runtime_error if a packet for this port does not reach it.
@@ -56,12 +55,23 @@ class XdpPort final : public Port {
     Bytes packet(headers_bytes(to) + 1);
     write_headers({{}, {}, from, to}, packet);
     finish_checksum(packet);
-    attachment_->diverter.feed(packet);
-    receive_from_ring();
-    if (datagrams_.size() != 1 || datagrams_[0].from != from)
-      throw std::runtime_error(
-          fmt::format("a packet for {} did not get through the XDP program", to.to_string()));
-    counters_ = {};
+    // Each try bounds the distance between the program's clock and ours.
+    constexpr int kTries = 16;
+    Duration least = Duration::min();
+    Duration most = Duration::max();
+    for (int tries = 0; tries < kTries; ++tries) {
+      const Instant before = now();
+      attachment_->diverter.feed(packet);
+      const std::span<const ByteSpan> came = ring_.receive().packets;
+      Datagram datagram;
+      if (came.size() != 1 || !read_packet(came[0], datagram) || datagram.from != from)
+        throw std::runtime_error(
+            fmt::format("a packet for {} did not get through the XDP program", to.to_string()));
+      least = std::max(least, before - datagram.arrival);
+      most = std::min(most, now() - datagram.arrival);
+    }
+    if (least > Duration{} || most < Duration{})
+      attachment_->diverter.frame_exchange(shard_).clock_offset_ns = least.count();
   }
 
   /// Once it is attached. A shard for which the interface has no queue sends through its socket.
@@ -112,28 +122,10 @@ class XdpPort final : public Port {
     return frame_exchange_.left_at(datagrams);
   }
 
-  /// In order of arrival, or a late copy of an input could be judged before the one that came in time. So a
-  /// source waits while the other has an older backlog, and a flood on one neither starves it nor stops time.
   Batch receive() override {
     if (!frame_exchange_.idle()) frame_exchange_.settle(now());
     if (frame_exchange_.has_taken_back()) flush_the_rest();
-    // One that is not read now has had time to gather more.
-    slow_.more = fast_.more = true;
-    if (slow_.datagrams.empty()) {
-      slow_ = kernel_->receive();
-      for (const Datagram& datagram : slow_.datagrams)
-        bypassing_ += datagram.bytes[0] == watched_kind_ ? 1 : 0;
-    }
-    if (fast_.datagrams.empty()) fast_ = receive_from_ring();
-    const std::span<const Datagram> slow = take_in_turn(slow_, fast_);
-    std::span<const Datagram> both = take_in_turn(fast_, slow_);
-    if (!slow.empty()) {
-      merged_.clear();
-      std::ranges::merge(slow, both, std::back_inserter(merged_), {}, &Datagram::arrival, &Datagram::arrival);
-      both = merged_;
-    }
-    const bool held = !fast_.datagrams.empty() || !slow_.datagrams.empty();
-    return {both, std::min(fast_.heard_until, slow_.heard_until), held || fast_.more || slow_.more};
+    return in_turn_.receive([this] { return receive_from_ring(); }, [this] { return receive_from_socket(); });
   }
 
   [[nodiscard]] Address address() const override { return kernel_->address(); }
@@ -183,6 +175,12 @@ class XdpPort final : public Port {
     attachment_->routes.update(routing_, routing_version_);
   }
 
+  Batch receive_from_socket() {
+    const Batch batch = kernel_->receive();
+    for (const Datagram& datagram : batch.datagrams) bypassing_ += datagram.bytes[0] == watched_kind_ ? 1 : 0;
+    return batch;
+  }
+
   Batch receive_from_ring() {
     datagrams_.clear();
     const Instant asked = now();
@@ -222,11 +220,8 @@ class XdpPort final : public Port {
   Routing routing_;
   std::uint64_t routing_version_ = 0;
 
-  /// What has been read from the kernel's socket and from the ring, and not yet handed on.
-  Batch slow_;
-  Batch fast_;
+  InTurn in_turn_{ReceiveRing::kBatch + kSocketBatchMax};
   std::vector<Datagram> datagrams_;  ///< The ring's.
-  std::vector<Datagram> merged_;
   Instant ring_heard_until_;
   std::uint64_t bypassing_ = 0;  ///< Watched datagrams from the socket, since the last from the ring.
   PortCounters counters_;
