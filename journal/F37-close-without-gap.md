@@ -53,3 +53,32 @@ that view's head, which the client never sends. That leaves two ways, and neithe
 A third way would keep the authority for the two minutes after which a released client gives up. Every match that a player had dropped out of would then hold its seats, and any drain, for that long. The documented pod is killed after 120 s.
 
 The case of a player who hears the authority throughout is [F218](F218-released-player-left-behind.md).
+
+## The end mark
+
+The second way was built after all. The argument against it was that a relay cannot tell a client's release. It can: 0.5.0 takes `Events` outside frames, its protocol page tells every client to, and 0.4.0 cannot decode them.
+So a relay sends an empty batch that covers the number after the last event. A client whose `Inputs` acknowledge that number also reads the `Reckoning`. To a game it looks like an event for somebody else, that is, like nothing.
+
+**The rule.** `Closed` says saved only in answer to a `Join`, to an acknowledgement of that mark, or, at the authority, to one of the final frame with every verdict and event. A `Where` gets the `Reckoning` alone.
+With the client unchanged, and so taking 0.5.0's path, 2,400 seeds held, but two stories found the close late: a silent uplink sends only every 200 ms.
+Today's client acknowledges the mark at once, and the authority answers at once.
+
+A client passes the mark only once it has every event or a gap. So a relay with only the result calls the rest forgotten when the client has chosen it as its primary path, and the authority has not answered it for 500 ms.
+
+| Option | Why not |
+|---|---|
+| [Final views in the result](limits-attacked.md) | Up to 512 KiB a result and a second source of frames. Matches that end with no right state, and every stored result, have no view, so it would still need this rule. |
+| Always call the rest forgotten | A relay with no seat would make a gap of events that the authority was about to bring. |
+| A new message, or a flag in the `Hello` | 0.5.0's clients send neither, so they would still need the mark, and nothing would exercise it. |
+| Take a `Where` of epoch 0 for a client that never joined | One can join though every `Route` was lost. |
+
+**Costs.** A client hears of the save only once it has been heard after the end, which can take a round trip more. A client of 0.4 that the authority did not see to the end closes as `UNREACHABLE` after two minutes,
+and its game must ask the backend for the result. That includes one that had everything, if the authority died before saying so. A client of somebody's own making must go on sending `Inputs`, or `Join`, to get `Closed`.
+
+**Tests.** `ReleasedClients.AreToldOfTheSaveOnlyWithAllOfTheEnd` and `AreNotToldOfTheSaveIfTheyLackOnlyTheFinalState` replace the one that was expected to fail.
+The real libraries played one match on three relays, with lines that went dark just before its end:
+
+| Dark for | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 0 or 2 s | `SAVED`, with all 30 events | The same |
+| 8 or 40 s | `UNREACHABLE` | `SAVED` 3 s after the line returned, with 27 events and a `GAP` |

@@ -9,7 +9,7 @@ This is a second reading, which looked for a design that does. All of it is argu
 | K13 | Holds, for a better reason than it gave | Stated in [the promises](../docs/promises.md#what-the-promises-assume) |
 | K14 | Holds | The same |
 | Two of three relays | Holds. Its commonest case could be removed | Stated in [failover](../docs/failover.md#with-only-two-relays) |
-| F37 | Fails: it shows a cost, and no impossibility | Not mended. Stated in [the client's page](../docs/client.md#events) |
+| F37 | Fails: it shows a cost, and no impossibility | [Mended](F37-close-without-gap.md#the-end-mark) by a smaller design |
 | F118 | Fails likewise | The same |
 
 ## K13: inputs dropped unread

@@ -60,6 +60,10 @@ void Client::update(Instant now) {
   paths_.set_searching(now >=
                        std::min(alive_at_, uplink_.alarmed_at()) + kSearchAfter + paths_.added_patience(now));
   paths_.update(now);
+  // The result waits for this, and after a silence the uplink sends seldom.
+  if (Path* const path = end_mark_link_ ? paths_.find(*end_mark_link_) : nullptr)
+    path->link.send(encode(up::Message{play_.acknowledgement(now)}), now);
+  end_mark_link_.reset();
   if (is_exchanging()) {
     uplink_.update(now);
     commands_.update(paths_, now);
@@ -84,7 +88,7 @@ void Client::forgive_pause(Instant now) {
 
 Instant Client::next_call() const {
   if (phase_ == Phase::kClosed) return kNever;
-  Instant next = paths_.next_update();
+  Instant next = end_mark_link_ ? kLongAgo : paths_.next_update();
   if (phase_ == Phase::kPlaying) next = std::min(next, play_.next_tick_at());
   next = std::min(next,
                   is_exchanging() ? std::min(uplink_.next_update(), commands_.next_update()) : request_at_);
@@ -250,10 +254,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Scene& scene) {
                           if (is_exchanging()) play_.take_final_view(scene);
                         },
-                        [&](down::Events& events) {
-                          if (is_exchanging() && play_.take_events(std::move(events), arrived))
-                            alive_at_ = std::max(alive_at_, arrived);
-                        },
+                        [&](down::Events& events) { take_events(events, *path, arrived); },
                         [](const auto& /*for spectators*/) {}},
              *message);
   return true;
@@ -271,6 +272,18 @@ void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
   reports_.take_frame(frame, arrived);
   uplink_.take_sign_of_authority(arrived);
   if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));
+}
+
+void Client::take_events(down::Events& events, const Path& path, Instant arrived) {
+  if (!is_exchanging()) return;
+  // By its look alone, since it may overtake the Reckoning.
+  const bool is_end_mark = events.batch.events.empty() && events.batch.end - events.batch.begin <= 1;
+  if (!play_.take_events(std::move(events), arrived)) return;
+  if (is_end_mark) {
+    end_mark_link_ = path.link.tag();
+  } else {
+    alive_at_ = std::max(alive_at_, arrived);
+  }
 }
 
 void Client::take_hold(const down::Hold& hold, Path& path, Instant arrived) {

@@ -53,6 +53,7 @@ class Client {
   }
   bool dispatch(ByteSpan datagram, Instant arrived);
   void take_frame(const down::Frame& frame, Path& path, Instant arrived);
+  void take_events(down::Events& events, const Path& path, Instant arrived);
   void take_hold(const down::Hold& hold, Path& path, Instant arrived);
   void take_standing(const down::Standing& standing, const Path& path, Instant arrived);
   void take_closed(down::Closed& closed, Instant arrived);
@@ -89,6 +90,7 @@ class Client {
   std::optional<down::Closed> ending_;
   Instant ending_at_ = kNever;
   std::optional<down::Reckoning> reckoning_;
+  std::optional<std::uint8_t> end_mark_link_;  ///< The tag of the link that owes its acknowledgement.
   unsigned times_told_saved_ = 0;
 
   Ticket ticket_;

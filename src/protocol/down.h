@@ -223,8 +223,11 @@ struct Reckoning {
 
 /// The match is no more. While it lingers after saving, the authority repeats kSaved, and
 /// keeps answering Inputs: a client should stay until it has the final frame and all its verdicts.
+/// One that has joined hears kSaved only once it has acknowledged the whole match, or an EndMark.
 struct Closed {
   enum class Why : std::uint8_t { kSaved, kPresumedLost, kNoSuchMatch, kLast = kNoSuchMatch };
+  /// It is repeated no more often, since the outcome may be as large as many frames.
+  static constexpr Duration kPeriod = 120ms;
 
   Why why = Why::kSaved;
   EndReason reason = EndReason::kFinished;  ///< This and the rest, if it was saved.
@@ -314,6 +317,22 @@ struct Events {
   EventBatch batch;
 
   void fields(auto& io) { io(oldest, batch); }
+};
+
+/// The number after a saved match's last event, which no event has. It comes only in Events, so a client that
+/// acknowledges it also knows the Reckoning, and can tell its game what it missed.
+class EndMark {
+ public:
+  explicit EndMark(std::optional<EventNumber> event_count)
+      : begin_(event_count.value_or(EventBatch::kUnknownEnd)), end_(event_count ? begin_ + 1 : begin_) {}
+
+  /// If `rest_is_gone`, the events that the client still lacks become a gap.
+  [[nodiscard]] Events message(bool rest_is_gone) const { return {rest_is_gone, {begin_, end_}}; }
+  [[nodiscard]] bool is_acknowledged_by(EventNumber next_event) const { return next_event >= end_; }
+
+ private:
+  EventNumber begin_;
+  EventNumber end_;
 };
 
 /// Enough zeros to pad any datagram.

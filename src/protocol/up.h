@@ -11,7 +11,7 @@
 
 namespace tw::up {
 
-/// Answered by down::Route, or by down::Closed. The first message on a link should be this or Join.
+/// Answered by down::Route, Reckoning or Closed. The first message on a link should be this or Join.
 /// Sent now and then, it keeps an idle link open.
 struct Where {
   /// The newest that the client knows. A relay with no seat forwards there, unless it knows better.

@@ -40,6 +40,7 @@ struct Link {
   RelayId claimed_authority = kNoRelay;
   Instant offered_at = kLongAgo;  ///< When an entry relay last told its client of ways in.
   Instant spared_at = kLongAgo;   ///< When its client was last known to need it no more.
+  Instant told_saved_at = kLongAgo;
 
   struct Move {
     Address to;

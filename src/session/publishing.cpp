@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kHeardForHold = 300ms;
 /// Most clients that were told of the end are heard for less than this afterwards.
 constexpr Duration kEndTakesEffect = 80ms;
-/// It holds the outcome, which may be as large as many frames.
-constexpr Duration kEndPeriod = 120ms;
 /// An authority stays for 30 s after the save. Its last seconds go to saying which events will not come.
 constexpr Duration kEventsOwedAfterEnd = 25s;
 /// An authority that has made no frame for this long cannot make any.
@@ -246,37 +244,60 @@ void Sessions::tell_final_state(PlayerIndex player) {
 /// A client that has it all falls silent, so only the others are told again, and no more often than their
 /// paths have room for a frame.
 void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
-  const Ledger& ledger = referee_.ledger();
   const bool frameless = now - published_at_ > kFramesGoneAfter;
   saved_at_ = std::min(saved_at_, now);
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     Session& session = sessions_[player];
     if (now >= saved_at_ + kEventsOwedAfterEnd) session.events.give_up();
     if (!session.streaming || now - session.heard >= kPlayerTimeout) continue;
-    if (now < session.told_end_at + kEndPeriod || session.heard < session.told_end_at + kEndTakesEffect)
+    if (now < session.told_end_at + down::Closed::kPeriod ||
+        session.heard < session.told_end_at + kEndTakesEffect)
       continue;
     if (!frameless && streams_.sent_at(player) <= session.told_end_at) continue;
     if (frameless && !has_final_frame(player) && !referee_.aborted()) {
       if (!has_time()) return;
       tell_final_state(player);
     }
-    session.told_end_at = now;
     if (frameless && referee_.knows_the_events())
       session.events.send_apart(events_for(player), event_sender(session.path), now);
-    tell(session.path, down::Reckoning::of(ledger.settlement(), player));
-    tell(session.path,
-         down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
+    tell_result(player, now);
   }
+}
+
+void Sessions::tell_result(PlayerIndex player, Instant now) {
+  const Ledger& ledger = referee_.ledger();
+  Session& session = sessions_[player];
+  session.told_end_at = now;
+  tell(session.path, down::Reckoning::of(ledger.settlement(), player));
+  if (!session.may_close)
+    return tell(session.path, down::EndMark(ledger.settlement().event_count).message(!lacks_events(player)));
+  tell(session.path,
+       down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
+}
+
+void Sessions::take_last_acks(PlayerIndex player, EventNumber next_event, Instant arrival) {
+  Session& session = sessions_[player];
+  if (session.may_close) return;
+  session.may_close =
+      down::EndMark(referee_.ledger().settlement().event_count).is_acknowledged_by(next_event) ||
+      (has_final_frame(player) && !lacks_the_end(player));
+  if (session.may_close && saved_at_ != kNever) tell_result(player, arrival);
+}
+
+bool Sessions::lacks_events(PlayerIndex player) const {
+  return referee_.knows_the_events() && sessions_[player].events.next() < referee_.ledger().next_event();
+}
+
+bool Sessions::lacks_the_end(PlayerIndex player) const {
+  const Session& session = sessions_[player];
+  const bool lacks_verdicts = !session.has_its_account && session.first_open < entrant(player).next_seq;
+  return lacks_events(player) || (!referee_.aborted() && (!has_final_frame(player) || lacks_verdicts));
 }
 
 bool Sessions::owes_the_end(Instant now) const {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
-    const Session& session = sessions_[player];
-    const Ledger::Player& who = entrant(player);
-    if (who.presence != Ledger::Presence::kPresent || now - session.heard >= kPlayerTimeout) continue;
-    if (referee_.knows_the_events() && session.events.next() < referee_.ledger().next_event()) return true;
-    if (referee_.aborted()) continue;
-    if (!has_final_frame(player) || (!session.has_its_account && session.first_open < who.next_seq))
+    if (entrant(player).presence == Ledger::Presence::kPresent &&
+        now - sessions_[player].heard < kPlayerTimeout && lacks_the_end(player))
       return true;
   }
   return false;

@@ -259,6 +259,8 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     session.acked_at = origin.arrival;
     session.detour.reset();
   }
+  if (referee_.gate().committed().concluded)
+    take_last_acks(origin.player, message.next_event, origin.arrival);
   if (session.path.direct() && !origin.path.direct()) consider_detour(session, origin, message);
   if (player.presence == Presence::kTimedOut && referee_.has_room())
     referee_.join(origin.player, origin.connection);

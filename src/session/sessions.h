@@ -93,7 +93,8 @@ class Sessions {
     bool streaming = false;  ///< Its client has said what it holds, so frames can be made for it.
     bool awaits_standing = false;
     bool has_its_account = false;  ///< It took its last verdicts from the result.
-    bool has_kept = true;          ///< Some of its inputs may be in `kept_`.
+    bool may_close = false;  ///< To hear that the match is saved would hide nothing from its game.
+    bool has_kept = true;  ///< Some of its inputs may be in `kept_`.
     Path path;
     std::optional<Path> direct;  ///< The last of its links here that was heard.
     std::optional<Path> detour;  ///< For the next frame alone.
@@ -146,7 +147,12 @@ class Sessions {
   /// False if it is too soon to say.
   bool send_standing(PlayerIndex player, const Path& path, Instant now);
   [[nodiscard]] bool has_final_frame(PlayerIndex player) const;
+  /// It is not known to have its last frame, verdict or event, and there are such.
+  [[nodiscard]] bool lacks_the_end(PlayerIndex player) const;
+  [[nodiscard]] bool lacks_events(PlayerIndex player) const;
+  void take_last_acks(PlayerIndex player, EventNumber next_event, Instant arrival);
   void tell_final_state(PlayerIndex player);
+  void tell_result(PlayerIndex player, Instant now);
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);
 

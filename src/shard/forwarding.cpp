@@ -62,6 +62,10 @@ bool Forwarding::is_silent(Instant now) const {
   return now >= served_at_ + frame_gap_ + kFrameSlack;
 }
 
+bool Forwarding::is_deserted(Instant now) const {
+  return served_at_ < now - kAnswerWait && (route_.seats.empty() || out_of_reach_since_ < now - kAnswerWait);
+}
+
 bool Forwarding::should_ask_seats(bool urgently, Instant now) {
   const Instant stale_at = confirmed_at_ + (urgently ? kAskPeriod : kRouteFresh);
   if (route_.seats.empty() || now < stale_at || now < asked_at_ + kAskPeriod) return false;

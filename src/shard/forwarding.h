@@ -27,6 +27,8 @@ class Forwarding {
 
   /// Frames should be passing if a player is sending inputs, and are not.
   [[nodiscard]] bool is_silent(Instant now) const;
+  /// No authority is known, or it neither answers nor sends anything this way.
+  [[nodiscard]] bool is_deserted(Instant now) const;
 
   /// Each of these says whether to do something now, and takes it as done.
   [[nodiscard]] bool should_ask_seats(bool urgently, Instant now);

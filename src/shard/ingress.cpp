@@ -384,6 +384,8 @@ void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, In
   LocalMatch& local = *link.local;
   const bool informed = local.seat && !local.seat->adrift(now);
   Forwarding& forwarding = local.forwarding;
+  if (local.saved && !informed)
+    local.saved->answer(context_.egress.links, link, message, local.seat || forwarding.is_deserted(now), now);
   // An entry relay goes by the seats alone: its client has no other way to learn that a candidate never won.
   const bool claimed = !context_.view->me().entry &&
                        (link.claimed_epoch > forwarding.epoch() || forwarding.authority() == kNoRelay);
@@ -442,24 +444,21 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
     for (Link* const link : local->links) tell(*link, route);
     return;
   }
-  if (sighting.lingering && !local->seat) relay_sighting({sighting.match, *sighting.lingering});
   const auto& closed = std::get<down::Closed>(sighting.answer);
-  // The homes only presume, and while a seat waits for its majority the match may yet go on.
-  if (local->seat && closed.why != down::Closed::Why::kSaved) return;
-  const down::Closed told{closed.why, closed.reason, closed.final_tick,
-                          closed.tickets_in_doubt ? "" : closed.outcome};
+  if (closed.why == down::Closed::Why::kSaved) {
+    local->saved = std::make_unique<SavedEnd>(closed);
+    if (!sighting.lingering) local->forwarding = {};
+    if (sighting.lingering && !local->seat) relay_sighting({sighting.match, *sighting.lingering});
+  } else if (local->seat) {
+    return;  // The homes only presume, and while a seat waits for its majority the match may yet go on.
+  }
   for (Link* const link : local->links) {
     WaysIn::spare(*link, moment_.now);
-    const auto send = [&](const down::Message& message) {
-      context_.egress.links.send(*link, encode_into(encoded_, message));
-    };
-    if (closed.revokes(link->hello.player, link->ticket)) {
-      send(down::Standing{.left = true});
-      continue;
+    if (local->saved) {
+      local->saved->tell_reckoning(context_.egress.links, *link);
+    } else {
+      context_.egress.links.send(*link, encode_into(encoded_, down::Message{closed}));
     }
-    if (closed.why == down::Closed::Why::kSaved)
-      send(down::Reckoning::of(closed.settlement, link->hello.player));
-    send(told);
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "shard/forwarding.h"
 #include "shard/inbox.h"
+#include "shard/saved_end.h"
 #include "shard/seat.h"
 #include "shard/seat_meter.h"
 #include "spec/seat_memory.h"
@@ -57,6 +58,7 @@ struct alignas(kCacheLineBytes) LocalMatch {
   } renewed;
   /// At an entry relay: the newest Route, as its clients were first told it.
   down::Route told;
+  std::unique_ptr<SavedEnd> saved;  ///< Once the homes have told of it.
 
   [[nodiscard]] Authority* authority() const { return seat ? seat->authority() : nullptr; }
 

@@ -53,6 +53,7 @@ class ReleasedClient {
   std::optional<down::Closed> closed;
   Address way_in;  ///< Where it believes its relay to be.
   bool deaf = false;
+  bool loses_frames = false;
   std::uint32_t loses_one_in = 0;                  ///< Of the datagrams that come down, if not 0.
   std::size_t pieces_buffered = Piece::kCountMax;  ///< The rest of a message are lost.
 
@@ -82,7 +83,7 @@ class ReleasedClient {
         take(decode<down::Message>(*whole).value());
     }
     const auto* const frame = std::get_if<down::Frame>(&message);
-    if (frame == nullptr ||
+    if (frame == nullptr || loses_frames ||
         std::tie(frame->body.epoch, frame->body.number) <= std::tie(acks.epoch, acks.frame))
       return;
     acks.epoch = frame->body.epoch;
@@ -143,28 +144,35 @@ TEST(ReleasedClients, GetFramesOverALineThatCannotBufferOneBatchOfEvents) {
   EXPECT_GT(client.confirmed.value, 5U * 60);
 }
 
-/// How many events it lacks, and was told of no gap for, when it hears that the match is saved.
-std::uint32_t events_hidden_by_deafness_across_the_end(Duration deaf_for) {
-  const QuirkyGame game({.events_per_tick = 1});
+/// Whether it is told that the match is saved, which must be only once it has all of the end.
+bool closes_after(bool ReleasedClient::*fault, Duration lasting, std::uint32_t events_per_tick = 1) {
+  const QuirkyGame game({.events_per_tick = events_per_tick});
   Story story;
   Fixture& match = story.play(with_a_free_place());
   ReleasedClient client(story, match, 1, kCleanLine);
   client.play(1s);
-  client.deaf = true;
+  client.*fault = true;
   client.play(300ms);
   match.end();
-  client.play(deaf_for);
-  client.deaf = false;
+  client.play(lasting);
+  EXPECT_FALSE(client.closed);
+  client.*fault = false;
   client.play(3s);
-  EXPECT_EQ(client.closed.value().why, down::Closed::Why::kSaved);
-  const EventNumber events = match.result().value().settlement.event_count.value();
-  return client.gaps > 0 ? 0 : events.value - client.acks.next_event.value;
+  if (!client.closed) return false;
+  EXPECT_EQ(client.closed->why, down::Closed::Why::kSaved);
+  EXPECT_EQ(client.confirmed, match.result().value().final_tick);
+  EXPECT_EQ(client.acks.next_event, match.result().value().settlement.event_count);
+  return true;
 }
 
-TEST(ReleasedClients, GetTheLastEventsOrAGapThoughTheyAreDeafAcrossTheEnd) {
-  EXPECT_EQ(events_hidden_by_deafness_across_the_end(4s), 0U);
-  const std::uint32_t hidden = events_hidden_by_deafness_across_the_end(40s);
-  KNOWN_BUG("F37") EXPECT_EQ(hidden, 0U);
+TEST(ReleasedClients, AreToldOfTheSaveOnlyWithAllOfTheEnd) {
+  EXPECT_TRUE(closes_after(&ReleasedClient::deaf, 4s));
+  EXPECT_TRUE(closes_after(&ReleasedClient::loses_frames, 4s));
+  EXPECT_FALSE(closes_after(&ReleasedClient::deaf, 40s));
+}
+
+TEST(ReleasedClients, AreNotToldOfTheSaveIfTheyLackOnlyTheFinalState) {
+  EXPECT_FALSE(closes_after(&ReleasedClient::loses_frames, 40s, 0));
 }
 
 /// It is 10 s behind when the match ends, and the authority's time does not suffice for the rest.

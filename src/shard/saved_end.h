@@ -1,0 +1,26 @@
+// What a relay that does not lead a match tells its players from the saved result.
+#pragma once
+
+#include "session/links.h"
+
+namespace tw {
+
+class SavedEnd {
+ public:
+  explicit SavedEnd(down::Closed result) : result_(std::move(result)) {}
+
+  /// The answer to a Where, which does not show what the client lacks.
+  void tell_reckoning(Links& links, Link& link) const;
+  /// Says that the match is saved, if the message shows that this would hide nothing from its sender's game.
+  /// `deserted` means that no authority is left to send the last events.
+  void answer(Links& links, Link& link, const up::Message& message, bool deserted, Instant now) const;
+
+ private:
+  [[nodiscard]] bool revokes(const Link& link) const {
+    return result_.revokes(link.hello.player, link.ticket);
+  }
+
+  down::Closed result_;
+};
+
+}  // namespace tw
