@@ -58,7 +58,7 @@ void Tape::conclude(const Log& log) {
   if (!std::exchange(ended_, true)) cut(true);
 }
 
-void Tape::finish(const Log& log) {
+void Tape::flush(const Log& log) {
   if (ended_) return;
   take(log);
   cut();

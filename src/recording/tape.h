@@ -22,8 +22,8 @@ class Tape {
   void follow(const Log& log, bool leading);
   /// The end is committed, and the record that closes the log may never come.
   void conclude(const Log& log);
-  /// The seat is going.
-  void finish(const Log& log);
+  /// The match may now be saved without this tape: its seat is going, or another will skip these records.
+  void flush(const Log& log);
 
  private:
   void take(const Log& log);

@@ -55,9 +55,10 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       last_due_(std::max(referee_.clock().tick_at(moment.heard_until), referee_.ledger().head())),
       last_frame_(last_due_),
       state_(state),
+      tape_(inheritance.tape),
       orders_(context, charter, referee_, sessions_),
-      duties_(context, charter,
-              {group, referee_, leader_, sessions_, will_, publisher_, state, inheritance.tape}, moment.now) {
+      duties_(context, charter, {group, referee_, leader_, sessions_, will_, publisher_, state, tape_},
+              moment.now) {
   do {
     write_record(moment);
   } while (referee_.has_backlog());
@@ -196,6 +197,8 @@ void Authority::pack(Instant now) {
   std::optional<Snapshot> snapshot = state_.snapshot(leader_.saw_divergence());
   if (!snapshot) return;
   ++context_.counters.snapshots_sent;
+  const auto skips = [](const Leader::Standby& one) { return one.needs_snapshot && one.is_member(); };
+  if (tape_ != nullptr && std::ranges::any_of(leader_.standbys(), skips)) tape_->flush(group_.log());
   leader_.send_snapshot(*std::move(snapshot), now);
 }
 

@@ -126,6 +126,7 @@ class Authority {
   bool measured_for_the_end_ = false;
 
   CommittedState& state_;
+  recording::Tape* tape_;
   BackendOrders orders_;
   Duties duties_;
 };

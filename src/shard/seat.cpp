@@ -90,7 +90,7 @@ void Seat::leave(Instant now) {
     kept_.keep(office->uncommitted());
     static_cast<void>(office->leave_office({}, now));
   }
-  if (tape_) tape_->finish(group_.log());
+  if (tape_) tape_->flush(group_.log());
 }
 
 /// A record is written when its head is due, so the earliest of their arrivals gives the clock.

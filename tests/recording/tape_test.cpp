@@ -38,7 +38,7 @@ TEST_F(Taping, CutsAtBlocksAndEndsWhenTheLogCloses) {
   play(600);
   append(log, Record::Kind::kClosed, encode(log.committed()));
   play(40);
-  tape.finish(log);
+  tape.flush(log);
   EXPECT_THAT(spans(), ElementsAre(Span{0, 1}, Span{1, 256}, Span{256, 512}, Span{512, 603}));
   EXPECT_TRUE(cuts.back().label.last);
 }
@@ -59,7 +59,7 @@ TEST_F(Taping, NeverTakesARecordThatMayYetBeUndone) {
   play(20);
   const Record doubtful{Epoch{1}, Record::Kind::kPlay};
   ASSERT_TRUE(log.append(doubtful, encode(doubtful)));
-  tape.finish(log);
+  tape.flush(log);
   EXPECT_EQ(spans().back(), (Span{1, 21}));
   EXPECT_FALSE(cuts.back().label.last);
 }
@@ -84,7 +84,7 @@ TEST_F(Taping, BoundsAPieceWhateverTheRecordsHold) {
   play(100, 1000);
   play(3, 50'000);
   play(100, 1000);
-  tape.finish(log);
+  tape.flush(log);
   EXPECT_EQ(reach(spans(), 0), 204U);
   for (const Cut& cut : cuts) {
     const bool single = cut.label.span.end - cut.label.span.first == 1;

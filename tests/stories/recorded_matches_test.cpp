@@ -108,6 +108,25 @@ TEST(RecordedMatches, AreWholeThoughEachSeatCrashesAsSoonAsTheLastHasBeenReplace
   } while (std::ranges::next_permutation(ranks).found);
 }
 
+TEST(RecordedMatches, AreWholeThoughASeatThatSkippedRecordsSavesThemAndAllCrash) {
+  Recording story(3);
+  story.begin();
+  const Node founder = story.seat(story.match, 0);
+  const Node laggard = story.seat(story.match, 1);
+  const Node third = story.seat(story.match, 2);
+  story.run_for(24s);  // Until then, records are kept for a new seat. A piece also begins here.
+  fault::isolate(story, laggard, 7s);
+  story.run_for(8s);
+  // Its player can now reach the match only by way of the laggard, so it moves there.
+  for (const Node seat : {founder, third}) fault::cut(story, story.guests[0].node(), seat, kForGood);
+  ASSERT_TRUE(story.run_until([&] { return story.seat(story.match, 0) == laggard; }, 3s));
+  story.machines[laggard]->ask(request::End{story.match}, [](const Reply& /*reply*/) {});
+  ASSERT_TRUE(story.run_until([&] { return story.sites_that_stored(story.match) >= 2; }, 2s));
+  for (const Node seat : {founder, laggard, third}) fault::crash(story, seat, 1s);
+  story.run_for(60s);
+  EXPECT_EQ(story.why_missing(0), std::nullopt);
+}
+
 TEST(RecordedMatches, GetTheirSecondCopyBackWhileAnotherHomeIsDown) {
   Recording story;
   story.play_to_the_end();
