@@ -215,14 +215,17 @@ void doubt_unheard_events(Facts& facts, std::vector<std::pair<Tick, Tick>> known
 }
 
 /// A frame carries the verdicts of all that its confirmed state holds, so an open input is not in that.
-/// But a moved input can land past the head, and then holds back the verdicts of those after it.
+/// But a moved input can land past the head, and then holds back the verdicts of those after it. And
+/// a frame that shows only a confirmed state, so that it can be repeated, has none for its last window.
 void doubt_open_inputs(Facts& facts) {
   for (const std::vector<InputFact>& inputs : facts.inputs) {
     bool held_back = false;
     for (const InputFact& input : inputs) {
       if (input.verdict) continue;
-      const Tick unconfirmed = std::max(input.input.stamp, facts.stays[input.diary].confirmed + 1);
-      facts.doubts.emplace_back(held_back ? input.input.stamp : unconfirmed,
+      const Stay& stay = facts.stays[input.diary];
+      const Tick unconfirmed = std::max(input.input.stamp, stay.confirmed + 1);
+      const Tick unjudged = stay.confirmed + 1 - (stay.newest.head == stay.confirmed ? facts.window() : 0);
+      facts.doubts.emplace_back(held_back ? input.input.stamp : std::max(input.input.stamp, unjudged),
                                 unconfirmed + kDoubtSeconds * facts.tick_rate());
       held_back |= input.input.if_late == IfLate::kMove;
     }

@@ -286,6 +286,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   }
 
   void turn() override {
+    const Instant began = timeline_.now();
     const auto slept = std::chrono::duration_cast<Duration>(
         std::min(machine_.now() - finished_, meant_to_sleep_) * (1 - machine_.crowding));
     take_step_count();
@@ -302,7 +303,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     });
     const Instant next = shard_.run(heard_until, slept);
     finished_ = clock_after_work();
-    if (!process_.ended) machine_.around_.observer.turned(machine_, shard_, finished_);
+    if (!process_.ended) machine_.around_.observer.turned(machine_, shard_, began, finished_);
     meant_to_sleep_ = std::clamp(next - finished_, 0ns, kSleepMax);
     const Duration wait = machine_.starvation.wait_for_core;
     const Duration busy = worked_ + (wait > 0ns ? machine_.dice_.exponential(wait) : 0ns);

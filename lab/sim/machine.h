@@ -26,8 +26,8 @@ class MachineObserver {
   /// A shard's socket took the datagram, which the shard will read unless the machine crashes.
   virtual void queued(const Machine& machine, const Datagram& datagram) = 0;
   virtual void reported(const Machine& machine, const Report& report) = 0;
-  /// One of its shards has finished a turn.
-  virtual void turned(const Machine& machine, const Shard& shard, Instant finished) = 0;
+  /// One of its shards has finished a turn. `began` is the true time, and `finished` the machine's.
+  virtual void turned(const Machine& machine, const Shard& shard, Instant began, Instant finished) = 0;
   /// The machine's control plane told a shard that a result is saved.
   virtual void called_saved(const MatchId& match) = 0;
   virtual void made_durable(const Machine& machine, const store::Copy& copy) = 0;

@@ -25,8 +25,10 @@ void Orders::give_next() {
 /// Now and then it gives up on a request at once, so that two copies are under way together.
 void Orders::repeat(Given& given) {
   if (given.tick) return;
-  Machine& asked = *world_.machines[world_.dice.below(world_.machines.size())];
-  asked.ask(request::Order{match_, given.order}, [this, &given](const Reply& reply) {
+  std::size_t via = world_.dice.below(world_.machines.size());
+  // No backend goes on asking a joined relay that has gone for good.
+  while (is_joined(world_.machines[via]->relay().id) && !world_.machines[via]->is_running()) --via;
+  world_.machines[via]->ask(request::Order{match_, given.order}, [this, &given](const Reply& reply) {
     if (const auto* const applied = std::get_if<reply::Applied>(&reply)) hear(given, applied->tick);
     const auto* const refused = std::get_if<reply::Refused>(&reply);
     if (refused != nullptr && !refused->maybe_earlier) hear(given, {});

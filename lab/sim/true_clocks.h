@@ -16,7 +16,7 @@ class TrueClocks {
     Shard::Timekeeping kept;
     const LocalClock* machine = nullptr;  ///< It outlives this.
     Instant at;                           ///< By the machine's clock.
-    Instant true_time;
+    Instant true_time;                    ///< When the turn began. Clocks drift apart during a long one.
   };
 
   void note(const Reading& reading);

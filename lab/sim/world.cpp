@@ -227,15 +227,13 @@ void World::reported(const Machine& machine, const Report& report) {
   if (on_report) on_report(machine.node(), report);
 }
 
-void World::turned(const Machine& machine, const Shard& shard, Instant finished) {
+void World::turned(const Machine& machine, const Shard& shard, Instant began, Instant finished) {
   for (auto& [match, clocks] : early_clocks_) {
-    if (const auto kept = shard.timekeeping(match))
-      clocks.note({*kept, &machine.clock, finished, timeline.now()});
+    if (const auto kept = shard.timekeeping(match)) clocks.note({*kept, &machine.clock, finished, began});
   }
   for (const auto& fixture : fixtures) {
     if (const auto kept = fixture->is_created() ? shard.timekeeping(fixture->id()) : std::nullopt)
-      fixture->auditor().keeps_time({*kept, &machine.clock, finished, timeline.now()},
-                                    lease_trusted_from_.empty());
+      fixture->auditor().keeps_time({*kept, &machine.clock, finished, began}, lease_trusted_from_.empty());
   }
 }
 

@@ -113,7 +113,7 @@ class World : MachineObserver, Wiretap::Listener {
 
   void queued(const Machine& machine, const Datagram& datagram) override;
   void reported(const Machine& machine, const Report& report) override;
-  void turned(const Machine& machine, const Shard& shard, Instant finished) override;
+  void turned(const Machine& machine, const Shard& shard, Instant began, Instant finished) override;
   void called_saved(const MatchId& match) override;
   void made_durable(const Machine& machine, const store::Copy& copy) override;
   void drained(const Machine& machine) override;
