@@ -50,19 +50,20 @@ function(tidewater_tests name)
     ${properties})
 endfunction()
 
-# tidewater_embed_bpf(TARGET SOURCE) compiles a program for the kernel's BPF machine, and gives the
-# target's sources the path of the object as TW_BPF_OBJECT, to embed with .incbin.
+# tidewater_embed_bpf(TARGET SOURCE) compiles a program for the kernel's BPF machine, and links NAME.bpf.c
+# into the target for TW_EMBED_BPF(NAME_object). A compiler's cache would not notice a change behind .incbin.
 function(tidewater_embed_bpf target source)
   find_program(TIDEWATER_BPF_COMPILER clang REQUIRED)
-  set(object ${CMAKE_CURRENT_BINARY_DIR}/${source}.o)
+  string(REPLACE .bpf.c _object name ${source})
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/${name})
   add_custom_command(OUTPUT ${object} DEPENDS ${source} DEPFILE ${object}.d
     COMMAND ${TIDEWATER_BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -ffreestanding
       -ffile-prefix-map=${PROJECT_SOURCE_DIR}/= -fdebug-compilation-dir=.
       -I${PROJECT_SOURCE_DIR}/src -I${PROJECT_SOURCE_DIR} -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
       -MD -MF ${object}.d -c ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${object})
-  get_target_property(sources ${target} SOURCES)
-  set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${object})
-  target_compile_definitions(${target} PRIVATE TW_BPF_OBJECT="${object}")
+  add_custom_command(OUTPUT ${object}.o DEPENDS ${object}
+    COMMAND ${CMAKE_LINKER} -r -m elf_x86_64 -z noexecstack -b binary ${name} -o ${name}.o)
+  target_sources(${target} PRIVATE ${object}.o)
 endfunction()
 
 # tidewater_embed_web(TARGET NAMESPACE FUNCTION FOLDER...) defines a function that returns the files of those

@@ -10,6 +10,13 @@
 
 **A wrong guess.** That the kernel joined them on receipt, for the port's ordinary socket. Turning that off changed nothing.
 
-**Still open.** The program cannot see where a run is to be cut, and no fix in the relay was tried. A relay on generic XDP loses such runs from any sender that reaches it through virtual interfaces alone, such as a relay on sockets in another container of the same machine.
+**The relay's own fix** came with F257, where a card's GRO joins datagrams below a stacked interface. The program cannot see where a run is to be cut, nor that it is one.
 
-**Test.** `Hosts.ARunOfDatagramsArrivesApartAboveTheDriver`, which failed before. Its second half puts the setting back, and is expected to fail.
+| Option | Verdict |
+|---|---|
+| Above the driver, receive only through the socket | Sure, but it gives up the fast path's receiving half on `ena` and `gve` as they come. Not built |
+| A `tc` program, which sees `gso_size` | Only from Linux 6.6 does it go when the process does. Not built |
+| No `UDP_GRO` on the port's socket | Mends F257 alone |
+| **Above the driver, take only packets whose UDP checksum holds** | A run has the pseudo-header's sum or its first datagram's, so it goes to the socket, which cuts it. One run in 65,536 passes by chance and is lost. Single datagrams from a local sender that leaves checksums unfinished take the socket too |
+
+**Tests.** `Hosts.ARunOfDatagramsArrivesApartAboveTheDriver`, which failed before, and `Hosts.SingleDatagramsOfAnySize...`.

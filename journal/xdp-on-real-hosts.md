@@ -61,3 +61,15 @@ With a wildcard `bind`, replies took the kernel's choice of source, and a player
 The byte numbers the port's local addresses, and the one that has been silent for longest gives up its number. Only a wildcard `bind` pays for the
 extra control messages. Echoing batches of 128 on loopback, in turn, a datagram in and out took 4,020 and 4,043 ns at one address, 4,193 and 4,224 at
 `0.0.0.0`, and 4,242 and 4,297 at `[::]`: 4 to 6% more.
+
+## A second list: F255 to F260
+
+| Id | What happened | Fix | Not chosen |
+|---|---|---|---|
+| F255 | Trunks left from the card's first address | The route's own source; else the card's only address; else the kernel sends it | Copying the kernel's rules for the choice, of which IPv6 has eight |
+| F256 | A queue that can only receive took packets and never sent them | Each queue is first given a packet that no host accepts, and is used once the kernel has read that. One that later stands still for 64 flushes is left alone until it moves | Asking `ethtool` for the count, which not every driver answers, and which shows no queue that hangs later |
+| F258 | Cached path MTUs counted as routes | They are skipped, and `unsteered_datagrams` counts both directions | |
+| F260 | The fill ring was filled after the bind, with too few frames for `ice`, and an exchange could take `virtio_net`'s headroom | Filled before, with 8,192; a packet grows by at most 192 bytes at its head. A queue that copies now has no receive frames, which saves 16 MiB a thread | A limit of 128: a veth cannot grow the tail, so larger frames lost their exchange |
+
+F257 is with [F192](F192-generic-xdp-on-the-labs-network.md), and F259 with [F233](F233-input-in-time-refused-on-xdp.md). F260 comes from reading, and has met no Intel card.
+The change from 128 to 192 seemed to do nothing, because the compiler's cache did not see the `.incbin` of the program. The linker now embeds it.

@@ -128,7 +128,7 @@ void VethNetwork::add_host(unsigned queues) {
                            host.players_interface, host.interface, queues, getpid(), host.space.descriptor(),
                            number) +
                like_a_card(host.players_interface, queues, kPlayersEnd));
-  // A run of datagrams must cross apart, as on a wire, or a generic XDP program takes it for one.
+  // A run of datagrams crosses apart, as on a wire.
   players_.run(fmt::format("ethtool -K {} tx-udp-segmentation off", host.players_interface));
   host.space.run(like_a_card(host.interface, queues, kServersEnd) + fmt::format(R"(
     ip link set lo up

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "net/socket_address.h"
-#include "tests/base/known_bug.h"
+#include "net/xdp/route_watcher.h"
 #include "tests/xdp/fixture.h"
 
 namespace tw::testing {
@@ -54,7 +54,13 @@ class Hosts : public Xdp {
     EXPECT_TRUE(answered);
   }
 
+  /// As they are on a wire. Above the driver, the program takes no other datagrams.
+  void finish_checksums() {
+    network->players().run(fmt::format("ethtool -K {} tx off >/dev/null", host().players_interface));
+  }
+
   void make_bridge() {
+    finish_checksums();
     host().space.run(fmt::format(R"(
       ip link add name joined address $(cat /sys/class/net/{0}/address) type bridge
       ip address flush dev {0}
@@ -103,6 +109,7 @@ TEST_F(Hosts, AJumboMtuKeepsTheProgramInTheDriverAndLongPacketsStillPass) {
 TEST_F(Hosts, ADriverThatRefusesTheProgramHasItRunJustAbove) {
   // Like ena and gve, a veth refuses unless the channels add up: it must receive on as many as its peer sends
   // on.
+  finish_checksums();
   host().space.run(fmt::format("ethtool -L {} rx 1", host().interface));
   const net::XdpPorts opened = open_on(host().interface);
   EXPECT_EQ(opened.mode, "xdp-generic");
@@ -113,21 +120,72 @@ TEST_F(Hosts, ARunOfDatagramsArrivesApartAboveTheDriver) {
   host().space.run(fmt::format("ethtool -L {} rx 1", host().interface));
   const net::XdpPorts opened = open_on(host().interface);
   ASSERT_EQ(opened.mode, "xdp-generic");
-  expect_fast_echo(*opened.ports[0], shard(0));
   constexpr std::size_t kBurst = 8;
-  for (std::size_t sent = 0; sent < kBurst; ++sent) player->send(shard(0), pattern(40));
-  player->flush();
-  for (const Received& received : receive(*opened.ports[0], kBurst)) EXPECT_EQ(received.bytes, pattern(40));
+  for (const char* const offloads : {"tx off", "tx on", "tx-udp-segmentation on"}) {
+    network->players().run(fmt::format("ethtool -K {} {} >/dev/null", host().players_interface, offloads));
+    for (std::size_t sent = 0; sent < kBurst; ++sent) player->send(shard(0), pattern(40));
+    player->flush();
+    for (const Received& received : receive(*opened.ports[0], kBurst)) ASSERT_EQ(received.bytes, pattern(40));
+  }
+}
 
-  network->players().run(fmt::format("ethtool -K {} tx-udp-segmentation on", host().players_interface));
-  for (std::size_t sent = 0; sent < kBurst; ++sent) player->send(shard(0), pattern(40));
-  player->flush();
-  std::size_t first_bytes = 0;
-  for (const Instant give_up = net::now() + kPatience; first_bytes == 0 && net::now() < give_up;)
-    opened.ports[0]->receive_turn(
-        [&](const net::Datagram& datagram) { first_bytes = datagram.bytes.size(); });
-  ASSERT_NE(first_bytes, 0U);
-  KNOWN_BUG("F192") EXPECT_EQ(first_bytes, 40U);
+TEST_F(Hosts, SingleDatagramsOfAnySizeTakeTheFastPathAboveTheDriver) {
+  finish_checksums();
+  host().space.run(fmt::format("ethtool -L {} rx 1", host().interface));
+  const net::XdpPorts opened = open_on(host().interface);
+  const auto player6 = net::open_socket_port(VethNetwork::lab_ipv6());
+  for (const std::size_t size : {1UL, 216UL, 240UL, 241UL, 1200UL, net::kPayloadBytesMax}) {
+    send_now(*player, shard(0), pattern(size));
+    send_now(*player6, host().ipv6.plus_ports(1), pattern(size));
+    for (const Received& received : receive(*opened.ports[0], 2)) EXPECT_EQ(received.bytes, pattern(size));
+  }
+  EXPECT_EQ(opened.ports[0]->counters().received_by_kernel, 0U);
+}
+
+TEST_F(Hosts, WhatAnswersNothingLeavesFromTheAddressThatTheKernelWouldChoose) {
+  network->players().run(fmt::format("ip address add 192.168.7.1/24 dev {}", host().players_interface));
+  host().space.run(fmt::format(R"(
+    ip address add 192.168.7.2/24 dev {}
+    ip route add 10.78.1.0/24 via 10.91.1.1 src 192.168.7.2
+    ip route add 10.78.2.0/24 via 192.168.7.1
+  )",
+                               host().interface));
+  const net::XdpPorts opened = open_on(host().interface);
+  net::Port& port = *opened.ports[0];
+  for (const auto& [address, fast] :
+       {std::pair{"192.168.7.1:9", true}, {"10.78.1.1:9", true}, {"10.78.2.1:9", false}}) {
+    const auto peer = net::open_socket_port(*Address::parse(address));
+    if (fast) send_until(true, port, *peer);
+    send_now(port, peer->address(), pattern(5));
+    EXPECT_EQ(receive(*peer, 1)[0].from.to_string(), "192.168.7.2:7001") << address;
+  }
+}
+
+TEST_F(Hosts, AThreadWhoseQueueCanOnlyReceiveSendsThroughItsSocket) {
+  host().space.run(fmt::format("ethtool -L {} tx 1", host().interface));
+  const net::XdpPorts opened = open_on(host().interface, 2);
+  expect_fast_echo(*opened.ports[0], shard(0));
+  opened.ports[1]->flush();  // It learns of the gateway too.
+  EXPECT_EQ(echo(*opened.ports[1], shard(1)), 1U);
+}
+
+TEST_F(Hosts, WhatTheKernelHasLearntOfSingleHostsIsNoRoute) {
+  network->players().run(
+      fmt::format("ip route add 10.10.0.0/16 dev {} mtu lock 1400", host().players_interface));
+  const auto other = host().space.inside([] { return net::Descriptor(socket(AF_INET, SOCK_DGRAM, 0)); });
+  const net::XdpPorts opened = open_on(host().interface);
+  for (std::size_t number = 0; number < 2 * net::NextHops::kRoutesMax; ++number) {
+    echo(*opened.ports[0], shard(0));
+    const auto to = net::SocketAddress::of(Address::from_v4(
+        {10, 10, static_cast<std::uint8_t>(1 + number / 256), static_cast<std::uint8_t>(number)}, 9));
+    sendto(other.get(), pattern(1450).data(), 1450, 0, &to.any, to.size());
+  }
+  host().space.run(
+      fmt::format("test $(ip route show cache | grep -c mtu) -gt {}", net::NextHops::kRoutesMax));
+  net::NextHops hops = host().space.inside(
+      [&] { return net::read_next_hops(net::Interface::find(host().interface, kEveryAddress).index); });
+  hops.find(player->address());  // The gateway may be stale.
+  EXPECT_NE(hops.find(player->address()).mac, nullptr);
 }
 
 TEST_F(Hosts, AnInterfaceThatIsMadeOfOthersWorks) {

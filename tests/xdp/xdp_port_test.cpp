@@ -303,7 +303,7 @@ TEST_F(Xdp, NextHopsAreTheKernels) {
   net::NextHops hops = host().space.inside(
       [&] { return net::read_next_hops(net::Interface::find(host().interface, kEveryAddress).index); });
   const auto last_byte = [&](std::string_view to) {
-    const net::Mac* const mac = hops.find(*Address::parse(to));
+    const net::Mac* const mac = hops.find(*Address::parse(to)).mac;
     return mac != nullptr ? mac->back() : 0;
   };
   EXPECT_EQ(last_byte("203.0.113.9:1"), 1);

@@ -8,12 +8,11 @@
 #include "base/bytes.h"
 
 /// Defines `ByteView name()`: the object that tidewater_embed_bpf() compiled for this library.
-#define TW_EMBED_BPF(name)                                                                             \
-  extern "C" const std::uint8_t tw_##name##_begin[], tw_##name##_end[];                                \
-  asm(".pushsection .rodata\n.balign 8\ntw_" #name "_begin:\n.incbin \"" TW_BPF_OBJECT "\"\ntw_" #name \
-      "_end:\n.popsection");                                                                           \
-  static ::tw::ByteView name() {                                                                       \
-    return {&tw_##name##_begin[0], &tw_##name##_end[0]};                                               \
+#define TW_EMBED_BPF(name)                                                          \
+  extern "C" const std::uint8_t tw_##name##_begin[] asm("_binary_" #name "_start"); \
+  extern "C" const std::uint8_t tw_##name##_end[] asm("_binary_" #name "_end");     \
+  static ::tw::ByteView name() {                                                    \
+    return {&tw_##name##_begin[0], &tw_##name##_end[0]};                            \
   }
 
 namespace tw::net {

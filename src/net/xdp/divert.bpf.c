@@ -14,6 +14,9 @@
 #include "net/xdp/rings.bpf.h"
 
 #define TW_FRAGMENT_BITS 0x3fff
+/// Of the 256 bytes before a packet, `virtio_net` needs up to 60 to send it, and the kernel keeps only 40.
+#define TW_HEAD_GROWTH_MAX 192
+#define TW_CHUNK_BYTES 256
 
 /// That of the first shard. The others follow it.
 const volatile __u16 first_port;
@@ -75,6 +78,32 @@ static __always_inline __u32 shard_of(const struct xdp_md* packet) {
   return bpf_ntohs(udp->dest) - first_port;
 }
 
+/// Above the driver a packet may be a run of datagrams, which its sender left whole (GSO) or a card joined
+/// (GRO). Only the socket learns where to cut it. But a run never has a finished checksum of its own.
+static __always_inline int is_one_datagram(struct xdp_md* packet, __u64 bytes) {
+  __be16 type = 0;
+  __be16 udp_bytes = 0;
+  bpf_xdp_load_bytes(packet, __builtin_offsetof(struct ethhdr, h_proto), &type, sizeof type);
+  const int ipv4 = type == bpf_htons(ETH_P_IP);
+  const __u64 udp_at = ETH_HLEN + (ipv4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
+  bpf_xdp_load_bytes(packet, udp_at + __builtin_offsetof(struct udphdr, len), &udp_bytes, sizeof udp_bytes);
+
+  // The two addresses lie just before the datagram, and any padding after it is zeros.
+  __u64 at = udp_at - 2 * (ipv4 ? sizeof(__be32) : sizeof(struct in6_addr));
+  __u32 sum = bpf_htons(IPPROTO_UDP) + udp_bytes;
+#pragma unroll
+  for (__u32 done = 0; done < TW_PACKET_BYTES_MAX; done += TW_CHUNK_BYTES) {
+    __u64 size = bytes - at < TW_CHUNK_BYTES ? bytes - at : TW_CHUNK_BYTES;
+    asm volatile("" : "+r"(size));
+    if (size < 1 || size > TW_CHUNK_BYTES) break;
+    __u64 chunk[TW_CHUNK_BYTES / sizeof(__u64)] = {0};
+    bpf_xdp_load_bytes(packet, at, chunk, size);
+    sum = bpf_csum_diff(0, 0, (__be32*)chunk, sizeof chunk, sum);
+    at += size;
+  }
+  return sum % 0xffff == 0;
+}
+
 /// Fills the packet's first buffer, which is nearly always its only one, and returns that buffer's size.
 static __always_inline __u64 fill(struct xdp_md* packet, const __u8* from) {
   __u8* to = (void*)(long)packet->data;
@@ -102,7 +131,9 @@ static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const str
   if (bytes < ETH_HLEN || bytes > sizeof berth->packet) return 0;
   // Some drivers leave their room before a packet, and others after it.
   const int growth = (int)bytes - (int)in_bytes;
-  if (bpf_xdp_adjust_head(packet, -growth) != 0 && bpf_xdp_adjust_tail(packet, growth) != 0) return 0;
+  if ((growth > TW_HEAD_GROWTH_MAX || bpf_xdp_adjust_head(packet, -growth) != 0) &&
+      bpf_xdp_adjust_tail(packet, growth) != 0)
+    return 0;
   // The helper is slow to start, for so few bytes.
   return fill(packet, berth->packet) == bytes ||
          bpf_xdp_store_bytes(packet, 0, (void*)berth->packet, bytes) == 0;
@@ -129,6 +160,7 @@ int tidewater(struct xdp_md* packet) {
   void* ring = bpf_map_lookup_elem(&rings, &shard);
   const __u64 bytes = bpf_xdp_get_buff_len(packet);
   if (!ring || bytes > TW_PACKET_BYTES_MAX) return XDP_PASS;
+  if (frame_exchange->above_driver && !is_one_datagram(packet, bytes)) return XDP_PASS;
 
   const __s64 now_ns =
       record(packet, bytes, ring, frame_exchange->ring_flags, frame_exchange->clock_offset_ns);

@@ -20,7 +20,8 @@ void clear(Options& options) {
 }  // namespace
 
 Diverter::Diverter(std::uint16_t first_port, unsigned shards)
-    : object_(load_bpf(divert_object(), std::as_bytes(std::span(&first_port, 1)),
+    : shards_(shards),
+      object_(load_bpf(divert_object(), std::as_bytes(std::span(&first_port, 1)),
                        [&](bpf_object* object) {
                          bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "exchanges"), shards);
                        })),
@@ -59,6 +60,8 @@ bool Diverter::attach(const Interface& interface) {
     bpf_link_create_opts options;
     clear(options);
     options.flags = mode;
+    for (unsigned shard = 0; shard < shards_; ++shard)
+      exchanges_[shard].above_driver = mode & XDP_FLAGS_SKB_MODE;
     return bpf_link_create(program(), static_cast<int>(interface.index), BPF_XDP, &options);
   };
   const auto is_taken = [](int link) { return link == -EBUSY || link == -EEXIST; };

@@ -28,6 +28,7 @@ class Diverter {
   [[nodiscard]] int map(const char* name) const;
   [[nodiscard]] int program() const;
 
+  unsigned shards_;
   BpfObject object_;
   Mapping<tw_exchange> exchanges_;
   Descriptor link_;

@@ -50,12 +50,13 @@ struct Row {
     return has(type) ? mnl_attr_get_u32(attributes[type]) : 0;
   }
   /// All zeros if it is absent.
-  [[nodiscard]] NextHops::Ip ip(int type, int family) const {
+  [[nodiscard]] Address address(int type, int family) const {
     Address address = family == AF_INET ? Address::from_v4({}, 0) : Address{};
     const ByteSpan room = ByteSpan(address.ip).last(family == AF_INET ? 4 : 16);
     if (bytes(type).size() == room.size()) std::memcpy(room.data(), bytes(type).data(), room.size());
-    return NextHops::ip_of(address);
+    return address;
   }
+  [[nodiscard]] NextHops::Ip ip(int type, int family) const { return NextHops::ip_of(address(type, family)); }
 };
 
 /// False if `visit` was, for some row, or the table changed while it was being read.

@@ -32,7 +32,7 @@ NextHops::NextHops(std::vector<Route> routes, std::vector<Neighbour> neighbours)
   for (const Route& route : routes) {
     const std::int32_t neighbour = route.gateway ? position_of(*route.gateway) : kDestination;
     routes_.push_back({route.prefix, route.prefix_bits == 0 ? 0 : ~Ip{0} << (128 - route.prefix_bits),
-                       route.ours ? neighbour : kUnknown});
+                       route.source, route.ours ? neighbour : kUnknown});
   }
   ipv4_routes_ = static_cast<std::size_t>(std::ranges::count(routes, true, &Route::ipv4));
 }
@@ -43,18 +43,19 @@ std::int32_t NextHops::position_of(Ip neighbour) const {
   return static_cast<std::int32_t>(found - neighbours_.begin());
 }
 
-const Mac* NextHops::find(const Address& to) {
+NextHops::Hop NextHops::find(const Address& to) {
   const Ip ip = ip_of(to);
   const std::span<const Rule> all = routes_;
   const std::span<const Rule> family = to.is_v4() ? all.first(ipv4_routes_) : all.subspan(ipv4_routes_);
   const auto route =
       std::ranges::find_if(family, [&](const Rule& rule) { return (ip & rule.mask) == rule.prefix; });
-  if (route == family.end()) return nullptr;
+  if (route == family.end()) return {};
 
   const std::int32_t position = route->neighbour == kDestination ? position_of(ip) : route->neighbour;
-  if (position == kUnknown) return nullptr;
+  if (position == kUnknown) return {};
   Neighbour& neighbour = neighbours_[position];
-  return std::exchange(neighbour.stale, false) ? nullptr : &neighbour.mac;
+  if (std::exchange(neighbour.stale, false)) return {};
+  return {&neighbour.mac, route->source ? &*route->source : nullptr};
 }
 
 }  // namespace tw::net

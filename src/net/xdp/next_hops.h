@@ -28,6 +28,7 @@ class NextHops {
     std::uint32_t metric = 0;
     bool ours = false;  ///< A plain route out of our interface.
     std::optional<Ip> gateway;
+    std::optional<Address> source;  ///< If the route names one.
   };
 
   struct Neighbour {
@@ -40,14 +41,21 @@ class NextHops {
   NextHops();
   NextHops(std::vector<Route> routes, std::vector<Neighbour> neighbours);
 
+  /// Either may be null.
+  struct Hop {
+    const Mac* mac = nullptr;
+    const Address* source = nullptr;
+  };
+
   /// For a stale neighbour, has no answer the first time.
-  const Mac* find(const Address& to);
+  Hop find(const Address& to);
 
  private:
   /// A route, cut down to what each datagram reads.
   struct Rule {
     Ip prefix;
     Ip mask;
+    std::optional<Address> source;
     std::int32_t neighbour;  ///< The position of its gateway, or one of these:
   };
   static constexpr std::int32_t kUnknown = -1;

@@ -31,7 +31,8 @@ std::vector<NextHops::Route> read_routes(std::uint8_t family, unsigned interface
   std::vector<NextHops::Route> routes;
   const bool complete = dump<rtmsg>(RTM_GETROUTE, family, [&](const Row<rtmsg>& row) {
     const rtmsg& route = row.header;
-    if (route.rtm_family != family) return true;
+    // A dump also has what the kernel has learnt of single hosts, such as their paths' MTUs.
+    if (route.rtm_family != family || (route.rtm_flags & RTM_F_CLONED) != 0) return true;
     if (route.rtm_table != RT_TABLE_MAIN && route.rtm_table != RT_TABLE_LOCAL) return true;
     const bool plain = route.rtm_type == RTN_UNICAST && route.rtm_src_len == 0 && route.rtm_tos == 0 &&
                        (route.rtm_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0 && !row.has(RTA_MULTIPATH) &&
@@ -44,6 +45,7 @@ std::vector<NextHops::Route> read_routes(std::uint8_t family, unsigned interface
          .metric = row.number(RTA_PRIORITY),
          .ours = plain && row.number(RTA_OIF) == interface_index});
     if (row.has(RTA_GATEWAY)) routes.back().gateway = row.ip(RTA_GATEWAY, family);
+    if (row.has(RTA_PREFSRC)) routes.back().source = row.address(RTA_PREFSRC, family);
     return routes.size() <= NextHops::kRoutesMax;
   });
   if (!complete || !has_standard_rules(family)) routes.clear();
@@ -64,6 +66,12 @@ std::vector<NextHops::Neighbour> read_neighbours(unsigned interface_index) {
     return neighbours.size() < NextHops::kNeighboursMax;
   });
   return neighbours;
+}
+
+std::optional<Address> only_address(const Interface& interface, bool ipv4) {
+  const auto own = std::span(interface.addresses).first(interface.own_addresses);
+  if (std::ranges::count(own, ipv4, &Address::is_v4) != 1) return std::nullopt;
+  return *std::ranges::find(own, ipv4, &Address::is_v4);
 }
 
 }  // namespace
@@ -150,12 +158,9 @@ void RouteWatcher::refresh() {
     diverter_.set_addresses(now.addresses);
     routing = {.hops = read_next_hops(interface_.index),
                .mac = now.mac,
+               .ipv4 = only_address(now, true),
+               .ipv6 = only_address(now, false),
                .sends_xdp_frames = driver_sends_xdp_frames(interface_.index)};
-    for (const Address& address :
-         std::span(now.addresses).first(bind_.is_wildcard() ? now.own_addresses : 1)) {
-      std::optional<Address>& source = address.is_v4() ? routing.ipv4 : routing.ipv6;
-      if (!source) source = Address{address.ip, bind_.port};
-    }
   } catch (const std::runtime_error&) {
     routing = {};  // The interface or its address is gone, so all sending is left to the kernel.
   }

@@ -24,7 +24,8 @@ bool driver_sends_xdp_frames(unsigned interface_index);
 struct Routing {
   NextHops hops;
   Mac mac{};
-  /// The source of a datagram that answers none. Absent if the interface has no address of that family.
+  /// The source of a datagram that answers none, by a route that names none. If the interface has several
+  /// addresses of a family, the choice is left to the kernel.
   std::optional<Address> ipv4;
   std::optional<Address> ipv6;
   bool sends_xdp_frames = false;

@@ -1,6 +1,7 @@
 #include "net/xdp/send_queue.h"
 
 #include <fmt/format.h>
+#include <net/ethernet.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -17,10 +18,9 @@ namespace {
 constexpr std::uint32_t kFrameBytes = 4096;
 /// Such a driver receives all of the queue's packets in our frames, so the longest must fit one.
 constexpr int kZeroCopyMtuMax = 3498;
-/// Enough for the largest of their rings.
-constexpr std::uint32_t kReceiveFrames = 4096;
+/// Enough for the largest of their rings, which is `ice`'s of 8,160.
+constexpr std::uint32_t kReceiveFrames = 8192;
 constexpr std::uint32_t kSendFrames = 2048;
-constexpr std::size_t kMemoryBytes = std::size_t{kReceiveFrames + kSendFrames} * kFrameBytes;
 
 /// Packets that all began at the start of their frames would share a few cache sets.
 constexpr std::uint32_t kStaggerBytes = 64;
@@ -40,62 +40,68 @@ void check_xsk(int result, const std::string& what) {
 
 }  // namespace
 
-SendQueue::SendQueue(const Interface& interface, std::uint32_t index, bool in_driver)
-    : memory_(map_memory<std::uint8_t>(kMemoryBytes)), in_ring_(kSendFrames) {
-  madvise(memory_.get(), kMemoryBytes, MADV_HUGEPAGE);
-  bind(interface, index, in_driver);
-  lend_to_driver();
-  for (std::uint64_t frame = kReceiveFrames; frame < kReceiveFrames + kSendFrames; ++frame) {
-    free_frames_.push_back(frame * kFrameBytes + frame % kStaggers * kStaggerBytes);
-  }
-  waiting_.reserve(kSendBatch);
-}
-
-void SendQueue::bind(const Interface& interface, std::uint32_t index, bool in_driver) {
-  // The kernel is slow to publish what it has taken from a ring, so ours have room for every frame twice.
-  const xsk_umem_config memory{
-      .fill_size = 2 * kReceiveFrames, .comp_size = kSendFrames, .frame_size = kFrameBytes};
-  // With neither XDP_COPY nor XDP_ZEROCOPY, the kernel uses the best that the driver has.
-  const int mode = in_driver && interface.mtu <= kZeroCopyMtuMax ? 0 : XDP_COPY;
-  const xsk_socket_config rings{.tx_size = 2 * kSendFrames,
-                                .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
-                                .bind_flags = static_cast<std::uint16_t>(XDP_USE_NEED_WAKEUP | mode)};
-  xsk_socket* socket = nullptr;
-  int result = 0;
-  for (const Instant give_up = now() + kBindPatience;; sleep_until(now() + 20ms)) {
-    xsk_umem* umem = nullptr;
-    umem_.reset();
-    check_xsk(xsk_umem__create(&umem, memory_.get(), kMemoryBytes, &fill_, &completed_, &memory),
-              "cannot register packet memory, which needs CAP_NET_RAW and CAP_IPC_LOCK");
-    umem_.reset(umem);
-    result = xsk_socket__create(&socket, interface.name.c_str(), index, umem, nullptr, &transmit_, &rings);
-    if (result != -EBUSY || now() > give_up) break;
-  }
-  check_xsk(result, fmt::format("cannot use queue {} of {}", index, interface.name));
-  socket_.reset(socket);
+SendQueue::SendQueue(const Interface& interface, std::uint32_t index, bool may_spare_copies)
+    : in_ring_(kSendFrames) {
+  if (!may_spare_copies || interface.mtu > kZeroCopyMtuMax || bind(interface, index, kReceiveFrames) < 0)
+    check_xsk(bind(interface, index, 0), fmt::format("cannot use queue {} of {}", index, interface.name));
+  pollfd wake_the_driver{.fd = descriptor(), .events = POLLIN};
+  poll(&wake_the_driver, 1, 0);
 
   // Copied packets count against the send buffer until the device is done with them.
   const int buffer_bytes = kSendFrames * kFrameBytes;
   checked(setsockopt(descriptor(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof buffer_bytes),
           "cannot size the AF_XDP send buffer");
+  for (std::uint64_t frame = receive_frames_; frame < receive_frames_ + kSendFrames; ++frame) {
+    free_frames_.push_back(frame * kFrameBytes + frame % kStaggers * kStaggerBytes);
+  }
+  waiting_.reserve(kSendBatch);
 }
 
-bool SendQueue::zero_copy() const {
-  xdp_options options{};
-  socklen_t size = sizeof options;
-  getsockopt(descriptor(), SOL_XDP, XDP_OPTIONS, &options, &size);
-  return (options.flags & XDP_OPTIONS_ZEROCOPY) != 0;
+int SendQueue::bind(const Interface& interface, std::uint32_t index, std::uint32_t receive_frames) {
+  receive_frames_ = receive_frames;
+  const std::size_t bytes = std::size_t{receive_frames + kSendFrames} * kFrameBytes;
+  umem_.reset();
+  memory_ = map_memory<std::uint8_t>(bytes);
+  madvise(memory_.get(), bytes, MADV_HUGEPAGE);
+  // The kernel is slow to publish what it has taken from a ring, so ours have room for every frame twice.
+  const xsk_umem_config memory{
+      .fill_size = 2 * kReceiveFrames, .comp_size = kSendFrames, .frame_size = kFrameBytes};
+  const xsk_socket_config rings{.tx_size = 2 * kSendFrames,
+                                .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
+                                .bind_flags = static_cast<std::uint16_t>(
+                                    XDP_USE_NEED_WAKEUP | (zero_copy() ? XDP_ZEROCOPY : XDP_COPY))};
+  for (const Instant give_up = now() + kBindPatience;; sleep_until(now() + 20ms)) {
+    xsk_umem* umem = nullptr;
+    umem_.reset();
+    check_xsk(xsk_umem__create(&umem, memory_.get(), bytes, &fill_, &completed_, &memory),
+              "cannot register packet memory, which needs CAP_NET_RAW and CAP_IPC_LOCK");
+    umem_.reset(umem);
+    lend_to_driver();
+    xsk_socket* socket = nullptr;
+    const int result =
+        xsk_socket__create(&socket, interface.name.c_str(), index, umem, nullptr, &transmit_, &rings);
+    socket_.reset(socket);
+    if (result != -EBUSY || now() > give_up) return result;
+  }
 }
 
-/// The XDP program never hands one of these frames to us, so the driver keeps them for good.
+/// Before the bind, since Intel's drivers take their buffers then. The XDP program never hands one of these
+/// frames to us, so the driver keeps them for good.
 void SendQueue::lend_to_driver() {
   std::uint32_t slot = 0;
-  TW_CHECK(xsk_ring_prod__reserve(&fill_, kReceiveFrames, &slot) == kReceiveFrames);
-  for (std::uint64_t frame = 0; frame < kReceiveFrames; ++frame)
+  TW_CHECK(xsk_ring_prod__reserve(&fill_, receive_frames_, &slot) == receive_frames_);
+  for (std::uint64_t frame = 0; frame < receive_frames_; ++frame)
     *xsk_ring_prod__fill_addr(&fill_, slot++) = frame * kFrameBytes;
-  xsk_ring_prod__submit(&fill_, kReceiveFrames);
-  pollfd wake{.fd = descriptor(), .events = POLLIN};
-  poll(&wake, 1, 0);
+  xsk_ring_prod__submit(&fill_, receive_frames_);
+}
+
+void SendQueue::try_out(const Mac& own) {
+  std::array<std::uint8_t, ETH_ZLEN> packet{};
+  std::ranges::copy(own, std::ranges::copy(own, packet.begin()).out);
+  spoil(packet);
+  add_copy(packet, kNever);
+  fruitless_flushes_ = kFruitlessFlushesMax;
+  flush();
 }
 
 ByteSpan SendQueue::add(std::size_t size, Instant not_after) {
@@ -132,6 +138,10 @@ void SendQueue::flush() {
     const std::uint32_t before = std::exchange(unread, unread_by_kernel());
     if (unread == before) break;
   }
+  const std::uint32_t unread = unread_by_kernel();
+  const std::uint32_t before = std::exchange(read_by_kernel_, transmit_.cached_prod - unread);
+  fruitless_flushes_ =
+      unread == 0 || read_by_kernel_ != before ? 0 : std::min(fruitless_flushes_ + 1, kFruitlessFlushesMax);
   reclaim();
 }
 

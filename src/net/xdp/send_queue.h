@@ -18,12 +18,16 @@ class SendQueue {
   /// What the kernel sends in one call when it copies.
   static constexpr std::uint32_t kSendBatch = 32;
 
-  /// `in_driver` says where the XDP program runs. Throws std::system_error.
-  SendQueue(const Interface& interface, std::uint32_t index, bool in_driver);
+  /// Going without copies needs an XDP program in the driver. Throws std::system_error.
+  SendQueue(const Interface& interface, std::uint32_t index, bool may_spare_copies);
   SendQueue(const SendQueue&) = delete;
   SendQueue& operator=(const SendQueue&) = delete;
 
-  [[nodiscard]] bool zero_copy() const;
+  [[nodiscard]] bool zero_copy() const { return receive_frames_ != 0; }
+  /// The kernel takes packets from it. One that has no sending side, or is down, gives no other sign of that.
+  [[nodiscard]] bool moves() const { return fruitless_flushes_ < kFruitlessFlushesMax; }
+  /// Sends a packet that no host accepts. It does not count as moving until that has gone.
+  void try_out(const Mac& own);
   [[nodiscard]] const PortCounters& counters() const { return counters_; }
 
   /// Room for a packet, to be filled before the next call but for finish_checksum(). Empty if all the room
@@ -40,7 +44,10 @@ class SendQueue {
     bool finished = false;
   };
 
-  void bind(const Interface& interface, std::uint32_t index, bool in_driver);
+  static constexpr std::uint32_t kFruitlessFlushesMax = 64;
+
+  /// Returns libxdp's result.
+  int bind(const Interface& interface, std::uint32_t index, std::uint32_t receive_frames);
   void lend_to_driver();
   [[nodiscard]] int descriptor() const { return xsk_socket__fd(socket_.get()); }
   void submit();
@@ -59,6 +66,9 @@ class SendQueue {
   std::vector<std::uint64_t> free_frames_;  ///< A stack, so that a few frames stay in the cache.
   std::vector<Outgoing> waiting_;
   std::vector<Outgoing> in_ring_;  ///< By slot of the transmit ring.
+  std::uint32_t receive_frames_ = 0;
+  std::uint32_t read_by_kernel_ = 0;  ///< At the end of the last flush.
+  std::uint32_t fruitless_flushes_ = 0;
   PortCounters counters_;
 };
 

@@ -78,6 +78,7 @@ class XdpPort final : public Port {
   void open_queue() {
     try {
       queue_.emplace(attachment_->interface, shard_, attachment_->in_driver);
+      queue_->try_out(attachment_->interface.mac);
     } catch (const std::system_error& error) {
       if (shard_ == 0 || error.code() != std::errc::invalid_argument) throw;
     }
@@ -88,13 +89,12 @@ class XdpPort final : public Port {
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
     TW_CHECK(size <= kPayloadBytesMax);
-    const std::optional<Address>& usual = to.is_v4() ? routing_.ipv4 : routing_.ipv6;
-    const Mac* const hop = queue_ && usual ? routing_.hops.find(to) : nullptr;
+    const NextHops::Hop hop = queue_ && queue_->moves() ? routing_.hops.find(to) : NextHops::Hop{};
+    const LocalAddresses::Ip* const source = hop.mac != nullptr ? source_for(to, hop) : nullptr;
     const std::size_t headers = headers_bytes(to);
-    const ByteSpan packet = hop != nullptr ? room_for(headers + size, not_after) : ByteSpan{};
+    const ByteSpan packet = source != nullptr ? room_for(headers + size, not_after) : ByteSpan{};
     if (packet.empty()) return kernel_->datagram(to, size, not_after);
-    const Address from{to.local != 0 ? (*locals_)[to.local] : usual->ip, bind_.port};
-    write_headers({routing_.mac, *hop, from, to}, packet);
+    write_headers({routing_.mac, *hop.mac, {*source, bind_.port}, to}, packet);
     return packet.subspan(headers);
   }
 
@@ -161,6 +161,16 @@ class XdpPort final : public Port {
  private:
   /// A second of one match.
   static constexpr std::uint64_t kBypassingMin = 600;
+
+  /// The one that the kernel would use, if that is known.
+  [[nodiscard]] const LocalAddresses::Ip* source_for(const Address& to, const NextHops::Hop& hop) const {
+    if (!wildcard_) return &bind_.ip;
+    if (to.local != 0) return &(*locals_)[to.local];
+    if (bind_.is_v4() && !to.is_v4()) return nullptr;
+    if (hop.source != nullptr) return &hop.source->ip;
+    const std::optional<Address>& only = to.is_v4() ? routing_.ipv4 : routing_.ipv6;
+    return only ? &only->ip : nullptr;
+  }
 
   ByteSpan room_for(std::size_t size, Instant not_after) {
     const ByteSpan berth =
