@@ -12,12 +12,31 @@ below the head that its predecessor could have published, so that its gate never
 **Fix, of the second.** The successor cannot know that nobody saw a later head: a late input can break a tick that had stepped well without it. So it still makes no frame. It sends the final view with its word of the end,
 as the `Scene` that spectators get, and the client gives that out as a confirmed state with `final` set. Labelling a frame with the later head was set aside: it would name a tick that was never stepped.
 
-**Still open.** Released clients ignore the `Scene`, since they take a confirmed state only in a frame. And a client that had the last good tick confirmed before the fault is not given it again with `final` set,
-because confirmed ticks must rise. To avoid that, every confirmation of every match would have to wait until the next tick had been stepped and committed. Such a client has the state, and `CLOSED` names its tick.
-
 **Tests.** `FinalState.ComesFromTheSuccessorOfAnAuthorityThatLoggedTheFault`. Its first form killed the authority a moment too late, when the log was closed and nobody took over, and so failed with the fix too.
-`FinalState.ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks` and `LargeFinalState.*` stopped three ticks short before. `LoneFinalState.IsFlaggedThoughItWasConfirmedBeforeTheFault` is expected to fail.
+`FinalState.ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks` and `LargeFinalState.*` stopped three ticks short before.
 
-**Why the relay cannot mend the rest.** Read against 0.4.0's `Play::take_frame`: a released client takes a confirmed state from a frame that is its newest, which it also shows as a `FRAME`, or from one that was overtaken, which needs a
-number of the old epoch that it lacks. The first would show a head that goes back, or one that was never stepped. The second would have the successor speak for an epoch that is not its own, and works only after a loss.
-For the flag, both libraries drop a confirmed tick that is not higher than the last, whatever its flags. So the state would have to be held back until the next tick is known not to break, in every match.
+Clients of 0.4 ignore the `Scene`. What they are told instead is part of F37.
+
+## The missing flag
+
+A client that had the last good tick confirmed before the fault was not given it again with `final`, because confirmed ticks must rise.
+
+**Something must pay.** Let tick T be committed, and T + 1 not. In one run the next step fails, and in another it does not. Nobody can tell them apart yet: even an authority that has
+stepped T + 1 well may die, and its successor step it with other inputs. So T is given twice, or the match ends at a tick that was never stepped, or T waits. The first weakens promise 4, and the second changes
+what `final_tick` means. So T waits, and the question is where. I built three answers, and ran the stories on each.
+
+| T waits | Stories that failed | Why |
+|---|---|---|
+| At the gate, which confirms a sealed head only once a later one commits | 4 | Those below, with 11 frames a second. And an heir that inherits a sealed head has no earlier state, so a handoff took a round trip longer. |
+| At the referee, which never seals its head | 3 of those 4 | Events come a tick later too. A slowed match's frames no longer confirm a view that the player has, and grew from about 110 bytes to 500: 14.7 frames a second on a narrowed link, where 15 are required. A frame that must be repeated waits for its head to be confirmed, so a takeover at 20 Hz took 442 ms, where 400 are allowed. |
+| **In the client** | None | |
+
+I had guessed that a tick's delay at the relay would be free, since an ordinary frame confirms an earlier frame's head for no bytes. That holds only while every frame is sent and arrives.
+Falling back on the acknowledged frame mended the narrowed link, and neither of the others.
+
+**Chosen.** The client holds a confirmed state until a later tick is confirmed, one of its own later inputs is accepted, or the end is known. No byte on the wire changes, and no frame, verdict or event is later.
+`CONFIRMED` comes up to one frame later, and no later than before while another player's missing input holds the seal back.
+
+**Left.** Libraries of 0.5.0 and earlier go on as 0.5.0's header says: they have the state and its tick, perhaps without the flag. Only the first two designs reach them.
+
+`LoneFinalState.*` and `BrokenFinalState.*` test it, and the audit now requires the flag of every final tick that a player was shown.

@@ -10,7 +10,7 @@ This is a second reading, which looked for a design that does. All of it is argu
 | K14 | Holds | The same |
 | Two of three relays | Holds. Its commonest case could be removed | Stated in [failover](../docs/failover.md#with-only-two-relays) |
 | F37 | Fails: it shows a cost, and no impossibility | [Mended](F37-close-without-gap.md#the-end-mark) by a smaller design |
-| F118 | Fails likewise | The same |
+| F118 | Fails likewise | [Mended since](F118-no-final-state-after-takeover.md#the-missing-flag), in another way |
 
 ## K13: inputs dropped unread
 

@@ -236,7 +236,7 @@ typedef struct tw_frame {
 typedef struct tw_confirmed {
   uint32_t epoch;
   uint32_t tick;
-  int final; /* This is the match's last tick. A match whose game broke may end without one. */
+  int final; /* This is the match's last tick. */
   const void* view;
 } tw_confirmed;
 

@@ -188,7 +188,7 @@ bool Client::was_replaced() const {
 void Client::close(tw_close_cause cause, Instant now) {
   if (cause == TW_CLOSE_SAVED && phase_ != Phase::kJoining) {
     const down::Reckoning reckoning = reckoning_.value_or(down::Reckoning{});
-    play_.settle(reckoning, now);
+    play_.settle(reckoning, ending_->final_tick, now);
     if (reckoning.account) commands_.settle(*reckoning.account, now, play_.events());
     // Or the authority would stay until this player has timed out.
     if (Path* const primary = paths_.primary(); primary != nullptr && is_exchanging())

@@ -65,6 +65,7 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   const Views::Label last = views_.label(views_.newest());
   events_.make_way_for(body, views_);
   const Views::Added added = events_.is_full() ? Views::Added::kNo : views_.add(body, arrived);
+  if (added != Views::Added::kNo) note_played(body.confirmed, arrived);
   if (added == Views::Added::kOvertaken) take_confirmed(body, arrived);
   if (added != Views::Added::kNewest)
     return {.decoded = added == Views::Added::kOvertaken || events_.is_full()};
@@ -104,6 +105,7 @@ void Play::give_final_view(const down::Reckoning& reckoning, Instant now) {
   // Events can come apart from frames, which may have stopped.
   if (reckoning.event_count && match_events_.next() >= *reckoning.event_count) events_pending_ = false;
   if (!lone_final_) return;
+  held_.view.reset();
   if (!confirmed_ || lone_final_->tick > *confirmed_) {
     confirmed_ = lone_final_->tick;
     events_.push_confirmed(std::move(lone_final_->view), now).confirmed = {epoch().value, confirmed_->value,
@@ -138,15 +140,29 @@ void Play::take_head(const down::FrameBody& body, const Views::Label& last, Inst
 }
 
 void Play::take_confirmed(const down::FrameBody& body, Instant arrived) {
-  if (body.confirms_nothing()) return;
-  if (!confirmed_ || body.confirmed > *confirmed_) {
+  if (body.confirms_nothing() || (held_.view && body.confirmed < held_.tick)) return;
+  if (body.confirmed > confirmed_) {
     const std::optional<ViewSerial> reference = views_.find(body.epoch, body.number - body.reference_age);
     if (!reference) return;
-    confirmed_ = body.confirmed;
-    events_.push(TW_EVENT_CONFIRMED, arrived, *reference, body.confirmed_delta).confirmed = {
-        body.epoch.value, body.confirmed.value, body.final ? 1 : 0};
+    held_.view = reference;
+    held_.epoch = body.epoch;
+    held_.tick = body.confirmed;
+    held_.delta.assign(body.confirmed_delta.begin(), body.confirmed_delta.end());
+    if (body.final || body.confirmed < played_) give_held(body.final, arrived);
   }
   has_final_view_ = has_final_view_ || body.final;
+}
+
+void Play::note_played(Tick tick, Instant arrived) {
+  played_ = std::max(played_, tick);
+  if (held_.view && held_.tick < played_) give_held(false, arrived);
+}
+
+void Play::give_held(bool final, Instant arrived) {
+  confirmed_ = held_.tick;
+  events_.push(TW_EVENT_CONFIRMED, arrived, *held_.view, held_.delta).confirmed = {
+      held_.epoch.value, held_.tick.value, final ? 1 : 0};
+  held_.view.reset();
 }
 
 std::optional<Play::Hearing> Play::take_hearing(const down::FrameTail& tail, Instant arrived) {
@@ -189,11 +205,13 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
     const Verdict& verdict = verdicts[seq - tail.first_verdict];
     const Tick stamp = inputs_[seq].input.stamp;
     events_.push(TW_EVENT_VERDICT, arrived).verdict = to_api(seq, stamp, verdict);
+    if (is_accepted(verdict.fate)) note_played(stamp, arrived);
   }
 }
 
-void Play::settle(const down::Reckoning& reckoning, Instant now) {
+void Play::settle(const down::Reckoning& reckoning, Tick final_tick, Instant now) {
   give_final_view(reckoning, now);
+  if (held_.view) give_held(held_.tick == final_tick, now);
   if (!over_ || events_pending_)
     match_events_.finish(reckoning.event_count.value_or(down::EventBatch::kUnknownEnd), events_, now);
   give_last_verdicts(reckoning, now);

@@ -41,7 +41,7 @@ class Play {
   /// Until the next frame says otherwise.
   void begin_batching();
   /// No more frames will come. Gives the game the verdicts, and the gap, that they have left it without.
-  void settle(const down::Reckoning& reckoning, Instant now);
+  void settle(const down::Reckoning& reckoning, Tick final_tick, Instant now);
 
   std::optional<Tick> take_tick(Instant now);
   [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }
@@ -94,6 +94,8 @@ class Play {
  private:
   void take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived);
   void take_confirmed(const down::FrameBody& body, Instant arrived);
+  void note_played(Tick tick, Instant arrived);
+  void give_held(bool final, Instant arrived);
   std::optional<Hearing> take_hearing(const down::FrameTail& tail, Instant arrived);
   void take_verdicts(const down::FrameTail& tail, Instant arrived);
   void give_last_verdicts(const down::Reckoning& reckoning, Instant now);
@@ -111,7 +113,15 @@ class Play {
   bool has_final_view_ = false;
   bool events_pending_ = false;
   std::optional<Tick> confirmed_;  ///< The newest given to the game.
-  InputSeq next_lead_;             ///< Leads of earlier inputs have been taken.
+  Tick played_;                    ///< The match cannot end before it, even if its game breaks.
+  /// A confirmed state waits here until it is known whether it is the last, as it is if the next step fails.
+  struct Held {
+    std::optional<ViewSerial> view;
+    Epoch epoch;
+    Tick tick;
+    Bytes delta;
+  } held_;
+  InputSeq next_lead_;  ///< Leads of earlier inputs have been taken.
   MatchEvents match_events_;
   Instant frame_at_ = kLongAgo;
   Duration frame_spread_{};

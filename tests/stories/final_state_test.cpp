@@ -1,5 +1,4 @@
 // The players of a broken game get its last good state, though its authority dies just then.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -153,17 +152,37 @@ TEST(ThinEnd, TheFinalStateComesOverALineThatBuffersOneDatagram) {
   EXPECT_TRUE(seen);
 }
 
-/// A lone seat confirms each tick as it steps it.
+/// A lone seat commits each tick as it steps it.
 class LoneFinalState : public FinalState {
  protected:
   LoneFinalState() : FinalState(prop_region(), {"a"}) {}
 };
 
-TEST_F(LoneFinalState, IsFlaggedThoughItWasConfirmedBeforeTheFault) {
+TEST_F(LoneFinalState, IsFlaggedThoughItWasCommittedBeforeTheFault) {
   stage_.run_for(10s);
   EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);
   EXPECT_EQ(last_shown_, 399U);
-  KNOWN_BUG("F118") EXPECT_TRUE(guest().saw_final);
+  EXPECT_TRUE(guest().saw_final);
+}
+
+TEST(BrokenFinalState, IsFlaggedWheneverItsAuthorityDiesAroundTheFault) {
+  for (Duration after{}; after < 160ms; after += 4ms) {
+    Stage stage;
+    stage.game_trusted = false;
+    const MatchId match = stage.open(stage.lobby(1, {.fails_at = 200}));
+    Guest& guest = stage.guests[0];
+    std::vector<std::uint32_t> flagged;
+    guest.on_event = [&](const tw_event& event) {
+      if (event.kind == TW_EVENT_CONFIRMED && event.confirmed.final != 0)
+        flagged.push_back(event.confirmed.tick);
+    };
+    const Node authority = stage.seat(match, 0);
+    ASSERT_TRUE(stage.run_until([&] { return guest.head >= 193; }, 10s));
+    stage.run_for(after);
+    fault::crash(stage, authority, kForGood);
+    ASSERT_TRUE(stage.run_until([&] { return guest.closed.has_value(); }, 10s));
+    EXPECT_THAT(flagged, testing::ElementsAre(199)) << to_ms(after);
+  }
 }
 
 /// The final tick is sealed before the result, which waits for the standbys to compare it.
