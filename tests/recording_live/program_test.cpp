@@ -66,6 +66,12 @@ class Recordings : public Program {
     return client("london-1", token).get("/v1/matches/" + match + "/recording");
   }
 
+  bool has_swept(const std::string& relay) {
+    std::ostringstream metrics;
+    client(relay).download("/metrics", metrics);
+    return metrics.str().find("\ntidewater_recordings_mending 0") != std::string::npos;
+  }
+
   /// Leaves a finished match on the disks, as the relays would have. Each piece is on two of the three.
   std::string plant(std::uint8_t number, std::chrono::seconds length,
                     std::optional<std::size_t> lost_piece = {}) {
@@ -187,6 +193,9 @@ TEST_F(Recordings, OfFortyFiveMinutesComeWholeFromPiecesOnSeveralSitesOrNotAtAll
   start_relays();
   relays_.at("frankfurt-1").kill();
   EXPECT_GE(verified(match, "london-1")["final_tick"], 45 * 60 * 60);
+
+  // The sweep that follows a start would find the damage first, and the download would rightly be refused.
+  ASSERT_TRUE(eventually([&] { return has_swept("paris-1") && has_swept("london-1"); }));
 
   // Found only once the download is under way, when the status has long been sent.
   const std::string whole = contents(twr_);
