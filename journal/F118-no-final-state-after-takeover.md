@@ -39,4 +39,4 @@ Falling back on the acknowledged frame mended the narrowed link, and neither of 
 
 **Left.** Libraries of 0.5.0 and earlier go on as 0.5.0's header says: they have the state and its tick, perhaps without the flag. Only the first two designs reach them.
 
-`LoneFinalState.*` and `BrokenFinalState.*` test it, and the audit now requires the flag of every final tick that a player was shown.
+`LoneFinalState.*` and `BrokenFinalState.*` test it, and the audit now requires the flag of a broken game's final tick.

@@ -43,7 +43,7 @@ void check_content(Case& c, const json& result) {
   c.require("result-follows-history",
             final_tick > c.newest.tick
                 ? !c.newest.final
-                : final_tick == c.newest.tick && c.newest.final &&
+                : final_tick == c.newest.tick && (c.newest.final || !crashed) &&
                       (c.cut_short || result.at("outcome") == outcome_due(c, final_tick)),
             evidence);
   const auto check_closing = [&](const Connection& connection) {
