@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "net/process_tree.h"
+#include "tests/base/known_bug.h"
 #include "tests/game/hosted.h"
 
 namespace tw {
@@ -316,6 +317,28 @@ TEST(ProcessHost, AMatchCannotTellOneChildFromTheNext) {
   for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
   batch.play_until(10);
   EXPECT_EQ(match.fault, std::nullopt);
+}
+
+/// Its steps read a clock, so no other child can make its states again.
+bool outlives_its_child(const char* size, bool is_known_to_diverge) {
+  ProcessHost host;
+  Batch batch(host);
+  Batch::Match& match = batch.add(*load_build(VANDAL_MODULE, size).game, 1, "clock 1");
+  batch.play_until(5);
+  if (is_known_to_diverge) match.states.keep_every_state();
+  batch.play_until(10);
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  batch.play_until(15);
+  EXPECT_TRUE(!match.fault || match.states.failure()->kind == HostedStates::Failure::Kind::kDiverged);
+  return !match.fault;
+}
+
+TEST(ProcessHost, AGameThatDivergesOutlivesAChildThatIsKilled) {
+  for (const char* const size : kSizes) EXPECT_TRUE(outlives_its_child(size, true)) << size;
+  const bool unnoticed = outlives_its_child("1000", false);
+  const bool large = outlives_its_child("300000 marks", true);
+  KNOWN_BUG("F311") EXPECT_TRUE(unnoticed);
+  KNOWN_BUG("F311") EXPECT_TRUE(large);
 }
 
 TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
