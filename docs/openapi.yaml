@@ -439,7 +439,7 @@ components:
             properties: {name: *name, present: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
     Result:
       type: object
-      required: [match, reference, game, seed, reason, diverged, checked, final_tick, outcome, outcome_text, players, former_players]
+      required: [match, reference, game, seed, reason, diverged, checked, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
       properties:
         match: *match
         reference: *name
@@ -449,6 +449,7 @@ components:
         final_tick: *count
         diverged: {type: boolean, description: "Its relays came to different states at some tick."}
         checked: {type: boolean, description: "Other seats replayed every tick, and came to the same states and outcome."}
+        ended_at_s: {type: [integer, "null"], description: "When it ended, in seconds since 1970. Null if 0.5 or earlier saved it."}
         outcome: {description: "`outcome_text` read as JSON, or null."}
         outcome_text: {type: string}
         players:

@@ -26,7 +26,7 @@ So the store no longer dates old rows by itself. It lists them with those that a
 **Cost.** With a home down, a result that is due answers 503 in place of 410 for up to 45 hours of a 30-day retention. While any listed relay is silent, all disks empty results that much later, and hold 6% more.
 Otherwise a disk would list the copies that wait again and again, each time asking all their homes.
 
-**Left (F267).** A copy can still be dated later than that wait, if its home had no agreed date or heard no other home for as long. The wait goes by the copy's age, so after a shorter retention or a stop of the mesh it may be over at once. If that home is silent then, the others empty the result, and it gives it out when they in turn are silent.
+**Left, and [since mended](F267-one-date-for-a-result.md).** A copy can still be dated later than that wait, if its home had no agreed date or heard no other home for as long. The wait goes by the copy's age, so after a shorter retention or a stop of the mesh it may be over at once. If that home is silent then, the others empty the result, and it gives it out when they in turn are silent.
 To such a home this is a mesh in which its copy is the last, and must be given. So only a wait without end would remove it.
 
 Seed 1394 shows its other form. Five homes had dated a result on the line of `expired_through`, and a sixth relay a second later. That one was out of the file while the result was called expired, and was then put back as a home.

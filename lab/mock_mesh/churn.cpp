@@ -24,11 +24,16 @@ std::vector<MockMesh::SitePlan> first_plan(Dice& dice) {
 
 class Churn {
  public:
-  explicit Churn(std::uint64_t seed) : dice_(~seed), plan_(first_plan(dice_)), world_(plan_, seed) {}
+  explicit Churn(std::uint64_t seed)
+      : dice_(~seed),
+        plan_(first_plan(dice_)),
+        world_(plan_, seed),
+        undated_rounds_(seed % 3 == 0 ? kRounds / 2 : 0) {}
 
   ChurnReport run() {
     calm();
     for (int round = 0; round < kRounds && report_.faults.empty(); ++round) {
+      world_.shards().dates_results = round >= undated_rounds_;
       if (dice_.chance(0.6)) drain_without_faults();
       if (dice_.chance(0.8)) endure_faults();
       calm();
@@ -177,10 +182,14 @@ class Churn {
     }
   }
 
+  std::uint64_t layout_of(RelayId id) { return Roster::of(*world_.machine(id).mesh).layout(); }
+
+  /// Of a match that was never founded, so that results come even where none could be.
   MatchId finish(RelayId via) {
     const MatchId match = numbered_match(dice_.next());
     ended_at_[match] = world_.now();
-    world_.report(via, 1, report::Finished{MockShards::result_of(match)});
+    unfounded_under_[match] = layout_of(via);
+    world_.report(via, 1, report::Finished{MockShards::result_of(match, world_.shards().date_at(via))});
     return match;
   }
 
@@ -245,6 +254,7 @@ class Churn {
     // For a routine pass of repair, which makes up for lost writes.
     world_.run_for(16s);
     before_removal_.clear();
+    unfounded_under_.clear();
     disk_lost_ = false;
     tell("calm");
     read_all(running().back(), true);
@@ -320,10 +330,15 @@ class Churn {
   void read(RelayId via, const MatchId& match, bool must_answer = false) {
     const bool saved = world_.shards().saved().contains(match);
     const bool expired = called_expired_.contains(match) && is_rolled_out();
+    // It is a match's founding that tells the homes of an older file, and its tickets wait for that.
+    const auto unfounded = unfounded_under_.find(match);
+    const bool untold = unfounded != unfounded_under_.end() &&
+                        world_.machine(via).mesh.get() != &world_.mesh() &&
+                        unfounded->second != layout_of(via);
     world_.ask(via, request::ReadResult{match}, [=, this](const Reply& reply) {
       const bool denied = std::holds_alternative<reply::NoSuchMatch>(reply) ||
                           std::holds_alternative<reply::PresumedLost>(reply);
-      if (denied && (saved || world_.shards().matches().contains(match)))
+      if (denied && !untold && (saved || world_.shards().matches().contains(match)))
         fault(saved ? "is denied" : "is denied while it plays", match);
       if (saved && std::holds_alternative<reply::Running>(reply)) fault("is called running", match);
       if (expired && is_rolled_out() && std::holds_alternative<reply::Saved>(reply))
@@ -362,12 +377,15 @@ class Churn {
   std::vector<MockMesh::SitePlan> plan_;
   std::vector<MockMesh::SitePlan> before_removal_;  ///< Until the mesh has caught up with it.
   MockMesh world_;
+  int undated_rounds_;  ///< Their results are as those of 0.5.
   std::map<RelayId, State> states_;
   std::map<RelayId, MemoryStore> backups_;
   std::map<RelayId, Instant> started_at_;
   bool disk_lost_ = false;
   std::set<MatchId> created_;
   std::map<MatchId, Instant> ended_at_;
+  std::map<MatchId, std::uint64_t>
+      unfounded_under_;  ///< Since the last calm: the layout of each one's relay.
   std::set<MatchId> called_expired_;
   Instant due_through_ = kLongAgo;
   ChurnReport report_;

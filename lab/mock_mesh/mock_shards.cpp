@@ -18,8 +18,12 @@ constexpr double kPacketsMax = 0.003;
 
 }  // namespace
 
-MatchResult MockShards::result_of(const MatchId& match) {
-  return {.match = match, .reason = EndReason::kEndedByBackend, .outcome = to_string(match)};
+MatchResult MockShards::result_of(const MatchId& match, MatchDate ended) {
+  return {.match = match, .reason = EndReason::kEndedByBackend, .outcome = to_string(match), .ended = ended};
+}
+
+MatchDate MockShards::date_at(RelayId relay) const {
+  return dates_results ? relays_.at(relay).wall_clock.date_at(world_.now()) : MatchDate{};
 }
 
 void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
@@ -28,7 +32,10 @@ void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
     return found != matches_.end() && found->second.authority() == relay ? &found->second : nullptr;
   };
   std::visit(Overloaded{
-                 [&](const order::UseView& use) { relays_[relay].view = use.view; },
+                 [&](const order::UseView& use) {
+                   relays_[relay].view = use.view;
+                   relays_[relay].wall_clock = use.wall_clock;
+                 },
                  [&](const order::UseGames&) {},
                  [&](const order::Obey&) {},
                  [&](const order::ProbeLink&) {},
@@ -108,7 +115,8 @@ bool MockShards::tend(Match& match) {
   if (now >= match.reported_at + (whereabouts.ending ? kFinishedPeriod : report::kRefreshPeriod)) {
     const bool changed = std::exchange(match.reported_at, now) == kLongAgo;
     tell(match, report::Leading{whereabouts, !changed});
-    if (whereabouts.ending) tell(match, report::Finished{result_of(whereabouts.match)});
+    if (whereabouts.ending && !match.ended) match.ended = date_at(match.authority());
+    if (match.ended) tell(match, report::Finished{result_of(whereabouts.match, *match.ended)});
   }
   return true;
 }

@@ -25,6 +25,7 @@ class MockShards {
     Instant joined_at;
     int handoffs = 0;
     int takeovers = 0;
+    std::optional<MatchDate> ended{};
 
     [[nodiscard]] RelayId authority() const { return whereabouts.seats.front(); }
   };
@@ -44,7 +45,9 @@ class MockShards {
   [[nodiscard]] double demand(RelayId relay) const { return relays_.at(relay).demand; }
   /// As last reported, by its last thread.
   [[nodiscard]] const report::Load& load(RelayId relay) const { return relays_.at(relay).load; }
-  [[nodiscard]] static MatchResult result_of(const MatchId& match);
+  [[nodiscard]] static MatchResult result_of(const MatchId& match, MatchDate ended = {});
+  /// The date that a match would get if it ended there now.
+  [[nodiscard]] MatchDate date_at(RelayId relay) const;
 
   double match_cost = 0.002;
   double standby_cost = 0.0005;
@@ -54,10 +57,12 @@ class MockShards {
   std::function<void(RelayId, report::Load&)> meddle;
   /// How long a new match waits for its players. Until then it costs far less.
   Duration loading_time{};
+  bool dates_results = true;  ///< Releases up to 0.5 did not.
 
  private:
   struct Host {
     std::shared_ptr<const MeshView> view;
+    WallClock wall_clock;
     bool draining = false;
     double demand = 0;
     report::Load load;

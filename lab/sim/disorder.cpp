@@ -70,6 +70,8 @@ void Disorder::check_dates() {
       const Duration error = std::chrono::seconds(copy.stored_at_s) - kFirstDate;
       if (copy.stored_at_s != store::kUndated && std::chrono::abs(error) > kStepMin / 2)
         world_.failures.add("calendar", "{} has a result whose date is {} s ahead", name, error / 1s);
+      if (ending_of(copy.result) && end_date_of(copy.result) == MatchDate{})
+        world_.failures.add("calendar", "{} has a result that does not say when it ended", name);
     }
     for (const auto& fixture : world_.fixtures) {
       if (!fixture->is_created() || machine->recording_store.usage.recordings == 0) continue;

@@ -111,6 +111,7 @@ Json result_json(const MatchResult& result) {
           {"reason", name_of(result.reason)},
           {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
           {"checked", result.checked},
+          {"ended_at_s", result.ended.date_s != 0 ? Json(result.ended.date_s) : Json()},
           {"final_tick", result.final_tick.value},
           {"outcome", outcome_json(result.outcome)},
           {"outcome_text", result.outcome},

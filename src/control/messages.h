@@ -251,7 +251,7 @@ struct Deliver {
 // ---- Expiry ----
 
 struct AskDates {
-  static constexpr std::size_t kIdsMax = 64;
+  static constexpr std::size_t kIdsMax = 48;  ///< So that the answer fits one datagram.
 
   Question question = 0;
   std::vector<MatchId> ids;
@@ -266,8 +266,9 @@ struct Dates {
   struct Held {
     MatchId match;
     std::int64_t stored_at_s = store::kUndated;
+    bool agreed = false;  ///< It is the result's own, so every copy has it.
 
-    void fields(auto& io) { io(match, stored_at_s); }
+    void fields(auto& io) { io(match, stored_at_s, agreed); }
   };
 
   Question question = 0;
@@ -275,6 +276,14 @@ struct Dates {
   std::vector<MatchId> emptied{};
 
   void fields(auto& io) { io(question, held, emptied); }
+};
+
+/// Most homes' copies are no younger than this, and the receiver's is to be no younger either.
+struct Backdate {
+  MatchId match;
+  std::int64_t stored_at_s = store::kUndated;
+
+  void fields(auto& io) { io(match, stored_at_s); }
 };
 
 // ---- The feed of endings ----
@@ -429,7 +438,7 @@ using Message =
     std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
                  Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
                  Vouch, recording::Message, recording::Piece, Deliver, report::Obeyed, ReadLog, LogRead,
-                 Detour, AskDates, Dates, Take, Taken, CellMap, ReadBuild, BuildPart>;
+                 Detour, AskDates, Dates, Backdate, Take, Taken, CellMap, ReadBuild, BuildPart>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

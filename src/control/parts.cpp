@@ -61,6 +61,7 @@ void Parts::beat() {
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();
+  if (upkeep_.review_calendar()) publish();
   upkeep_.beat();
   if (std::optional<Lineage> lineage = context.custody.review()) context.host.remember(std::move(*lineage));
   tidying_.beat();
@@ -77,7 +78,7 @@ void Parts::beat() {
 void Parts::publish() {
   published_at_ = context.now;
   watch.publish(capacity_.shedding());
-  order_all(order::UseView{watch.view()});
+  order_all(order::UseView{watch.view(), context.calendar.wall_clock()});
 }
 
 void Parts::set_memory(const Memory& memory) {

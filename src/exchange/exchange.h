@@ -38,6 +38,7 @@ namespace order {
 
 struct UseView {
   std::shared_ptr<const MeshView> view;
+  WallClock wall_clock{};
 };
 
 struct UseGames {

@@ -26,6 +26,8 @@ void Referee::compare_outcome(const std::string& outcome) {
 void Referee::conclude(entry::Ending ending, std::string outcome) {
   const entry::Settled settled{knows_the_events_ ? std::optional(ledger_.next_event()) : std::nullopt};
   ledger_.write(0, settled, draft_.entries);
+  if (wall_clock_ != nullptr && wall_clock_->offset_ms)
+    ledger_.write(0, entry::Dated{wall_clock_->date_at(clock_.due(due_ + 1))}, draft_.entries);
   ledger_.write(0, entry::Concluded{ending, std::move(outcome)}, draft_.entries);
 }
 

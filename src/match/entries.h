@@ -8,6 +8,7 @@
 #include "protocol/link.h"
 #include "protocol/terms.h"
 #include "spec/backend_order.h"
+#include "spec/match_date.h"
 
 namespace tw {
 
@@ -201,11 +202,18 @@ struct Passed {
   void fields(auto& io) { io(Fixed<4>(hash)); }
 };
 
+/// Just before Concluded. The result expires by it.
+struct Dated {
+  MatchDate ended;
+
+  void fields(auto& io) { io(ended); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
                            entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
                            entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
-                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered>;
+                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated>;
 
 }  // namespace tw

@@ -10,6 +10,7 @@ namespace {
 
 constexpr unsigned kDivergedFlag = 1;
 constexpr unsigned kCheckedFlag = 2;
+constexpr unsigned kDatedFlag = 4;
 
 /// Longer than a player can be silent and stay in the match.
 constexpr std::uint32_t kEventsKeptSeconds = 10;
@@ -168,6 +169,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           [&](const entry::Withdrawn& withdrawn) { return withdraw(player, withdrawn); },
           [&](const entry::Settled& settled) {
             settle(settled);
+            return true;
+          },
+          [&](const entry::Dated& dated) {
+            ended_ = dated.ended;
             return true;
           },
           [&](const entry::Ending& ending) {
@@ -382,9 +387,11 @@ void Ledger::fields(Writer& io) const {
   io(recent.size());
   for (const Event& event : recent) io(event);
   const bool has_checked = checked_ != Tick{};
-  io(heard_until_,
-     static_cast<std::uint8_t>((diverged_ ? kDivergedFlag : 0) | (has_checked ? kCheckedFlag : 0)));
+  const bool is_dated = ended_ != MatchDate{};
+  io(heard_until_, static_cast<std::uint8_t>((diverged_ ? kDivergedFlag : 0) |
+                                             (has_checked ? kCheckedFlag : 0) | (is_dated ? kDatedFlag : 0)));
   if (has_checked) io(checked_);
+  if (is_dated) io(ended_);
   io(outcome_, settlement_, fenced_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
@@ -405,9 +412,10 @@ void Ledger::fields(Reader& io) {
   io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
      events_, heard_until_);
   const auto flags = io.read<std::uint8_t>();
-  io.require(flags <= (kDivergedFlag | kCheckedFlag));
+  io.require(flags <= (kDivergedFlag | kCheckedFlag | kDatedFlag));
   diverged_ = (flags & kDivergedFlag) != 0;
   checked_ = (flags & kCheckedFlag) != 0 ? io.read<Tick>() : Tick{};
+  ended_ = (flags & kDatedFlag) != 0 ? io.read<MatchDate>() : MatchDate{};
   io(outcome_, settlement_, fenced_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)

@@ -150,6 +150,7 @@ class Ledger {
   }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
+  [[nodiscard]] MatchDate ended() const { return ended_; }
   [[nodiscard]] const Settlement& settlement() const { return settlement_; }
 
   /// What the next entries will touch.
@@ -223,6 +224,7 @@ class Ledger {
   Tick checked_;
   std::optional<entry::Passed> passed_;
   std::optional<std::string> outcome_;
+  MatchDate ended_;
   Settlement settlement_;
   std::vector<Fenced> fenced_;  ///< Oldest first.
 };

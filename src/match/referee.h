@@ -72,6 +72,8 @@ class Referee {
   void note_outcome(std::uint64_t hash);
   /// While it is held, a match that has reached its final tick is not concluded. A broken game's is.
   void hold_result(bool held) { result_held_ = held; }
+  /// It must outlive us. Without one, the result has no date.
+  void date_by(const WallClock& clock) { wall_clock_ = &clock; }
   /// While it does, neither the head nor the seal moves. Inputs are judged as ever.
   void stand_still(bool still) { stands_still_ = still; }
   [[nodiscard]] bool stands_still() const { return stands_still_; }
@@ -217,6 +219,7 @@ class Referee {
   std::optional<Tick> corrected_from_;
   std::int64_t seal_gain_max_ = Ledger::kOpenTicksMax;
   std::optional<std::uint64_t> others_outcome_;
+  const WallClock* wall_clock_ = nullptr;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 
   struct Draft {

@@ -125,7 +125,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .orders = history_of(spec, ledger),
                      .diverged = ledger.diverged(),
                      .settlement = ledger.settlement(),
-                     .checked = ledger.is_cleared()};
+                     .checked = ledger.is_cleared(),
+                     .ended = ledger.ended()};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

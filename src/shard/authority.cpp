@@ -59,6 +59,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       orders_(context, charter, referee_, sessions_),
       duties_(context, charter, {group, referee_, leader_, sessions_, will_, publisher_, state, tape_},
               moment.now) {
+  referee_.date_by(context.wall_clock);
   do {
     write_record(moment);
   } while (referee_.has_backlog());

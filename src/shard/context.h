@@ -24,6 +24,7 @@ struct ShardContext {
   Wills wills;
   FrameBodies::Scratch scratch{};
   ShardCounters counters{};
+  WallClock wall_clock{};
   bool draining = false;
   bool relieves = false;           ///< See order::Drain.
   std::uint32_t last_ways_in = 0;  ///< See report::Load.

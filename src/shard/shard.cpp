@@ -133,6 +133,7 @@ void Shard::Parts::obey(Order order) {
                  [&](order::UseView& use) {
                    note_edit(context_, *use.view->mesh);
                    context_.view = std::move(use.view);
+                   context_.wall_clock = use.wall_clock;
                    context_.egress.use(*context_.view);
                    context_.wills.set_secret(context_.mesh().secret);
                  },

@@ -8,6 +8,7 @@
 #include "game/game.h"
 #include "protocol/account.h"
 #include "spec/backend_order.h"
+#include "spec/match_date.h"
 
 namespace tw {
 
@@ -109,6 +110,7 @@ struct MatchResult {
   bool diverged = false;  ///< At some tick, its seats had different states.
   Settlement settlement{};
   bool checked = false;  ///< Other seats replayed every tick, and agreed on the states and the outcome.
+  MatchDate ended{};
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
@@ -117,6 +119,7 @@ struct MatchResult {
     constexpr Mark kDiverged{0xff, 0xff, 0xff, 0xff, 0x14};
     constexpr Mark kSettlementFollows{0xff, 0xff, 0xff, 0xff, 0x15};
     constexpr Mark kChecked{0xff, 0xff, 0xff, 0xff, 0x16};
+    constexpr Mark kDateFollows{0xff, 0xff, 0xff, 0xff, 0x17};
     if (has_part(io, kOrdersFollow, !orders.empty())) {
       io(orders);
     } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
@@ -131,6 +134,11 @@ struct MatchResult {
     }
     [[maybe_unused]] const bool cleared = has_part(io, kChecked, checked);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) checked = cleared;
+    if (has_part(io, kDateFollows, ended != MatchDate{})) {
+      io(ended);
+    } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      ended = {};
+    }
   }
 
  private:

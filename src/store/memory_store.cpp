@@ -119,8 +119,9 @@ store::Answer MemoryStore::perform(const store::Expire& expire) {
 
 store::Answer MemoryStore::perform(const store::Redate& redate) {
   const auto held = copies_.find(redate.match);
-  if (held != copies_.end() && by_age_.erase({held->second.stored_at_s, redate.match}) != 0) {
-    held->second.stored_at_s = std::max(held->second.stored_at_s, redate.stored_at_s);
+  if (held != copies_.end() && !end_date_of(held->second.result).agreed &&
+      by_age_.erase({held->second.stored_at_s, redate.match}) != 0) {
+    held->second.stored_at_s = redate.stored_at_s;
     by_age_.emplace(held->second.stored_at_s, redate.match);
   }
   return store::Done{};

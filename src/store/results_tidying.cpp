@@ -111,7 +111,14 @@ store::Answer ResultsFile::perform(const store::Expire& expire) {
 
 store::Answer ResultsFile::perform(const store::Redate& redate) {
   std::optional<store::Copy> copy = read(redate.match);
-  if (copy && !copy->expired() && copy->stored_at_s < redate.stored_at_s) {
+  if (copy && !copy->expired() && !end_date_of(copy->result).agreed) {
+    if (redate.stored_at_s < copy->stored_at_s) {
+      note_blocks();
+      database_.run(
+          "UPDATE blocks SET oldest = min(oldest, ?) WHERE number = (SELECT rowid FROM results WHERE id = ?) "
+          "/ ?",
+          redate.stored_at_s, ByteView(redate.match.bytes), std::int64_t{kRowsPerBlock});
+    }
     copy->stored_at_s = redate.stored_at_s;
     rewrite(*copy);
   }

@@ -217,6 +217,27 @@ TEST(LateReload, BeyondAPartitionDeniesNoMatchThatIsBornUnderTheNewFile) {
   EXPECT_EQ(denied(world, late[0], create_at(world, paris, 24)), 0);
 }
 
+TEST(LateReload, OneOfTwoHomesThatIsCutOffWithTheOldFileHasNoMatchToDeny) {
+  World world({{"london", 2}, {"paris"}});
+  const RelayId late = world.relay_at("london");
+  const std::set<RelayId> others{world.relay_at("london", 1), world.relay_at("paris")};
+  world.machine(late).out_of_reach = others;
+  for (const RelayId id : others) world.machine(id).out_of_reach = {late};
+  world.run_for(5s);
+  world.rewrite_mesh({{"london", 2}, {"paris"}, {"new-york"}});
+  for (const RelayId id : others) world.reload(id);
+  std::size_t created = 0;
+  for (int nth = 0; nth < 30; ++nth) {
+    const RelayId via = nth % 3 == 0 ? world.relay_at("new-york") : *std::next(others.begin(), nth % 2);
+    const Reply reply = world.ask(via, world.lobby_in(world.site_of(via)));
+    if (!is<reply::Created>(reply)) continue;
+    ++created;
+    EXPECT_FALSE(
+        is<reply::NoSuchMatch>(world.ask(late, request::ReadResult{std::get<reply::Created>(reply).match})));
+  }
+  EXPECT_GT(created, 0U);
+}
+
 TEST(OneSite, ARelayThatJoinsDeniesNothingWhileTheFirstIsAway) {
   World world({{"london"}});
   std::vector<MatchId> matches(20);

@@ -199,11 +199,24 @@ TEST_F(SqliteStore, AgreesWithTheReferenceAcrossRestarts) {
   }
 }
 
-store::Copy real_copy(std::uint64_t number) {
+store::Copy real_copy(std::uint64_t number, MatchDate ended = {}) {
   const MatchId match = copy_number(number).match;
   return {match, control::pack_result({.match = match,
                                        .reference = "lobby " + std::to_string(number),
-                                       .outcome = std::string(500, 'o')})};
+                                       .outcome = std::string(500, 'o'),
+                                       .ended = ended})};
+}
+
+TEST_F(SqliteStore, GoesByAResultsOwnDateOnlyIfThatIsAgreed) {
+  const store::Copy agreed = real_copy(1, {now_s - 100, true});
+  const store::Copy unagreed = real_copy(2, {now_s - 100, false});
+  for (const store::Copy& copy : {agreed, unagreed}) run(store::Put{copy});
+  EXPECT_EQ(held(unagreed.match).stored_at_s, now_s);
+  tidy(50'000);
+  for (const store::Copy& copy : {agreed, unagreed}) run(store::Redate{copy.match, now_s - 60'000});
+  tidy(50'000);
+  EXPECT_EQ(held(agreed.match).stored_at_s, now_s - 100);
+  EXPECT_TRUE(held(unagreed.match).expired());
 }
 
 std::set<MatchId> due_in(const std::vector<store::Outcome>& outcomes) {

@@ -16,4 +16,9 @@ std::optional<MatchEnding> ending_of(ByteView packed_result) {
   return MatchEnding{result->match, false, result->reason, result->final_tick, std::move(result->reference)};
 }
 
+MatchDate end_date_of(ByteView packed_result) {
+  const std::optional<MatchResult> result = control::unpack_result(packed_result);
+  return result ? result->ended : MatchDate{};
+}
+
 }  // namespace tw

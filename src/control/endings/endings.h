@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "protocol/terms.h"
+#include "spec/match_date.h"
 
 namespace tw {
 
@@ -68,5 +69,6 @@ struct FeedCursor {
 
 /// Of a result in its stored form. Nothing if it has expired, or is from a later release.
 std::optional<MatchEnding> ending_of(ByteView packed_result);
+MatchDate end_date_of(ByteView packed_result);
 
 }  // namespace tw

@@ -14,7 +14,7 @@ constexpr std::int64_t kJumpMs = 60'000;
 /// Those that could be in the middle must be this close. Results are then kept longer by the
 /// difference.
 constexpr std::int64_t kSpreadMaxMs = 3'600'000;
-/// The dates of two copies of one result are taken to differ by at most this share of the retention.
+/// A silent home, whose calendar or date may differ, is waited for until so much more has passed.
 constexpr std::int64_t kGracesPerRetention = 16;
 constexpr std::int64_t kGraceMinS = 60;
 constexpr std::int64_t kCalendarMaxMs = std::int64_t{1} << 42;
@@ -139,18 +139,23 @@ std::int64_t Calendar::date_s(Instant now) const {
   return agreed_ ? (agreed_->offset_ms + clock_ms(now)) / 1000 : store::kUndated;
 }
 
+WallClock Calendar::wall_clock() const {
+  if (agreed_) return {agreed_->offset_ms, true};
+  return own_ ? WallClock{own_->offset_ms} : WallClock{};
+}
+
 bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
   if (agreed_ && copy.is_due(agreed_->doubted_through_s)) return true;
   const std::int64_t horizon_s = store::horizon_of(own(now).calendar_ms / 1000, terms_.retention_s);
   return (!agreed_ || now < doubted_until_) && copy.is_due(std::max(horizon_s, terms_.expired_through_s));
 }
 
-bool Calendar::is_near_expiry(const store::Copy& copy, Instant now) const {
+bool Calendar::is_near_expiry(std::int64_t stored_at_s, Instant now) const {
   const Terms& terms = agreed_ ? agreed_->terms : terms_;
   const std::int64_t today_s = agreed_ ? date_s(now) : own(now).calendar_ms / 1000;
   const std::int64_t line_s =
       std::max(store::horizon_of(today_s, terms.retention_s), terms.expired_through_s);
-  return line_s != store::kUndated && copy.is_due(line_s + grace_s(terms.retention_s));
+  return line_s != store::kUndated && stored_at_s <= line_s + grace_s(terms.retention_s);
 }
 
 std::uint32_t Calendar::longest_retention_s() const {

@@ -7,6 +7,7 @@
 #include "control/peers/relay_table.h"
 #include "control/results/store.h"
 #include "mesh/mesh.h"
+#include "spec/match_date.h"
 
 namespace tw::control {
 
@@ -45,6 +46,7 @@ class Calendar {
   [[nodiscard]] std::optional<std::int64_t> offset_us() const {
     return agreed_ ? std::optional(agreed_->offset_ms * 1000) : std::nullopt;
   }
+  [[nodiscard]] WallClock wall_clock() const;
   /// 0 is for ever. Never less than our own.
   [[nodiscard]] std::uint32_t retention_s() const { return agreed_ ? agreed_->terms.retention_s : 0; }
   /// Copies up to this date are to be emptied.
@@ -58,8 +60,8 @@ class Calendar {
   /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date. Or it has
   /// if the silent sites say so.
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
-  /// Other copies may have, by their earlier dates.
-  [[nodiscard]] bool is_near_expiry(const store::Copy& copy, Instant now) const;
+  /// A copy of about this date may have.
+  [[nodiscard]] bool is_near_expiry(std::int64_t stored_at_s, Instant now) const;
   /// The retention, and the time for which a home that may have a younger copy is waited for.
   [[nodiscard]] std::uint32_t longest_retention_s() const;
   [[nodiscard]] bool is_long_due(std::int64_t stored_at_s, Instant now) const {

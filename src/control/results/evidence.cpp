@@ -1,6 +1,7 @@
 #include "control/results/evidence.h"
 
 #include "control/results/home.h"
+#include "control/results/receipt_pages.h"
 
 namespace tw::control {
 namespace {
@@ -29,6 +30,7 @@ void Evidence::add(RelayId from, Tell tell) {
   if (tell.disk != Tell::Disk::kReading)
     vacant_[from] = !tell.leading && tell.disk != Tell::Disk::kHeld && tell.layout == context_.homes.layout();
   if (!context_.homes.includes(slot_, from) && !context_.custody.may_have_stand_ins(slot_)) return;
+  if (ended_ == MatchDate{} && tell.disk == Tell::Disk::kHeld) ended_ = end_date_of(tell.copy.result);
   Tell& known = told_[from];
   if (tell.disk == Tell::Disk::kReading) {
     known.whereabouts = std::move(tell.whereabouts);
@@ -92,7 +94,7 @@ void Evidence::weigh_copies(Summary& summary) const {
       summary.aged = true;
       continue;
     }
-    summary.young_at_home |= is_home && tell.copy.stored_at_s != store::kUndated;
+    if (is_home && tell.copy.stored_at_s != store::kUndated) summary.young_homes.push_back(relay);
     if (summary.copy == nullptr || tell.copy.stored_at_s >= summary.copy->stored_at_s)
       summary.copy = &tell.copy;
     summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=
@@ -118,20 +120,33 @@ void Evidence::weigh_homes(Summary& summary) const {
 }
 
 /// One home may be mistaken, but two that have emptied it outweigh a copy from an old disk. Until they have,
-/// a result lives as long as its homes' youngest copy, as in Tidying.
+/// no home that answers may have a young copy, and the silent ones are waited for as in Tidying.
 bool Evidence::proves_expiry(const Summary& summary) const {
   const std::size_t needed = context_.homes.copies_needed();
   if (summary.emptied >= needed) return true;
-  if (summary.emptied + summary.due < needed || summary.young_at_home || summary.awaited > 0) return false;
-  return summary.aged_homes == context_.homes.of(slot_).size() ||
-         (context_.calendar.is_long_due(summary.due_through_s, context_.now) &&
-          (is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty()));
+  if (summary.emptied + summary.due < needed || !summary.young_homes.empty() || summary.awaited > 0)
+    return false;
+  if (summary.aged_homes == context_.homes.of(slot_).size()) return true;
+  if (!context_.calendar.is_long_due(summary.due_through_s, context_.now)) return false;
+  if (!ended_.agreed) return is_majority(summary.aged_homes);
+  return is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty();
+}
+
+bool Evidence::outvotes_the_young(const Summary& summary) const {
+  return is_majority(summary.aged_homes) && summary.due_through_s != store::kUndated;
 }
 
 bool Evidence::leaves_expiry_open(const Summary& summary) const {
-  if (!summary.young_at_home &&
-      (summary.aged || context_.calendar.is_near_expiry(*summary.copy, context_.now)))
-    return true;
+  // It is read only for a result that has just been.
+  if (is_receipt_page(summary.copy->result)) return false;
+  // No sound copy is dated before the end. With no date for that, any may be due.
+  const std::int64_t stored_at_s = summary.copy->stored_at_s;
+  const std::int64_t earliest_s =
+      stored_at_s != store::kUndated ? std::min(ended_.date_s, stored_at_s) : ended_.date_s;
+  if (summary.aged || context_.calendar.is_near_expiry(earliest_s, context_.now)) {
+    const std::size_t others = context_.homes.of(slot_).size() - summary.young_homes.size();
+    if (ended_.agreed ? summary.young_homes.empty() : is_majority(others)) return true;
+  }
   const std::size_t silent = summary.emptied > 0 ? context_.homes.of(slot_).size() - summary.read : 0;
   const std::size_t unheard = std::max(summary.awaited, silent);
   return unheard > 0 && summary.emptied + unheard >= context_.homes.copies_needed();

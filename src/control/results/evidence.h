@@ -23,8 +23,8 @@ class Evidence {
     std::size_t due = 0;                  ///< Copies that are yet to be, as their holders say.
     bool aged = false;                    ///< Some copy is emptied or due, if only as we say.
     std::size_t aged_homes = 0;           ///< Homes that have such a one.
-    bool young_at_home = false;           ///< Some home has a dated copy that is neither.
     std::int64_t due_through_s = store::kUndated;  ///< The latest date of those copies.
+    std::vector<RelayId> young_homes{};            ///< They have a dated copy that is neither.
     std::size_t awaited = 0;                       ///< Relays that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
@@ -41,6 +41,8 @@ class Evidence {
   [[nodiscard]] bool proves_expiry(const Summary& summary) const;
   /// For a saved result: the homes that have not answered may have called it expired.
   [[nodiscard]] bool leaves_expiry_open(const Summary& summary) const;
+  /// Most homes' copies are due, so the young ones were dated too late.
+  [[nodiscard]] bool outvotes_the_young(const Summary& summary) const;
   /// The newest Tell::lingering.
   [[nodiscard]] std::optional<Whereabouts> lingering() const;
   /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.
@@ -62,6 +64,7 @@ class Evidence {
   std::vector<RelayId> stand_ins_;
   std::map<RelayId, Tell> told_;  ///< By homes, and by whoever may have stood in for one.
   std::set<RelayId> vouched_;
+  MatchDate ended_;         ///< As any copy says.
   bool contested_ = false;  ///< Someone has shown that it may not be lost.
   /// Whether each relay that answered neither leads the match nor holds its result, and has our homes.
   std::map<RelayId, bool> vacant_;

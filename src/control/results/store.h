@@ -27,7 +27,7 @@ struct Copy {
   MatchId match;
   Bytes result;
   bool settled = false;                 ///< It is known to have been durable on two sites.
-  std::int64_t stored_at_s = kUndated;  ///< When a home first stored it.
+  std::int64_t stored_at_s = kUndated;  ///< When its match ended, if that is agreed. Or when it was stored.
 
   [[nodiscard]] bool expired() const { return result.empty(); }
   /// It has outlived the retention, and the store has yet to empty it.
@@ -41,6 +41,7 @@ struct Copy {
 /// The date that a store gives a new copy.
 inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
   if (copy.expired()) return kUndated;
+  if (const MatchDate ended = end_date_of(copy.result); ended.agreed) return ended.date_s;
   return copy.stored_at_s != kUndated ? copy.stored_at_s : now_s;
 }
 
@@ -127,7 +128,7 @@ struct Expire {
   MatchId match;
 };
 
-/// Done, whether or not there is a copy. Gives it a later date.
+/// Done, whether or not there is a copy. Gives it that date, unless its result has an agreed one.
 struct Redate {
   MatchId match;
   std::int64_t stored_at_s = kUndated;

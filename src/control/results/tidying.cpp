@@ -69,7 +69,7 @@ void Tidying::on(RelayId from, const AskDates& ask) {
       if (copy.expired()) {
         dates.emptied.push_back(copy.match);
       } else {
-        dates.held.push_back({copy.match, copy.stored_at_s});
+        dates.held.push_back({copy.match, copy.stored_at_s, end_date_of(copy.result).agreed});
       }
     }
     context_.send(from, dates);
@@ -80,59 +80,87 @@ void Tidying::on(RelayId from, const Dates& dates) {
   const auto asked = asked_.extract(dates.question);
   if (asked.empty()) return;
   for (const MatchId& match : asked.mapped().second) due_.at(match).answered.insert(from);
-  for (const auto& [match, stored_at_s] : dates.held) {
+  for (const auto& [match, stored_at_s, agreed] : dates.held) {
     const auto due = due_.find(match);
     if (due == due_.end() || stored_at_s == store::kUndated) continue;
-    due->second.dated.insert(from);
-    // One in the future is certainly wrong.
-    if (stored_at_s <= context_.calendar.date_s(context_.now) + 1)
-      due->second.latest_s = std::max(due->second.latest_s, stored_at_s);
+    due->second.dates_s.emplace(from, stored_at_s);
+    due->second.agreed = agreed;
   }
   for (const MatchId& match : dates.emptied) {
-    if (const auto due = due_.find(match); due != due_.end() && due->second.dated.insert(from).second)
-      ++due->second.emptied;
+    const auto due = due_.find(match);
+    if (due != due_.end() && due->second.dates_s.emplace(from, store::kUndated).second) ++due->second.emptied;
   }
   if (asked_.empty()) end_round();
 }
 
+void Tidying::on(const Backdate& backdate) {
+  change(store::Redate{backdate.match, backdate.stored_at_s});
+}
+
 bool Tidying::have_all_answered_that_can(const MatchId& match, const Due& due) const {
-  return due.answered.contains(context_.self) &&
-         std::ranges::all_of(context_.homes.of(match),
+  return std::ranges::all_of(context_.homes.of(match),
                              [&](RelayId home) { return due.answered.contains(home) || is_silent(home); });
 }
 
-/// Every home must have a date. Or once it is long due, most must have answered, unless some have drained and
-/// may stay away for long.
-bool Tidying::may_empty(const MatchId& match, const Due& due) const {
+/// Every home must have a date, or most once it is long due. For an agreed date most need only have answered,
+/// and not even that if some have drained and may stay away for long.
+bool Tidying::may_empty(const MatchId& match, const Due& due, std::int64_t date_s) const {
   if (context_.calendar.horizon_s(context_.now) < horizon_s_) return false;
   if (due.emptied >= context_.homes.copies_needed()) return true;
   const std::span<const RelayId> homes = context_.homes.of(match);
   const auto answers =
       std::ranges::count_if(homes, [&](RelayId home) { return due.answered.contains(home); });
   // One mark outweighs copies that have no date.
-  if (due.latest_s == store::kUndated) return due.emptied > 0 && answers == std::ssize(homes);
-  if (!due.dated.contains(context_.self)) return false;
-  if (std::ranges::all_of(homes, [&](RelayId home) { return due.dated.contains(home); })) return true;
-  if (!context_.calendar.is_long_due(due.latest_s, context_.now) || !have_all_answered_that_can(match, due))
+  if (due.dates_s.size() == due.emptied) return due.emptied > 0 && answers == std::ssize(homes);
+  if (date_s > horizon_s_ || !due.dates_s.contains(context_.self)) return false;
+  const auto dated = std::ranges::count_if(homes, [&](RelayId home) { return due.dates_s.contains(home); });
+  if (dated == std::ssize(homes)) return true;
+  if (!context_.calendar.is_long_due(date_s, context_.now) || !have_all_answered_that_can(match, due))
     return false;
+  if (!due.agreed) return 2 * dated > std::ssize(homes);
   return 2 * answers > std::ssize(homes) || !context_.custody.homes_away_from(slot_of(match)).empty();
+}
+
+void Tidying::decide(const MatchId& match, const Due& due) {
+  const std::span<const RelayId> homes = context_.homes.of(match);
+  std::vector<std::int64_t> dates_s;
+  for (const auto& [relay, date_s] : due.dates_s) {
+    if (due.agreed || context_.homes.includes(slot_of(match), relay)) dates_s.push_back(date_s);
+  }
+  std::ranges::sort(dates_s);
+  // That by which most homes' copies are due, or the latest if we have fewer.
+  const std::size_t middle = homes.size() / 2;
+  const std::int64_t date_s =
+      dates_s.empty() ? store::kUndated : dates_s[std::min(middle, dates_s.size() - 1)];
+
+  if (may_empty(match, due, date_s)) {
+    change(store::Expire{match});
+    for (const auto& [relay, its_s] : due.dates_s) {
+      if (its_s > horizon_s_ && horizon_s_ != store::kUndated)
+        context_.send(relay, Backdate{match, horizon_s_});
+    }
+  } else if (due.dates_s.contains(context_.self)) {
+    // Ours is too early only if that holds whatever the rest would say.
+    const std::size_t unknown = homes.size() - std::min(homes.size(), dates_s.size());
+    if (unknown <= middle && dates_s[middle - unknown] > horizon_s_)
+      change(
+          store::Redate{match, std::min(dates_s[middle - unknown], context_.calendar.date_s(context_.now))});
+  } else if (date_s != store::kUndated || (due.emptied == 0 && have_all_answered_that_can(match, due))) {
+    const std::int64_t today_s = context_.calendar.date_s(context_.now);
+    change(store::Redate{match, date_s != store::kUndated ? std::min(date_s, today_s) : today_s});
+  }
+}
+
+void Tidying::change(store::Task task) {
+  context_.on_disk(std::move(task), [](const store::Answer&) {});
 }
 
 void Tidying::end_round() {
   asked_.clear();
   if (more_) tidy_at_ = context_.now;
-  const auto change = [&](store::Task task) {
-    context_.on_disk(std::move(task), [](const store::Answer&) {});
-  };
   for (const auto& [match, due] : std::exchange(due_, {})) {
-    if (due.latest_s <= horizon_s_ && may_empty(match, due)) {
-      change(store::Expire{match});
-    } else if (due.latest_s > (due.dated.contains(context_.self) ? horizon_s_ : store::kUndated)) {
-      change(store::Redate{match, due.latest_s});
-    } else if (due.latest_s == store::kUndated && due.emptied == 0 &&
-               have_all_answered_that_can(match, due)) {
-      change(store::Redate{match, context_.calendar.date_s(context_.now)});
-    }
+    if (due.answered.contains(context_.self) && context_.calendar.date_s(context_.now) != store::kUndated)
+      decide(match, due);
   }
 }
 

@@ -1,8 +1,8 @@
 // Has our disk do the work that can wait, and empties the results that have expired.
 //
-// Each home dated its own copy, and a date may be wrong. So a result is emptied only when it is due by the
-// latest date that its homes have. A home that cannot give one is waited for, but not for ever. A copy
-// without a date takes theirs, and today's only if they have none.
+// Where a result has no agreed date of its own, each home dated its copy, and a date may be early or late. It
+// is then due when most homes' copies are, and the rest take their date. A home that cannot give one is
+// waited for, but not for ever. A copy without a date takes theirs, and today's only if they have none.
 #pragma once
 
 #include <map>
@@ -19,21 +19,25 @@ class Tidying {
 
   void on(RelayId from, const AskDates& ask);
   void on(RelayId from, const Dates& dates);
+  void on(const Backdate& backdate);
   void beat();
 
  private:
   struct Due {
-    std::int64_t latest_s = store::kUndated;
     std::set<RelayId> answered{};
-    std::set<RelayId> dated{};  ///< Those of them whose copies have a date, or have been emptied.
+    std::map<RelayId, std::int64_t>
+        dates_s{};  ///< Of their copies that have one. kUndated for one that is emptied.
     std::size_t emptied = 0;
+    bool agreed = false;  ///< See Dates::Held.
   };
 
   void tidy();
   [[nodiscard]] bool is_silent(RelayId relay) const;
   void begin_round(const std::vector<MatchId>& due);
   [[nodiscard]] bool have_all_answered_that_can(const MatchId& match, const Due& due) const;
-  [[nodiscard]] bool may_empty(const MatchId& match, const Due& due) const;
+  [[nodiscard]] bool may_empty(const MatchId& match, const Due& due, std::int64_t date_s) const;
+  void decide(const MatchId& match, const Due& due);
+  void change(store::Task task);
   void end_round();
 
   Context& context_;

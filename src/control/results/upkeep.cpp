@@ -53,10 +53,15 @@ Disks::State Upkeep::state() const {
   return repair_.is_refilling() ? Disks::State::kRefilling : Disks::State::kWell;
 }
 
+bool Upkeep::review_calendar() {
+  const bool jumped = context_.calendar.review(*watch_.view(), context_.now);
+  if (jumped) watch_.tell_all();
+  return jumped;
+}
+
 void Upkeep::beat() {
   context_.time_disk();
-  const bool jumped = context_.calendar.review(*watch_.view(), context_.now);
-  if (context_.disks.hear(context_.self, state()) || jumped) watch_.tell_all();
+  if (context_.disks.hear(context_.self, state())) watch_.tell_all();
   note_expiry();
   if (busy_) return;
   if (context_.now >= count_at_) return take_stock();

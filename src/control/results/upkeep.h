@@ -15,6 +15,8 @@ class Upkeep {
   /// As in ControlPlane::reload().
   std::optional<Refusal> check_retention(const Mesh& next, bool given_up);
   void mesh_changed();
+  /// Returns whether our calendar has jumped.
+  bool review_calendar();
   void beat();
 
   [[nodiscard]] bool is_disk_full() const { return space_.low && space_.free_bytes == 0; }
