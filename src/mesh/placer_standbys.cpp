@@ -26,6 +26,8 @@ constexpr double kStandbysFew = 20;
 constexpr double kStandbysWorthACommit = 60;
 /// Standbys leave a thread that has this many times the mean, as after a site's return.
 constexpr double kQuotaPassed = 1.12;
+/// Times the quota. Or every group would go to a relay that alone has room to inherit, as after its pause.
+constexpr double kQuotaForHeirs = 1.3;
 
 double tolerated(double spread) {
   return std::min(spread * kSpreadTolerance, spread + kSpreadToleranceMaxMs);
@@ -102,14 +104,17 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   const auto is_near = [&](const Relay* relay) { return spread_with(relay) <= nearest + kReach; };
   const double quota = quota_among({open.begin(), std::partition(open.begin(), open.end(), is_near)},
                                    others.all().size() < group_size_ / 2);
+  const auto would_do_as_heir = [&](const Relay& relay) {
+    return could_inherit(relay) && standbys_on(relay) + standbys_coming(relay) <= kQuotaForHeirs * quota;
+  };
   const auto drawbacks_of = [&](const Relay* relay) {
     Drawbacks all = drawbacks(*relay, quota);
-    all.leaves_no_heir = must_inherit && !could_inherit(*relay);
+    all.leaves_no_heir = must_inherit && !would_do_as_heir(*relay);
     return all;
   };
   std::erase_if(open, [&](const Relay* relay) {
     if (need == Need::kSeat) return !usable(*relay);
-    if (need == Need::kHeir) return !steady(*relay) || !could_inherit(*relay);
+    if (need == Need::kHeir) return !steady(*relay) || !would_do_as_heir(*relay);
     return !steady(*relay) ||
            (need == Need::kBetterSeat ? drawbacks_of(relay).is_crowded() : drawbacks_of(relay).full);
   });
