@@ -1,8 +1,11 @@
 #include "audit/live/network.h"
 
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <iterator>
 #include <numeric>
@@ -24,6 +27,17 @@ std::vector<std::vector<std::string>> rows_of(const char* path) {
     rows.emplace_back(std::istream_iterator<std::string>(words), std::istream_iterator<std::string>());
   }
   return rows;
+}
+
+void note_turn(Time& began, std::vector<Span>& stalls) {
+  const Span turn = {std::exchange(began, now()), began};
+  if (turn.ended - turn.began > kStall) stalls.push_back(turn);
+}
+
+// A network does not wait for its users' cores. One that did would look like a full link to every relay.
+void go_before_shards() {
+  const sched_param priority{3};
+  if (sched_setscheduler(0, SCHED_FIFO, &priority) != 0) setpriority(PRIO_PROCESS, gettid(), -10);
 }
 
 }  // namespace
@@ -61,6 +75,10 @@ Network::Network(const Shape& shape, uint64_t seed) : shape_(shape) {
   }
   shape.xdp ? make_hosts() : claim_prefix();
   carrier_ = std::jthread([this, dice](const std::stop_token& stop) { carry_trunks(stop, dice); });
+  bystander_ = std::jthread([this](const std::stop_token& stop) {
+    for (Time began = now(); !stop.stop_requested(); std::this_thread::sleep_for(2ms))
+      note_turn(began, players_stalls_);
+  });
   if (shape.throng) throng_ = std::jthread([this](const std::stop_token& stop) { throng(stop); });
 }
 
@@ -114,10 +132,10 @@ void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
   for (const Socket& proxy : proxies_) descriptors.push_back(proxy.descriptor());
   std::multimap<Time, Datagram> in_flight;
   const uint32_t lanes = shape_.threads + 1;
+  go_before_shards();
 
   for (Time turn_began = now(); !stop.stop_requested();) {
-    const Span turn = {std::exchange(turn_began, now()), turn_began};
-    if (turn.ended - turn.began > kStall) stalls_.push_back(turn);
+    note_turn(turn_began, stalls_);
     wait_for_any(descriptors, std::min(now() + 10ms, in_flight.empty() ? kNever : in_flight.begin()->first));
     for (uint32_t index = 0; index < proxies_.size(); ++index) {
       const uint32_t to = index / lanes;
@@ -171,6 +189,9 @@ uint64_t Network::exchanges() const {
 
 std::vector<Span> Network::shut_down() {
   carrier_ = {};
+  bystander_ = {};
+  stalls_.insert(stalls_.end(), players_stalls_.begin(), players_stalls_.end());
+  std::ranges::sort(stalls_, {}, &Span::began);
   return stalls_;
 }
 

@@ -81,7 +81,7 @@ class Network {
   uint64_t exchanges() const;
 
   // Stops carrying trunks. Returns the times at which the machine did not run the proxy, and so held them all
-  // up.
+  // up, or did not run an ordinary thread, such as a player's.
   std::vector<Span> shut_down();
 
  private:
@@ -101,7 +101,9 @@ class Network {
   std::array<std::array<std::atomic<int>, kRelaysMax + 1>, kRelaysMax + 1> cuts_{};
   mutable std::array<Line, kRelaysMax> lines_;
   std::vector<Span> stalls_;
+  std::vector<Span> players_stalls_;
   std::jthread carrier_;
+  std::jthread bystander_;
   std::jthread throng_;
 };
 
