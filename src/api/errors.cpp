@@ -21,7 +21,9 @@ HttpResponse failure(const Reply& reply) {
           [](const reply::Invalid& invalid) {
             return error_response(invalid.by_game ? kRejected : kInvalidRequest, invalid.why);
           },
-          [](const reply::Full& full) { return come_back(kNoRoom, "no site has room", full.retry_after); },
+          [](const reply::Full& full) {
+            return come_back(kNoRoom, "no site has room: " + full.why, full.retry_after);
+          },
           [](const reply::Unavailable& away) { return come_back(kUnavailable, away.why, away.retry_after); },
           [](const reply::Running&) {
             return come_back(kNotFinished, "the match has no saved result yet", 1s);

@@ -248,6 +248,9 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   for (const Counter& counter : counters_of(status, network.counters)) {
     put_counter(out, counter);
   }
+  out.family("no_room_total", "counter", "Creations that its API refused as no_room, by what was short.");
+  for (std::size_t kind = 0; kind < kShortageNames.size(); ++kind)
+    out.sample(fmt::format(R"({{short_of="{}"}})", kShortageNames[kind]), status.counters.no_room[kind]);
   put_steps(out, status);
   put_sites(out, status, context.mesh);
   return out.take();

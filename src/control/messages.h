@@ -12,6 +12,7 @@
 #include "control/results/calendar.h"
 #include "control/results/disks.h"
 #include "control/results/store.h"
+#include "control/shortage.h"
 #include "exchange/exchange.h"
 #include "mesh/cell_map.h"
 #include "recording/messages.h"
@@ -127,8 +128,9 @@ struct Founding {
   State state = State::kUnderWay;
   Whereabouts whereabouts;  ///< If it was born.
   std::string why;          ///< If it was not.
+  Shortage shortage{};      ///< If there was no room.
 
-  void fields(auto& io) { io(question, state, whereabouts, why); }
+  void fields(auto& io) { io(question, state, whereabouts, why, shortage); }
 };
 
 // ---- Between an authority and the homes ----

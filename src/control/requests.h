@@ -10,6 +10,7 @@
 
 #include "control/endings/endings.h"
 #include "control/peers/inspection.h"
+#include "control/shortage.h"
 #include "exchange/exchange.h"
 #include "mesh/scaling.h"
 #include "protocol/ticket.h"
@@ -128,6 +129,8 @@ struct Created {
 /// No site has room.
 struct Full {
   Duration retry_after{};
+  Shortage shortage = Shortage::kCores;  ///< At the best relay that said why.
+  std::string why{};                     ///< The same in words, with that relay's figures.
 };
 
 /// The request is at fault, and repeating it will not help.
@@ -225,6 +228,7 @@ struct Status {
     std::uint64_t store_damages = 0;   ///< Times that corruption was found.
     std::uint64_t bad_datagrams = 0;
     std::uint64_t trunk_bytes_out = 0;
+    std::array<std::uint64_t, kShortageNames.size()> no_room{};  ///< Of the refused, by Shortage.
   };
 
   Seat self;

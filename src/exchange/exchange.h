@@ -290,6 +290,7 @@ struct Load {
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t lacking_a_seat = 0;  ///< Of those that it leads: see Membership::lacks_a_seat().
+  std::uint32_t over = 0;            ///< Of those too: saved, and so not in `games`.
   std::uint32_t last_ways_in = 0;    ///< While an entry relay drains: links whose players may have no other.
   Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.

@@ -41,10 +41,12 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     if (role == Role::kLeading && seat.authority()->lacks_a_seat()) ++load.lacking_a_seat;
     report::GameLoad& game = load.of(meter.game->version());
     report::GameLoad::Role& sum = role == Role::kLeading ? game.leading : game.standing_by;
+    // It stays only to tell absent players of the end, so it is not booked for their return.
+    if (seat.group().log().closed()) return void(++load.over);
     const double size = size_of(seat, meter);
+    sum.memory += static_cast<double>(meter.bytes);
     sum.size += size;
     sum.datagrams += report::GameLoad::datagrams_of(meter.players, *meter.game);
-    sum.memory += static_cast<double>(meter.bytes);
     if (const auto authority = role == Role::kStandingBy ? heir_to(seat) : std::nullopt)
       game.heir_to[*authority] += size;
     if (!whole_period) return;

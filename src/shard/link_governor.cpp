@@ -117,7 +117,7 @@ void LinkGovernor::review_allowance(const Datagrams& rates, const std::optional<
                                 kTimeForPadding * all / std::max(busy_, 0.01));
   // A probe for bytes that met a limit with so much padding may have run out of datagrams.
   const double to_limit = apart ? 0 : kPastLimit * (limit_.limit() - limit_.use()) / kDatagramBytesMax;
-  const double affordable = std::min({std::max({ahead, to_limit, allowance_.padding_that_met_it()}),
+  const double affordable = std::min({std::max({ahead, to_limit, allowance_.padding_to_retry()}),
                                       DatagramBudget::kPartialMax - datagram_rates_.partial,
                                       bytes_left / static_cast<double>(Trunks::kEmptyBytes)});
   const bool is_calm =

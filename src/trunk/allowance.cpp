@@ -81,6 +81,10 @@ std::optional<double> Allowance::proven_ahead() const {
                                                   : std::nullopt;
 }
 
+double Allowance::padding_to_retry() const {
+  return is_suspected() ? first_top_ : kRetriedUpTo * found_with_players() - last_.use;
+}
+
 void Allowance::probe() {
   if (probe_ || !last_.evidence || is_troubled(*last_.evidence, usual_)) return;
   // It goes little past a sure finding, since players share the drops. A first one may be far too low.

@@ -41,8 +41,9 @@ class Allowance {
   [[nodiscard]] double found_with_players() const;
   /// While none is found but one seems near: how far the players may grow before the next probe.
   [[nodiscard]] std::optional<double> proven_ahead() const;
-  /// While a finding is in doubt, a probe must go as far as the one that made it.
-  [[nodiscard]] double padding_that_met_it() const { return is_suspected() ? first_top_ : 0; }
+  /// While a finding is in doubt, a probe must go as far as the one that made it. Admission keeps the players
+  /// well short of a sure one, so only padding can show that a busy host made it, or that it has been lifted.
+  [[nodiscard]] double padding_to_retry() const;
   [[nodiscard]] bool was_met() const { return findings_ > 0 || (probe_ && probe_->carried > 0); }
 
  private:

@@ -107,6 +107,20 @@ TEST(Allowance, OneThatWasFoundIsForgottenOnceItIsLifted) {
   for (const report::Load& load : cloud.loads()) EXPECT_EQ(load.datagram_limit, 0U);
 }
 
+TEST(Allowance, AlsoWhileThePlayersAreFarShortOfIt) {
+  Cloud cloud(Limit::kQueues, 13'000, 1);
+  cloud.offer(32, 4s);
+  cloud.run_for(1s);
+  ASSERT_GT(cloud.loads().at(0).datagram_limit, 0U);
+  // Threads that are a third busy can afford little padding.
+  for (const auto& machine : cloud.machines) {
+    machine->starvation.per_datagram = 22us;
+    cloud.network.set_line(machine->node(), {});
+  }
+  cloud.run_for(8s);
+  for (const report::Load& load : cloud.loads()) EXPECT_EQ(load.datagram_limit, 0U);
+}
+
 /// Probes for bytes go as far as absent players would need, and their padding is datagrams too.
 TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
   Cloud cloud(Limit::kDrops, 6000, 1);

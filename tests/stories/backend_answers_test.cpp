@@ -159,6 +159,20 @@ TEST(Room, AMatchIsNoCheaperOnceThePlayersOfOthersHaveFallenSilent) {
   }
 }
 
+TEST(Room, MatchesThatStayOnlyToTellTheirEndTakeNone) {
+  Booking stage(5us);
+  std::vector<MatchId> matches(6);
+  for (MatchId& match : matches) match = stage.open(stage.lobby(6));
+  for (const Guest& guest : stage.guests) fault::isolate(stage, guest.node(), kForGood);
+  stage.run_for(500ms);
+  const reply::Status::Peer before = stage.first_relay();
+  for (const MatchId& match : matches) stage.ask(0, request::End{match});
+  stage.run_for(1500ms);
+  const reply::Status::Peer after = stage.first_relay();
+  ASSERT_EQ(after.leading, before.leading);
+  EXPECT_GT(after.spare_millicores, before.spare_millicores + 10);
+}
+
 TEST(Room, AMatchIsNoCheaperOnceThePlayersOfOthersHaveLeft) {
   Booking stage(5us);
   for (int count = 0; count < 6; ++count) stage.open(stage.lobby(6));

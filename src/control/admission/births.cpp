@@ -67,6 +67,7 @@ std::size_t Births::seats_needed(const MatchSpec& spec) const {
 std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
   if (context_.me().entry) return "the relay holds no seats";
+  if (answers_.size() >= kRememberedMax) return "the relay has just founded too many matches";
   if (!spec.allows(context_.mesh->sites[context_.me().site].name))
     return "the relay is not on an allowed site";
   if (!watch_.view()->of(watch_.view()->me()).can_host(spec.game))
@@ -136,11 +137,13 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     answer.why = "the relay is sending the large states of other new matches";
     return context_.send(from, answer);
   }
-  const auto [port, soon] =
-      answers_.size() < kRememberedMax ? capacity_.admit(found.spec, pinned) : Capacity::Verdict{};
+  const auto [port, soon, shortage] = capacity_.admit(found.spec, pinned);
   if (!port) {
     // An offer that is left under way comes again.
-    if (!soon || !found.patient) answer.state = Founding::State::kNoRoom;
+    if (soon && found.patient) return context_.send(from, answer);
+    answer.state = Founding::State::kNoRoom;
+    answer.shortage = shortage;
+    answer.why = capacity_.explain(shortage, found.spec);
     return context_.send(from, answer);
   }
   const MatchId match =

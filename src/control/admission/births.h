@@ -12,7 +12,7 @@ namespace tw::control {
 
 class Births {
  public:
-  /// Births remembered so that a repeated offer gets the same match. Past this, the relay has no room.
+  /// Births remembered so that a repeated offer gets the same match. Past this, the relay founds none.
   static constexpr std::size_t kRememberedMax = 50'000;
 
   Births(Context& context, const Watch& watch, Capacity& capacity, const Leads& leads)

@@ -1,5 +1,7 @@
 #include "control/admission/capacity.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <set>
 
@@ -89,14 +91,16 @@ Capacity::Capacity(const Context& context, const Watch& watch)
   for (Lane& lane : lanes_) assess(lane);
 }
 
-double Capacity::Lane::open(const Resources& price) const {
+Resources Capacity::Lane::open(const Resources& price) const {
   const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak) - ordered_price.cores;
   const double quiet = kBusyClearlyPastOpen - std::max(essential, used / kBooksTooHigh) - ordered_price.cores;
   // Only the reserve of time is given up for that: a thread that is quiet may be nearly out of the others.
   Resources if_quiet = spare();
   if_quiet.cores = std::min(left().cores, quiet);
   if_quiet.link = left().link;
-  return std::max({0.0, std::min(spare().worth(price), everyday), if_quiet.worth(price)});
+  Resources beside_reserve = spare();
+  beside_reserve.cores = std::min(beside_reserve.cores, everyday);
+  return if_quiet.worth(price) > beside_reserve.worth(price) ? if_quiet : beside_reserve;
 }
 
 void Capacity::set_cores(double cores) {
@@ -237,31 +241,32 @@ double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
 /// The match must fit here through the loss of any other site, and in the cover of ours. It also adds to the
 /// work that each neighbour's cover must share. Every relay there is filling the same room on the same
 /// reports, so only our part of it is ours to give, unless the question is whether the `whole_cover` has any.
-double Capacity::slack(const Price& price, const MatchSpec* spec, bool whole_cover) const {
+Capacity::Slack Capacity::slack(const Price& price, const MatchSpec* spec, bool whole_cover) const {
   double open = 0;
-  double most = 0;
-  std::set<SiteIndex> sites{cover_.view()->me().site};
+  Slack most{-Resources::kUnlimited};
   for (const Lane& lane : lanes_) {
-    open += lane.open(price.leading);
-    most = std::max(most, lane.open(price.leading));
-    for (const auto& [site, reserve] : lane.reserves) sites.insert(site);
+    const Resources its = lane.open(price.leading);
+    open += std::max(0.0, its.worth(price.leading));
+    most = std::max(most, {its.worth(price.leading), its.shortage(price.leading)});
   }
   const double leading = price.leading.cores;
-  double slack = (most >= leading ? open : most) - leading;
+  Slack slack{(most.cores >= leading ? open : std::max(0.0, most.cores)) - leading, most.bound};
   const std::size_t seats = spec != nullptr ? group_size(*context_.mesh, *spec) : context_.mesh->group_size();
   // Memory cannot be overbooked even for a moment, and for each match that we found, our neighbours may be
   // founding one with a seat in the same place.
   const double matches = seats_left(price.leading.memory, spec) / static_cast<double>(seats);
-  slack = std::min(slack, leading * (matches - 1) / 2);
+  slack = std::min(slack, {leading * (matches - 1) / 2, Shortage::kMemory});
   if (!cover_.is_possible() || seats < 3) return slack;
 
   const double whole = leading + static_cast<double>(seats - 1) * price.standing_by.cores;
-  for (const SiteIndex site : sites) {
+  for (const SiteIndex site : sites_to_cover()) {
     const Cover::Room room = cover_.room_after(site, site == cover_.view()->me().site ? spec : nullptr);
     const double ours = whole_cover ? 1 : static_cast<double>(lanes_.size()) / std::max(room.threads, 1.0);
     // Matches are whole, so each thread leaves half of one unused.
     const double usable = room.cores - room.threads * leading / 2;
-    slack = std::min(slack, ours * (usable - whole) * leading / whole);
+    // Neighbours tell of all their room in cores, so a shortage of our own is the better explanation.
+    slack = std::min(
+        slack, {ours * (usable - whole) * leading / whole, slack.cores < 0 ? slack.bound : Shortage::kHeirs});
   }
   return slack;
 }
@@ -301,7 +306,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   const std::size_t players = spec.setup.players.size();
   const double size = report::GameLoad::size_of(players);
   const Price price = price_of(spec.game, costs_.to_try(spec.game), players);
-  if (seats_left(price.leading.memory, &spec) < 1) return {};
+  if (seats_left(price.leading.memory, &spec) < 1) return {.shortage = Shortage::kMemory};
   const double doubt = unproven();
   // However dear the last matches were, an empty relay can try another.
   const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
@@ -309,9 +314,9 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
            lane.link_share < kBusyOpen;
   });
   if (!pinned && (!empty || doubt > 0)) {
-    const double left = slack(price, &spec, false);
-    if (left < doubt) return {.soon = left + kHope * doubt >= 0};
-    if (is_ahead_of_probe()) return {.soon = true};
+    const auto [left, bound] = slack(price, &spec, false);
+    if (left < 0) return {.soon = left + kHope * doubt >= 0, .shortage = bound};
+    if (left < doubt || is_ahead_of_probe()) return {.soon = true, .shortage = Shortage::kProof};
   }
 
   // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
@@ -329,6 +334,60 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};
 }
 
+std::string Capacity::explain(Shortage shortage, const MatchSpec& spec) const {
+  const Resources price = price_of(spec.game, costs_.to_try(spec.game), spec.setup.players.size()).leading;
+  const Lane& lane =
+      *std::ranges::max_element(lanes_, {}, [&](const Lane& each) { return each.open(price).worth(price); });
+  const report::Load& load = lane.last;
+  std::string figures;
+  switch (shortage) {
+    case Shortage::kMemory:
+      figures =
+          fmt::format("a seat needs {:.0f} KiB, here and at each standby's site, and {:.0f} are spare here",
+                      price.memory / 1024, seat_room() / 1024);
+      break;
+    case Shortage::kBytes:
+      figures = fmt::format("its roomiest thread uses {:.0f}% of {} bytes a second, before its reserve",
+                            100 * lane.link_share, load.link_limit_bytes_per_s);
+      break;
+    case Shortage::kDatagrams:
+      figures = fmt::format(
+          "its roomiest thread uses {} of {} a second, and keeps {:.0f} in reserve; a match needs {:.0f}",
+          load.datagram_use, load.datagram_limit, lane.worst_reserve.datagrams, price.datagrams);
+      break;
+    case Shortage::kHeirs:
+      figures = describe_cover(spec) + "; ";
+      [[fallthrough]];
+    default:
+      figures += fmt::format(
+          "its roomiest thread is {:.0f}% busy ({:.0f}% waiting for a core) and booked to {:.0f}% for {} "
+          "seats, "
+          "with {:.0f}% in reserve, of {:.0f}%; a match costs {:.2f}%",
+          100 * lane.busy, 100 * load.waiting, 100 * lane.used, load.leading + load.standing_by,
+          100 * lane.worst_reserve.cores, 100 * (lane.used + lane.free.cores), 100 * price.cores);
+  }
+  return fmt::format("short of {}: {}", name_of(shortage), figures);
+}
+
+/// Of the site whose loss would leave the least.
+std::string Capacity::describe_cover(const MatchSpec& spec) const {
+  const MeshView& view = *cover_.view();
+  const auto room = [&](SiteIndex site) {
+    return cover_.room_after(site, site == view.me().site ? &spec : nullptr).cores;
+  };
+  const SiteIndex site = std::ranges::min(sites_to_cover(), {}, room);
+  return fmt::format("the loss of {} would leave its neighbours {:.2f} cores' worth of room",
+                     view.mesh->sites[site].name, room(site));
+}
+
+std::set<SiteIndex> Capacity::sites_to_cover() const {
+  std::set<SiteIndex> sites{cover_.view()->me().site};
+  for (const Lane& lane : lanes_) {
+    for (const auto& [site, reserve] : lane.reserves) sites.insert(site);
+  }
+  return sites;
+}
+
 Cost Capacity::mean_cost() const {
   Cost sum;
   double seats = 0;
@@ -339,7 +398,7 @@ Cost Capacity::mean_cost() const {
       sum = {sum.leading + size * cost.leading, sum.standing_by + size * cost.standing_by,
              sum.replay + size * cost.replay};
     }
-    seats += lane.last.leading + lane.last.standing_by;
+    seats += lane.last.leading - lane.last.over + lane.last.standing_by;
   }
   if (sum.leading > 0 && seats > 0) return {sum.leading / seats, sum.standing_by / seats, sum.replay / seats};
   return costs_.of(context_.games.empty() ? GameVersion{} : context_.games.front()->version());
@@ -361,7 +420,7 @@ Price Capacity::mean_price() const {
       sum.memory += game.leading.memory + game.standing_by.memory;
       sum.datagrams += game.leading.datagrams + game.standing_by.datagrams;
     }
-    seats += lane.last.leading + lane.last.standing_by;
+    seats += lane.last.leading - lane.last.over + lane.last.standing_by;
   }
   if (seats > 0) return price_from(mean_cost(), 1, sum.memory / seats, sum.datagrams / seats);
   return price_of(context_.games.empty() ? GameVersion{} : context_.games.front()->version(), mean_cost(),
@@ -406,7 +465,7 @@ RelayLoad Capacity::load() {
 
   fill_reserves(load, price.leading);
   if (context_.me().entry || seats_left(price.leading.memory, nullptr) < 1) return load;
-  const double left = slack(price, nullptr, true);
+  const double left = slack(price, nullptr, true).cores;
   if (left + kHope * unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
     load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / price.leading.cores, 0.0, 1e6));
   return load;

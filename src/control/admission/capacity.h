@@ -3,6 +3,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "control/admission/costs.h"
@@ -10,6 +12,7 @@
 #include "control/admission/resources.h"
 #include "control/admission/strain.h"
 #include "control/peers/watch.h"
+#include "control/shortage.h"
 #include "mesh/cover.h"
 
 namespace tw::control {
@@ -19,6 +22,7 @@ class Capacity {
   struct Verdict {
     std::optional<PortIndex> port;  ///< The thread that takes the match, and is charged for it at once.
     bool soon = false;  ///< If none does: it may yet fit, once the latest matches have shown what they cost.
+    Shortage shortage{};
   };
 
   Capacity(const Context& context, const Watch& watch);
@@ -34,6 +38,8 @@ class Capacity {
 
   /// A match that is pinned here is taken whenever there is memory for it.
   [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned);
+  /// The figures behind a refusal, for an operator.
+  [[nodiscard]] std::string explain(Shortage shortage, const MatchSpec& spec) const;
 
   [[nodiscard]] RelayLoad load();
   [[nodiscard]] std::vector<SeatCosts> costs() const { return costs_.published(context_.games); }
@@ -67,8 +73,15 @@ class Capacity {
 
     [[nodiscard]] Resources left() const { return free - ordered_price; }
     [[nodiscard]] Resources spare() const { return left() - worst_reserve; }
-    /// What it offers to its own site's matches of that price, in cores.
-    [[nodiscard]] double open(const Resources& price) const;
+    /// What it offers to its own site's matches of that price.
+    [[nodiscard]] Resources open(const Resources& price) const;
+  };
+
+  struct Slack {
+    double cores = 0;
+    Shortage bound{};  ///< What would run out first.
+
+    auto operator<=>(const Slack&) const = default;
   };
 
   /// What its seats cost by the books: all of them, and those whose players are there to be measured.
@@ -83,11 +96,14 @@ class Capacity {
   void assess_reserves(Lane& lane) const;
   /// The cores' worth that could still be given to new matches after one at this price. Negative if it does
   /// not fit.
-  [[nodiscard]] double slack(const Price& price, const MatchSpec* spec, bool whole_cover) const;
+  [[nodiscard]] Slack slack(const Price& price, const MatchSpec* spec, bool whole_cover) const;
   /// For how many more seats of that size there is memory here, and at each of enough other sites for a
   /// group.
   [[nodiscard]] double seats_left(double bytes, const MatchSpec* spec) const;
   [[nodiscard]] double seat_room() const;
+  /// Our own, and those whose loss would add to our work.
+  [[nodiscard]] std::set<SiteIndex> sites_to_cover() const;
+  [[nodiscard]] std::string describe_cover(const MatchSpec& spec) const;
   /// The cost of the matches that were founded too lately to show in all measurements and reports.
   [[nodiscard]] double unproven();
   [[nodiscard]] bool is_ahead_of_probe() const;

@@ -11,9 +11,9 @@ constexpr double kSmoothing = 0.1;
 /// cost falls by half the way in 20 s, unless it was so far above the present one that it was a stall.
 constexpr double kPeakFading = 0.0035;
 constexpr double kPeakMax = 1.2;
-/// An average is never further than that above every report of the last one or two runs of so many rounds. Or
+/// An average is never further than that above Ratio::dearest, whose runs are of so many rounds. Or
 /// a machine that has run slowly would seem to for as long again. Reports of less weight prove nothing cheap.
-constexpr double kRoundsPerRun = 7;
+constexpr double kRoundsPerRun = 8;
 constexpr double kTellingWeight = 0.2;
 
 /// Leading a game that nobody has measured. A thread tries four at first.
@@ -43,14 +43,27 @@ constexpr double kSeatsWellMeasured = 5;
 /// Waits of up to this share of the time are mostly late wake-ups, which do not grow with the work. They stay
 /// in the costs.
 constexpr double kWaitingOrdinary = 0.1;
-constexpr double kRunningMin = 0.1;
+/// A thread with less work than this wakes as often as a full one, and waits each time.
+constexpr double kWorkBehindWaitsMin = 0.25;
 /// A cost that falls this fast is still held up by its peak.
 constexpr double kRunningSmoothing = 0.3;
 
-/// The share of its busy time in which the thread had its core.
+double unusual_waiting(const report::Load& load) {
+  return std::clamp(2 * (load.waiting - kWaitingOrdinary), 0.0, load.waiting);
+}
+
+/// The share of its busy time in which the thread would have its core if it had more to do.
 double running_share(const report::Load& load) {
-  const double waiting = std::min(2 * (load.waiting - kWaitingOrdinary), load.waiting);
-  return waiting > 0 ? std::max(1 - waiting / load.busy, kRunningMin) : 1;
+  const double waiting = unusual_waiting(load);
+  const double work = std::max(load.busy - waiting, kWorkBehindWaitsMin);
+  return work / (work + waiting);
+}
+
+/// How many times cheaper each match's packets would be with so many matches that they were well measured.
+/// Waking, trunks and system calls are shared, so `untimed` grows about as the square root of `turns` does.
+double economy_of_scale(double turns, double untimed) {
+  const double root = untimed + std::sqrt(untimed * untimed + 4 * std::max(turns, 0.0) * kBusyWellMeasured);
+  return root > 0 ? std::max(1.0, 2 * kBusyWellMeasured / root) : 1;
 }
 
 std::uint32_t microcores(double cores) {
@@ -75,9 +88,11 @@ void Costs::Ratio::note(double more_time, double more_seats, double threads, dou
   if ((run += 1 / threads) >= kRoundsPerRun) {
     run = 0;
     dearest = {0, dearest[0]};
+    once = 0;
   }
-  dearest[0] = std::max(dearest[0], more_time / more_seats);
-  time = std::min(time, kPeakMax * std::max(dearest[0], dearest[1]) * seats);
+  dearest[0] = std::max(dearest[0], std::min(once, more_time / more_seats));
+  once = std::max(once, more_time / more_seats);
+  if (std::exchange(told, true)) time = std::min(time, kPeakMax * std::max(dearest[0], dearest[1]) * seats);
 }
 
 double Costs::essential_busy(const report::Load& load) {
@@ -107,8 +122,8 @@ void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led, do
 }
 
 void Costs::note(const report::Load& load) {
-  const double running = running_share(load);
-  running_ = std::lerp(running_, running, kRunningSmoothing / threads_);
+  const double running = load.busy > 0 ? 1 - unusual_waiting(load) / load.busy : 1;
+  running_ = std::lerp(running_, running_share(load), kRunningSmoothing / threads_);
   double untimed = running * load.busy - kIdleBusy;
   double seats = 0;
   double seats_if_full = 0;
@@ -129,8 +144,10 @@ void Costs::note(const report::Load& load) {
       costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
   if (seats > 0) {
+    const double each = untimed / (seats + kEmptyPackets * empty);
+    const double if_full = each / economy_of_scale(running * load.busy - kIdleBusy - untimed, untimed);
     // A probe's padding takes time too, which is not the matches'.
-    packets_.note(untimed * seats / (seats + kEmptyPackets * empty), seats, threads_,
+    packets_.note(seats * std::min(each, std::max(if_full, kGuessedPackets)), seats, threads_,
                   weight_of(seats, seats_if_full) * std::pow(1 - load.padding_share, 4));
   }
   mean_busy_ = std::lerp(mean_busy_, load.busy, kSmoothing / threads_);
@@ -188,7 +205,7 @@ Cost Costs::cost_of(const GameCosts& game) const {
   const double each = packets();
   Cost cost{kUnknownGame, kStandbyPackets * kUnknownGame};
   if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
-    cost = {1e-6 * told.leading, 1e-6 * told.standing_by};
+    cost = {1e-6 * told.leading / running_, 1e-6 * told.standing_by / running_};
   if (game.is_measured() || (game.is_doubted() && game.peers.empty())) {
     cost.leading = std::max((game.leading.value() + each) / running_, game.peak);
     cost.standing_by = (kStandbyPackets * each + kStandbyTurn * game.leading.value()) / running_;
@@ -221,7 +238,7 @@ double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
   const double here = cost_of(costs).leading;
   const auto told = costs.peers.find(authority);
   if (told == costs.peers.end()) return here;
-  const double there = 1e-6 * told->second.leading;
+  const double there = 1e-6 * told->second.leading / running_;
   return costs.is_measured() && is_well_measured() ? std::max(here, there) : there;
 }
 
@@ -231,7 +248,9 @@ std::vector<SeatCosts> Costs::published(const GameList& games) const {
   for (const auto& game : games) {
     const auto found = games_.find(game->version());
     const bool measured = found != games_.end() && found->second.is_measured();
-    costs.push_back(measured ? cost_of(found->second).published() : SeatCosts{});
+    const Cost cost = measured ? cost_of(found->second) : Cost{};
+    costs.push_back(measured ? Cost{running_ * cost.leading, running_ * cost.standing_by}.published()
+                             : SeatCosts{});
   }
   return costs;
 }

@@ -21,7 +21,9 @@ struct Cost {
 /// A thread times each seat's turns, and that is the game's own part. What is left of its busy time is
 /// packets, mostly in the kernel, and is shared out by players. Waits for the core are kept out of both, and
 /// are added back as they are now: they come and go with the machine, and can be measured without any
-/// players.
+/// players. Peers are told costs without them, since an heir does not inherit another machine's waits.
+///
+/// A price is what a match would cost a full thread. See journal/K16-no-room-after-starvation.md.
 class Costs {
  public:
   /// What polling costs a thread, however few matches it has.
@@ -53,9 +55,12 @@ class Costs {
   struct Ratio {
     double time = 0;
     double seats = 0;
-    /// The most that one report has shown, in this run of reports and the one before.
+    /// The most that two reports have shown, in this run of reports and the one before. One alone may have
+    /// been a stall, or a call that hung.
     std::array<double, 2> dearest{};
+    double once = 0;  ///< The most that one has shown in this run.
     double run = 0;
+    bool told = false;  ///< A report of some weight has come.
 
     /// From one of so many threads. The report counts by its `weight`.
     void note(double more_time, double more_seats, double threads, double weight = 1);

@@ -58,13 +58,25 @@ void Creations::start(RequestId id, request::Create request) {
   }
   Creation creation{.id = id, .lobby = std::get<Lobby>(std::move(lobby)), .started_at = context_.now};
   const auto entry = open_.emplace(context_.new_question(), std::move(creation)).first;
-  const bool can_enter = !request.pin.empty() || entries_have_room(request.entry_sites, *watch_.view());
-  can_enter ? offer_to_next(entry) : refuse(entry);
+  if (!request.pin.empty() || entries_have_room(request.entry_sites, *watch_.view()))
+    return offer_to_next(entry);
+  entry->second.refusal = {
+      .shortage = Shortage::kEntries,
+      .why = "these players' entry relays, or those that would replace them, are too busy"};
+  refuse(entry);
 }
 
 /// Their times are scattered, so that the refused do not all come back together.
 void Creations::refuse(Open::iterator entry) {
-  finish(entry, reply::Full{kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100});
+  reply::Full full = entry->second.refusal.value_or(reply::Full{.why = "no relay offers any"});
+  full.retry_after = kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100;
+  ++context_.counters.no_room.at(static_cast<std::size_t>(full.shortage));
+  if (context_.now >= logged_at_ + kRetryAfter) {
+    logged_at_ = context_.now;
+    context_.host.log(ControlHost::Severity::kWarning,
+                      fmt::format("no_room short_of={} why=\"{}\"", name_of(full.shortage), full.why));
+  }
+  finish(entry, std::move(full));
 }
 
 /// At random, in proportion to their room: every relay that takes requests sees the same stale loads.
@@ -80,7 +92,9 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
     const RelayCondition& condition = view.of(*relay);
     if (!condition.can_host(creation.lobby.spec.game) || creation.tried.contains(relay->id)) continue;
     const bool full = !pinned && condition.load.room == 0;
-    if (!pinned && (full_until_.contains(relay->id) || (full && creation.long_shots == kLongShotsMax))) {
+    const auto refusal = refusals_.find(relay->id);
+    if (!pinned && (refusal != refusals_.end() || (full && creation.long_shots == kLongShotsMax))) {
+      if (!creation.refusal && refusal != refusals_.end()) creation.refusal = refusal->second.reason;
       creation.met_full = true;
       continue;
     }
@@ -134,6 +148,7 @@ void Creations::on(RelayId from, const Founding& founding) {
   if (entry == open_.end() || entry->second.founder != from) return;
   Creation& creation = entry->second;
   creation.heard_at = context_.now;
+  const auto excuse = [&] { return fmt::format("{}: {}", context_.name_of(from), founding.why); };
   switch (founding.state) {
     case Founding::State::kUnderWay:
       return;
@@ -143,11 +158,12 @@ void Creations::on(RelayId from, const Founding& founding) {
     case Founding::State::kRejected:
       return finish(entry, reply::Invalid{founding.why, true});
     case Founding::State::kNoRoom:
-      full_until_[from] = context_.now + kRefusalLife;
+      refusals_[from] = {context_.now + kRefusalLife, {.shortage = founding.shortage, .why = excuse()}};
+      if (!creation.refusal) creation.refusal = refusals_[from].reason;
       creation.met_full = true;
       break;
     case Founding::State::kUnable:
-      creation.last_excuse = fmt::format("{}: {}", context_.name_of(from), founding.why);
+      creation.last_excuse = excuse();
       break;
   }
   creation.spilled = true;
@@ -155,7 +171,7 @@ void Creations::on(RelayId from, const Founding& founding) {
 }
 
 void Creations::beat() {
-  std::erase_if(full_until_, [&](const auto& entry) { return entry.second <= context_.now; });
+  std::erase_if(refusals_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   if (!started_ && watch_.has_tried_everyone() && !watch_.view_is_outdated()) {
     started_ = true;
     for (Held& held : std::exchange(held_, {})) start(held.id, std::move(held.request));

@@ -33,10 +33,16 @@ class Creations {
     std::set<RelayId> tried;
     int long_shots = 0;  ///< Offers to relays that last said they were full.
     bool met_full = false;
+    std::optional<reply::Full> refusal;  ///< The first that gave a reason.
     bool spilled = false;
     std::string last_excuse;
   };
   using Open = std::map<Question, Creation>;
+
+  struct Refusal {
+    Instant until;
+    reply::Full reason;
+  };
 
   struct Held {
     RequestId id = 0;
@@ -56,7 +62,8 @@ class Creations {
   Open open_;
   std::vector<Held> held_;  ///< Until we have first heard from the mesh.
   bool started_ = false;
-  std::map<RelayId, Instant> full_until_;  ///< Their own word, which is newer than any beacon.
+  std::map<RelayId, Refusal> refusals_;  ///< Their own word, which is newer than any beacon.
+  Instant logged_at_ = kLongAgo;
 };
 
 }  // namespace tw::control

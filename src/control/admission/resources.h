@@ -5,6 +5,8 @@
 #include <array>
 #include <limits>
 
+#include "control/shortage.h"
+
 namespace tw::control {
 
 /// So much of each, for one thread or one seat. Room that has no known limit is infinite.
@@ -19,6 +21,7 @@ struct Resources {
   double datagrams = 0;  ///< A second, in and out together.
 
   using Kind = double Resources::*;
+  /// In the order of Shortage.
   static constexpr std::array<Kind, 4> kKinds{&Resources::cores, &Resources::memory, &Resources::link,
                                               &Resources::datagrams};
 
@@ -41,6 +44,9 @@ struct Resources {
   [[nodiscard]] Kind scarcest(const Resources& price) const {
     return std::ranges::min(
         kKinds, {}, [&](Kind kind) { return price.*kind > 0 ? this->*kind / price.*kind : kUnlimited; });
+  }
+  [[nodiscard]] Shortage shortage(const Resources& price) const {
+    return static_cast<Shortage>(std::ranges::find(kKinds, scarcest(price)) - kKinds.begin());
   }
   /// The cores that those seats would take. Relays tell each other of their room in this one unit.
   [[nodiscard]] double worth(const Resources& price) const {

@@ -1,0 +1,98 @@
+// Time that does not grow with the matches is not booked as if it did, and a refusal says what was short.
+#include <cmath>
+
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+/// Asks at each relay's site in turn, and says how many were created.
+std::size_t ask_around(World& world, std::size_t count) {
+  std::size_t created = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    const RelayId relay = world.mesh().relays[index % world.mesh().relays.size()].id;
+    created += is<reply::Created>(world.ask(relay, world.lobby_in(world.site_of(relay), 10))) ? 1 : 0;
+  }
+  world.run_for(3s);
+  return created;
+}
+
+TEST(FalseRefusals, WhatAThreadsFirstMatchesShareIsNotThePriceOfEach) {
+  World world(europe(4));
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) {
+    for (const report::GameLoad& game : load.games) load.busy += 0.027 * std::sqrt(game.leading.joined);
+  };
+  ASSERT_EQ(ask_around(world, 12), 12);
+  world.shards().loading_time = 1min;
+  EXPECT_EQ(ask_around(world, 240), 240);
+
+  world.run_for(1min);
+  world.kill(world.relay_at("london"));
+  world.run_for(3s);
+  for (const Relay& relay : world.mesh().relays) EXPECT_LT(world.shards().load(relay.id).busy, 0.72);
+}
+
+TEST(FalseRefusals, NorAreTheLateWakeUpsOfANearlyIdleThread) {
+  World world(europe());
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.busy += load.waiting = 0.3; };
+  ASSERT_EQ(ask_around(world, 5), 5);
+  world.shards().loading_time = 1min;
+  EXPECT_EQ(ask_around(world, 100), 100);
+}
+
+TEST(FalseRefusals, NorIsACallThatHungJustBeforeThePlayersLeft) {
+  World world(europe(4));
+  ASSERT_EQ(ask_around(world, 4), 4);
+  std::set<RelayId> have_hung;
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    report::GameLoad::Role& led = load.games.at(0).leading;
+    if (have_hung.insert(relay).second) {
+      led.time += 0.6;
+      load.busy += 0.6;
+    } else {
+      led.joined = load.games.at(0).standing_by.joined = 0;
+    }
+  };
+  world.run_for(1s);
+  EXPECT_EQ(ask_around(world, 100), 100);
+}
+
+TEST(FalseRefusals, OneStarvedRelayDoesNotCloseItsNeighbours) {
+  World world(europe(4));
+  world.shards().match_cost = 0.012;
+  world.shards().standby_cost = 0.002;
+  ASSERT_EQ(ask_around(world, 92), 92);
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    if (relay != world.relay_at("london")) return;
+    for (report::GameLoad& game : load.games) {
+      game.leading.time /= load.busy;
+      game.standing_by.time /= load.busy;
+    }
+    load.waiting = 1 - std::exchange(load.busy, 1);
+  };
+  world.run_for(1s);
+  EXPECT_EQ(ask_around(world, 4), 4);
+}
+
+TEST(Refusals, SayWhatWasShortAndWhere) {
+  for (const Shortage shortage :
+       {Shortage::kCores, Shortage::kBytes, Shortage::kDatagrams, Shortage::kHeirs}) {
+    World world(europe(3));
+    const RelayId london = world.relay_at("london");
+    ASSERT_EQ(ask_around(world, 3), 3);
+    world.shards().meddle = [&](RelayId relay, report::Load& load) {
+      if (shortage == Shortage::kCores || (shortage == Shortage::kHeirs && relay != london)) load.busy = 0.9;
+      if (shortage == Shortage::kBytes) load.link_share = 0.9;
+      if (shortage == Shortage::kDatagrams) load.datagram_use = load.datagram_limit = 5000;
+    };
+    world.run_for(2s);
+    const auto full = std::get<reply::Full>(world.ask(london, world.lobby_in("london")));
+    EXPECT_THAT(full.why, testing::StartsWith(world.mesh().find(london)->name + ": short of " +
+                                              std::string(name_of(shortage))));
+    EXPECT_THAT(full.why, testing::ContainsRegex("90%|5000 of 5000|the loss of london"));
+    EXPECT_EQ(world.status(london).counters.no_room.at(static_cast<std::size_t>(shortage)), 1);
+  }
+}
+
+}  // namespace
+}  // namespace tw::test
