@@ -621,6 +621,7 @@ components:
           type: [object, "null"]
           required: [names, begins_s, expires_s]
           properties: {names: {type: array, items: {type: string}}, begins_s: {type: integer}, expires_s: {type: integer}}
+        departed: {type: array, items: *count, description: The ids of joined relays whose drains ended well in the last minute.}
         peers:
           type: array
           items:
@@ -630,7 +631,9 @@ components:
               relay: {type: string}
               site: {type: string}
               entry: {type: boolean}
+              id: *count
               joined: {type: boolean}
+              drained: {type: boolean, description: It said that its drain had ended well.}
               threads: *count
               up: {type: boolean}
               draining: {type: boolean}

@@ -21,3 +21,7 @@ and a large mesh is to have few relays that store any. The operator of `LargeMes
 
 **Tests.** `MidChange.ARelayThatStartsEmptyWithoutItsFellowHome...` and `...SoDoesOneThatFindsItsDiskDamaged...` failed before the first fix, and `...SoDoesOneWhoseOtherFellowWasOnlyCutOff` and `...WasCutOffAfterItHadReloaded` before the second.
 `...SoDoesOneOfALargeMesh...` failed before the third. `LayoutFile.CallsNoDiskWhole...` and `LayoutFile.RemembersThatTheRelayIsStranded...` cover the file.
+
+**Could a drain's hand-over be the excuse?** A home that has taken all of a draining relay's results knows that it left nothing behind. But that relay is still in the file,
+and may [start again beyond a partition](F266-a-stop-needs-witnesses.md) and save a result with the very relay that then loses its disk. The others see the same in both runs,
+and must deny in one and not in the other. Only the removed disk or the operator can tell, so the wait stays.

@@ -6,5 +6,6 @@
 
 **Fix, in part.** It says "last heard draining", as a warning. `tests/web/console.test.js` expects those words.
 
-**Open.** To tell the two apart, a relay's peers must learn how its drain ended. That takes a last message which survives loss though its sender is gone, and a new field of the status. It was not built.
-`Program.PeersTellADrainThatEndedFromOneThatACrashCutShort` is expected to fail.
+**The rest.** We had thought that it takes a last message which survives loss. It does not, since a lost one only leaves the warning. A relay's last beacon now says how its drain ended,
+and goes to all at once, as [a stop needs](F266-a-stop-needs-witnesses.md) anyway. The test is
+`Program.PeersTellADrainThatEndedFromOneThatACrashCutShort`.

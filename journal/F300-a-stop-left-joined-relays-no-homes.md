@@ -31,3 +31,6 @@ The wait comes before the hand-over, after which a relay takes no result.
 The second of three listed relays now waits for the first to return, or for joined relays to empty. So does the fourth of a slot's five homes, though stand-ins could have served.
 With one or two listed sites the first to drain cannot tell a stop from a restart, and leaves. If it is the only one, and the joined relays get their signal later,
 their results wait for its return.
+
+It used to exit with 0 then. Now it gives their signals a second to come, and stays if they do. Otherwise it exits with 1, and names the debt. Staying for good was the other option:
+each restart of a mesh's only listed relay would then stop matchmaking for up to 45 minutes, to spare results a wait of seconds.

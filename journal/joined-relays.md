@@ -42,6 +42,9 @@ which secret is new nor who came first: it admits no applicant, and trusts the r
 
 A relay that was cut off for a whole rotation ran on alone, ready, with the old tokens (F301). The refusal of its polls cannot be authenticated, so it is obeyed only after a minute
 with no listed relay, and by a drain, which gives up nothing that SIGTERM would not.
+With seats that drain never ended, since nobody could answer their roll call. An exit on the bare refusal would let a forger end matches while the listed relays are down.
+So the refusal now carries a hash of the retired secret, which only a holder can make, and none shows before the retirement. It opens nothing, and a replay of it is still true.
+On that proof the relay exits, unless it has a result to save or plays with others like it. A listed relay that has restarted, or seen a later rotation, lacks the proof.
 
 ## What forgetting may decide
 
@@ -89,6 +92,9 @@ It does not cover relays that are all drained before any is taken out of the fil
   | **It offers no game until it has all its source's pages, with itself on one** | Built. Of two that share a source, the later then knows the earlier, and introduces itself. Two that join within a round trip by different sources can still miss each other until the next poll. |
 
 - Two more of the 12,000 missed the second. One is K21. In the other, one player of a large match waited 1.3 s with no takeover; it was not followed up.
+
+- Dropping a site from the file was at first left out of these seeds. With it, 4,000 seeds broke no promise. In two, one of which had no such fault, a drain took a minute:
+  a joined founder had died just after seeding its recruits, who cannot know that they were never seated. The checker had allowed for lost matches only if they were played.
 
 ## Why no loss is proved, a second time
 

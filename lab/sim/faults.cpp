@@ -177,8 +177,6 @@ void starve(World& world, Node relay, Starvation starvation, Duration span) {
 }
 
 void retire_site(World& world, Node relay, Duration span) {
-  // Its joined relays would exit, and the auditor cannot tell when the others have followed the edit.
-  if (!world.mesh->joined().empty()) return;
   if (world.mesh->sites.size() <= world.mesh->seats || std::exchange(world.site_retired, true)) return;
   const SiteIndex site = world.mesh->relays[relay].site;
   const auto smaller = std::make_shared<Mesh>(*world.mesh);

@@ -155,10 +155,16 @@ class Machine::ControlThread : public Thread, public ControlHost {
  private:
   void turn() override {
     const Instant now = machine_.now();
-    read_inbox([&](Datagram& datagram, Instant arrival) { plane_.receive(datagram.bytes, arrival, now); });
+    read_inbox([&](Datagram& datagram, Instant arrival) {
+      plane_.receive(datagram.bytes, arrival, now, datagram.from);
+    });
     for (const auto& errand : std::exchange(errands_, {})) errand(plane_, now);
     const Instant next = plane_.run(now);
     if (!plane_.drained()) return wake_after(next - now);
+    if (!process_.draining) {
+      timeline_.note("{} has been dismissed, and exits", machine_.relay().name);
+      return machine_.crash();
+    }
     answers_.emplace_back([&machine = machine_](const Reply& last) {
       machine.drain_debt = std::get<reply::Status>(last).drain_debt;
     });
@@ -245,13 +251,13 @@ class Machine::ShardThread : public Thread, public ShardHost {
         shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s,
                 machine.around_.trunks_apart, machine.around_.datagrams_per_s},
                process.control->view(), machine.around_.games, *this),
-        relays_known_(process.control->view()->mesh->relays.size()) {}
+        relays_known_(process.control->view()->mesh->listed().size()) {}
 
   /// By the view that it goes by, and by every one that waits for its next turn.
   [[nodiscard]] bool knows(const Mesh& file) const {
-    return relays_known_ == file.relays.size() && std::ranges::all_of(orders_, [&](const Order& order) {
+    return relays_known_ == file.listed().size() && std::ranges::all_of(orders_, [&](const Order& order) {
              const auto* const use = std::get_if<order::UseView>(&order);
-             return use == nullptr || use->view->mesh->relays.size() == relays_known_;
+             return use == nullptr || use->view->mesh->listed().size() == relays_known_;
            });
   }
   void post(Order order) { orders_.push_back(std::move(order)); }
@@ -292,7 +298,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     take_step_count();
     for (Order& order : std::exchange(orders_, {})) {
       if (const auto* const use = std::get_if<order::UseView>(&order))
-        relays_known_ = use->view->mesh->relays.size();
+        relays_known_ = use->view->mesh->listed().size();
       shard_.obey(std::move(order));
     }
     const Instant heard_until = machine_.now();
@@ -473,7 +479,7 @@ void Machine::pause_inside(PortIndex port, unsigned readings, Duration span, boo
 
 void Machine::reload(std::shared_ptr<const Mesh> file) {
   file_ = std::move(file);
-  if (!is_running()) return;
+  if (!is_running() || is_joined(relay().id)) return;
   ++process_->reloads_due;
   process_->control->post([this, mesh = file_, games = around_.games](ControlPlane& plane, Instant now) {
     --process_->reloads_due;
@@ -522,6 +528,11 @@ Life Machine::life() const {
 bool Machine::knows(const Mesh& file) const {
   const auto shard_knows = [&](const auto& shard) { return shard->knows(file); };
   return !is_running() || (process_->reloads_due == 0 && std::ranges::all_of(process_->shards, shard_knows));
+}
+
+bool Machine::lists(const Relay& other) const {
+  if (!is_joined(relay().id)) return file_->find(other.id) != nullptr;
+  return std::ranges::count(view()->mesh->sites, around_.mesh->sites[other.site].name, &Site::name) != 0;
 }
 
 bool Machine::is_draining() const {

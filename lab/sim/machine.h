@@ -83,7 +83,7 @@ class Machine : public Host {
   void pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process);
 
   /// Takes a new mesh file, now and at every later start. Its own `threads` may differ only while it is
-  /// stopped.
+  /// stopped. A joined relay that runs must learn of it from the others.
   void reload(std::shared_ptr<const Mesh> file);
 
   /// `answer` is never called if the process is not running, or ends first.
@@ -99,7 +99,7 @@ class Machine : public Host {
   /// Whether every shard that runs has taken in a mesh file with as many relays.
   [[nodiscard]] bool knows(const Mesh& file) const;
   /// Whether its own mesh file has that relay.
-  [[nodiscard]] bool lists(const Relay& other) const { return file_->find(other.id) != nullptr; }
+  [[nodiscard]] bool lists(const Relay& other) const;
   [[nodiscard]] Instant started_at() const { return started_at_; }
   /// These two are of the process that runs.
   [[nodiscard]] std::shared_ptr<const MeshView> view() const;

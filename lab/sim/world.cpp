@@ -174,7 +174,14 @@ void World::conclude() {
   for (const auto& fixture : fixtures) fixture->conclude();
 
   const bool all_saved = std::ranges::all_of(fixtures, [](const auto& match) { return !!match->result(); });
-  const Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
+  Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
+  // A failed creation's recruits cannot know that they were never seated, until its founder is forgotten.
+  const auto went_with_a_joined_relay = [&](const MatchId& match) {
+    const Roll& roll = rolls_.of(match);
+    return fixture_of(match) == nullptr && !roll.is_majority(~NodeSet{0}, machines) &&
+           roll.nodes() >> mesh->listed().size() != 0;
+  };
+  if (all_saved && std::ranges::any_of(led_, went_with_a_joined_relay)) patience += kJoinedForgottenAfter;
   for (Duration waited{}; waited < patience && !restart_relays(); waited += 1s) {
     end_unplayed_matches(*machines[waited / 1s % machines.size()]);
     run_until([&] { return restart_relays(); }, 1s);

@@ -58,12 +58,14 @@ Json peers_json(const reply::Status& status, const Mesh& mesh) {
   Json list = Json::array();
   for (const reply::Status::Peer& peer : status.peers) {
     list.push_back({{"relay", peer.seat.relay},
+                    {"id", peer.seat.id},
                     {"site", peer.seat.site},
                     {"entry", is_entry(peer.seat.id, mesh)},
                     {"joined", is_joined(peer.seat.id)},
                     {"threads", peer.threads},
                     {"up", peer.up},
                     {"draining", peer.draining},
+                    {"drained", peer.drained},
                     {"same_mesh", peer.same_mesh},
                     {"mismatch", peer.mismatch},
                     {"rtt_ms", peer.rtt ? Json(static_cast<double>(to_us(*peer.rtt)) / 1000) : Json()},
@@ -213,6 +215,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"games", games_json(context.games)},
           {"sites", sites_json(status, context)},
           {"peers", peers_json(status, context.mesh)},
+          {"departed", status.departed},
           {"counters", counters_json(status, network.counters)}};
 }
 

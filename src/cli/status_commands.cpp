@@ -39,21 +39,28 @@ void print_room(const api::Json& results) {
              results.at("disk_low") == true ? "; NEARLY FULL" : "");
 }
 
+std::string uptime(const api::Json& relay) {
+  const std::uint64_t minutes = count(relay, "uptime_us") / 60'000'000;
+  return fmt::format("up {} h {} min", minutes / 60, minutes % 60);
+}
+
+void print_ticks(const api::Json& counters) {
+  fmt::print("  ticks    {} due, {} late, {} gated\n", count(counters, "ticks"),
+             count(counters, "late_ticks"), count(counters, "gated_ticks"));
+}
+
 void print_summary(const api::Json& status) {
   const api::Json& counters = status.at("counters");
   const api::Json& results = status.at("results");
-  const std::uint64_t minutes = count(status, "uptime_us") / 60'000'000;
   const char* state = status.at("ready") == true ? "ready" : "starting";
-  fmt::print("{} at {}: {}, up {} h {} min, version {}\n", text(status, "relay"), text(status, "site"),
-             status.at("draining") == true ? "draining" : state, minutes / 60, minutes % 60,
-             text(status, "version"));
+  fmt::print("{} at {}: {}, {}, version {}\n", text(status, "relay"), text(status, "site"),
+             status.at("draining") == true ? "draining" : state, uptime(status), text(status, "version"));
   fmt::print("  matches  {} leading, {} standing by, {} slowed; {} takeovers, {} handoffs\n",
              count(status, "leading"), count(status, "standing_by"), count(status, "slowed"),
              count(counters, "takeovers"), count(counters, "handoffs"));
   if (const std::string debt = status.value("drain_waits_for", ""); !debt.empty())
     fmt::print("  drain    waits for {}\n", debt);
-  fmt::print("  ticks    {} due, {} late, {} gated\n", count(counters, "ticks"),
-             count(counters, "late_ticks"), count(counters, "gated_ticks"));
+  print_ticks(counters);
   fmt::print("  results  {} stored, {} waiting to be saved{}\n", count(results, "stored"),
              count(results, "unsaved"), catching_up(results));
   print_room(results);
@@ -123,25 +130,54 @@ void await_exit(api::Client& client, const api::Json& first) {
   }
 }
 
-/// By way of a listed relay, since the mesh file has no address for it. False if no joined one has the name.
-bool drain_joined(const Target& target, bool wait) {
-  if (!target.url.empty() || read_mesh_file(target.mesh).find(target.relay) != nullptr) return false;
-  api::Client client = connect({.mesh = target.mesh, .ca_file = target.ca_file});
-  const api::Json peers = body_of(client.status()).at("peers");
-  const auto peer = std::ranges::find_if(peers, [&](const api::Json& each) {
-    return each.value("joined", false) && text(each, "relay") == target.relay;
-  });
-  if (peer == peers.end()) return false;
-  if (wait)
-    throw std::runtime_error("only a joined relay itself can say how its drain ended: give its --api");
-  body_of(client.post(fmt::format("/v1/relays/{}/drain", target.relay)));
-  fmt::print("{} is handing over {} matches\n", target.relay, count(*peer, "leading"));
-  return true;
+/// It is reached by way of a listed relay, since the mesh file has no address for it.
+struct Joined {
+  api::Client via;
+  api::Json peer;
+};
+
+std::optional<Joined> find_joined(const Target& target) {
+  if (target.relay.empty() || !target.url.empty() ||
+      read_mesh_file(target.mesh).find(target.relay) != nullptr)
+    return std::nullopt;
+  api::Client via = connect({.mesh = target.mesh, .ca_file = target.ca_file});
+  const api::Json status = body_of(via.status());
+  for (const api::Json& peer : status.at("peers")) {
+    if (peer.value("joined", false) && text(peer, "relay") == target.relay)
+      return Joined{std::move(via), peer};
+  }
+  return std::nullopt;
+}
+
+void print_inspection(Joined& joined, bool as_json) {
+  const api::Json seen = body_of(joined.via.get("/v1/relays/" + text(joined.peer, "relay")));
+  if (as_json) return print_json(seen);
+  fmt::print("{} at {}: joined{}, {}\n", text(seen, "relay"), text(joined.peer, "site"),
+             seen.at("draining") == true ? ", draining" : "", uptime(seen));
+  fmt::print("  matches  {} leading, {} standing by, room for {}; {:.0f}% busy\n", count(seen, "leading"),
+             count(seen, "standing_by"), count(seen, "room"), 100 * seen.at("busy").get<double>());
+  print_ticks(seen.at("counters"));
+}
+
+void await_departure(Joined& joined) {
+  const api::Json& id = joined.peer.at("id");
+  const auto is_heard = [&](const api::Json& peer) { return peer.at("id") == id && peer.at("up") == true; };
+  for (Instant heard_at = net::now(); net::now() < heard_at + kRefusedMax;
+       std::this_thread::sleep_for(kStatusPollPeriod)) {
+    const api::Answer answer = joined.via.status();
+    if (is_outage(answer)) continue;
+    const api::Json status = body_of(answer);
+    if (std::ranges::count(status.at("departed"), id) != 0) return;
+    if (std::ranges::any_of(status.at("peers"), is_heard)) heard_at = net::now();
+  }
+  throw std::runtime_error(fmt::format("{} fell silent, and no word came that its drain had ended well",
+                                       text(joined.peer, "relay")));
 }
 
 }  // namespace
 
 void print_status(const Target& target, bool as_json) {
+  if (std::optional<Joined> joined = find_joined(target)) return print_inspection(*joined, as_json);
   const api::Json status = body_of(connect(target).status());
   if (as_json) {
     print_json(status);
@@ -154,14 +190,14 @@ void print_status(const Target& target, bool as_json) {
 void drain(const Target& target, bool wait) {
   if (target.relay.empty() && target.url.empty())
     throw std::runtime_error("say which relay, with --relay or --api");
-  if (drain_joined(target, wait)) return;
-  api::Client client = connect(target);
-  const api::Json status = body_of(client.status());
-  body_of(client.drain());
+  std::optional<Joined> joined = find_joined(target);
+  std::optional<api::Client> client = joined ? std::nullopt : std::optional(connect(target));
+  const api::Json status = joined ? joined->peer : body_of(client->status());
+  body_of(joined ? joined->via.post(fmt::format("/v1/relays/{}/drain", target.relay)) : client->drain());
   fmt::print("{} is handing over {} matches\n", text(status, "relay"), count(status, "leading"));
   if (!wait) return;
   static_cast<void>(std::fflush(stdout));
-  await_exit(client, status);
+  joined ? await_departure(*joined) : await_exit(*client, status);
   fmt::print("{} has exited\n", text(status, "relay"));
 }
 

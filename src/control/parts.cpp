@@ -27,6 +27,7 @@ void Parts::follow_directory() {
   directory.beat();
   if (directory.may_drain_first()) {
     drain();
+    drained |= directory.is_shut_out() && saver_.unsaved() == 0 && !directory.plays_with_outcasts();
   } else {
     drained |= !directory.dismissal().empty();
   }
@@ -150,11 +151,14 @@ void Parts::review_drain() {
   // A drain that has failed already does not wait as long again.
   const Duration patience =
       recorder.figures.drain_debt.empty() ? recording::HandOver::kPatience : kDrainGrace;
-  const bool ended = emptied && hand_over_.may_exit(mesh_stop_.verdict(), patience);
-  if (!is_joined(context.self)) watch.set_drained(ended);
-  if (!ended || mesh_stop_.is_witness()) return;
+  const MeshStop::Verdict stop = mesh_stop_.verdict();
+  if (!emptied || stop == MeshStop::Verdict::kAsking || !hand_over_.may_exit(stop, patience))
+    return watch.set_drain_end(DrainEnd::kNone);
+  const bool well = drain_debt().empty() && directory.dismissal().empty();
+  if (!is_joined(context.self)) watch.set_drain_end(well ? DrainEnd::kDone : DrainEnd::kFailed);
+  if (mesh_stop_.is_witness()) return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
-  if (drained) directory.say_farewell();
+  if (drained) directory.say_farewell(well);
 }
 
 std::string Parts::drain_debt() const {
@@ -164,6 +168,7 @@ std::string Parts::drain_debt() const {
     return "the end of the matches whose tickets name no other relay that is left";
   if (hand_over_.waits_for_joined(drain_announced_at_))
     return "the end of the matches on joined relays, or the return of a listed one";
+  if (mesh_stop_.strands_joined()) return "a listed relay to save the results of the matches on joined ones";
   if (!recorder.figures.drain_debt.empty()) return recorder.figures.drain_debt;
   if (std::string debt = hand_over_.debt(); !debt.empty()) return debt;
   return recorder.keeps_last_copies() ? "another relay to take its recordings" : "";
@@ -187,6 +192,7 @@ reply::Status Parts::status() const {
   status.recordings = recorder.figures;
   status.drain_debt = drain_debt();
   status.dismissal = directory.dismissal();
+  status.departed = directory.departed();
   upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();
@@ -205,7 +211,8 @@ reply::Status Parts::status() const {
                             .room = condition.load.room,
                             .spare_millicores = condition.load.spare_millicores(),
                             .mismatch = foreign_versions.mismatch_of(relay),
-                            .threads = relay.threads});
+                            .threads = relay.threads,
+                            .drained = condition.drain_end == DrainEnd::kDone});
   }
   for (std::size_t site = 0; site < view.site_relays.size(); ++site)
     status.scales[view.mesh->sites[site].name] = scale_of(view, static_cast<SiteIndex>(site));

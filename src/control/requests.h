@@ -215,6 +215,7 @@ struct Status {
     std::uint32_t spare_millicores = 0;  ///< Left after the worst failure next to it.
     std::string mismatch;                ///< How its release differs from ours. Empty if it does not.
     std::uint8_t threads = 1;
+    bool drained = false;  ///< It said that its drain had ended, and that it owed nothing.
   };
 
   /// Since the relay started.
@@ -240,8 +241,9 @@ struct Status {
   std::string drain_debt{};  ///< What only its disk has, once its seats are gone. If `drained`, it gave up.
   std::map<std::string, SiteScale> scales{};  ///< By site.
   std::string
-      dismissal{};         ///< Why a joined relay has stopped, if the mesh file has no place for it any more.
-  bool caught_up = false;  ///< It has every result that the other relays held for it.
+      dismissal{};  ///< Why a joined relay has stopped, if the mesh file has no place for it any more.
+  std::vector<RelayId> departed{};  ///< Joined relays that have drained in the last minute, and owed nothing.
+  bool caught_up = false;           ///< It has every result that the other relays held for it.
   std::vector<std::string> awaited;  ///< Relays that are down, if they are all that it has to catch up with.
   std::vector<std::string> keepers;  ///< Of the feed of endings.
   std::uint64_t results_stored = 0;

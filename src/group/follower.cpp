@@ -125,8 +125,11 @@ std::optional<Snapshot> Follower::accept(const seat::SnapshotPart& part, Instant
 
 void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) {
   const Log& log = group_.log();
-  // One that is older than our seating is from before we were taken back.
-  if (log.seating().revision > dismiss.as_of) return;
+  // One that is older than our seating is from before we were taken back. But a recruit is often dropped
+  // just as a seating without it is proposed.
+  const Seating& settled = log.seating_at(log.committed());
+  const bool is_recruit = !settled.has(group_.self()) && !log.seating().has(group_.self());
+  if ((is_recruit ? settled : log.seating()).revision > dismiss.as_of) return;
   // The last verdicts come after the log is closed, and need a majority. A seat that the authority still
   // reaches will get the record that closes it, and go when that authority has.
   if (dismiss.as_of == kLogClosed && now - in_touch_at_ < timing::kProgressMax) return;

@@ -125,10 +125,13 @@ struct Peer {
   [[nodiscard]] std::uint64_t key() const { return static_cast<std::uint64_t>(relay) << 8 | port; }
 };
 
+/// A relay says so just before it exits.
+enum class DrainEnd : std::uint8_t { kNone, kDone, kFailed };
+
 struct RelayCondition {
   bool up = true;
   bool draining = false;
-  bool drained = false;  ///< Its drain has ended, well or not, and it is about to exit.
+  DrainEnd drain_end = DrainEnd::kNone;
   /// While it drains: higher than that of every drain which it knew of when its own began.
   std::uint8_t drain_turn = 0;
   Instant since = kLongAgo;       ///< When it last came, went or began to drain.

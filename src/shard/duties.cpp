@@ -101,6 +101,7 @@ void Duties::follow_reseating(const Moment& moment) {
 }
 
 void Duties::announce_leaving(const StepDown& decision, Instant now) {
+  if (decision.heir) membership_.dismiss_recruits(now);
   if (decision.heir) {
     announce(Kind::kHandingOff, decision.heir->relay, now);
     sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),

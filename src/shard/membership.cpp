@@ -362,6 +362,14 @@ void Membership::hear_reply(RelayId from, const between::Reply& reply, Instant n
   busy_ = true;
 }
 
+void Membership::dismiss_recruits(Instant now) {
+  std::vector<SeatId> recruits;
+  for (const Standby& standby : leader_.standbys()) {
+    if (!standby.is_member() && standby.id != benched_) recruits.push_back(standby.id);
+  }
+  for (const SeatId recruit : recruits) leader_.drop_recruit(recruit, now);
+}
+
 void Membership::note_troubled(RelayId relay, Instant now) {
   troubled_ = {relay, now + timing::kAvoidTroubled};
 }

@@ -26,6 +26,8 @@ class Membership {
 
   /// Takes at most one step toward the right seats.
   void review(const Moment& moment);
+  /// Before a handoff. The heir knows nothing of them, and each would stay until a roll call had freed it.
+  void dismiss_recruits(Instant now);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now);
   /// The match has left this relay for its trouble. For a while it gets a seat only if no other can.
   void note_troubled(RelayId relay, Instant now);

@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "tests/base/known_bug.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -32,12 +31,7 @@ TEST_F(Program, PeersTellADrainThatEndedFromOneThatACrashCutShort) {
   start_relays();
   const auto heard_of = [&](const std::string& relay) {
     const Json peers = client("frankfurt-1").status().body.at("peers");
-    Json peer = *std::ranges::find_if(peers, [&](const Json& one) { return one.at("relay") == relay; });
-    // These differ between any two relays.
-    for (const char* const field :
-         {"relay", "site", "rtt_ms", "busy", "leading", "standing_by", "room", "spare_cores"})
-      peer.erase(field);
-    return peer;
+    return *std::ranges::find_if(peers, [&](const Json& one) { return one.at("relay") == relay; });
   };
   // Each drain waits for a match that no other site may take.
   std::map<std::string, std::string> matches;
@@ -61,9 +55,8 @@ TEST_F(Program, PeersTellADrainThatEndedFromOneThatACrashCutShort) {
   relays_.at("paris-1").signal(SIGKILL);
   for (const char* const relay : {"paris-1", "london-1"})
     ASSERT_TRUE(eventually([&] { return heard_of(relay).at("up") == false; }));
-  const Json crashed = heard_of("paris-1");
-  const Json drained = heard_of("london-1");
-  KNOWN_BUG("F185") EXPECT_NE(crashed, drained);
+  EXPECT_EQ(heard_of("paris-1").at("drained"), false);
+  EXPECT_EQ(heard_of("london-1").at("drained"), true);
 }
 
 TEST_F(Program, OneSigintCutsShortADrainThatTheApiBegan) {

@@ -82,9 +82,12 @@ TEST_F(Joining, ARelayIsDrainedByItsName) {
   start_relays();
   join("paris");
   EXPECT_THAT(run({"drain", "--relay", "oslo"}).output, HasSubstr("has no relay named"));
-  EXPECT_THAT(run({"drain", "--relay", "paris", "--wait"}).output, HasSubstr("give its --api"));
-  EXPECT_EQ(joined("paris").status().body["draining"], false);
-  ASSERT_EQ(run({"drain", "--relay", "paris"}).ending, kSuccess);
+  EXPECT_TRUE(eventually([&] {
+    return run({"status", "--relay", "paris"}).output.starts_with("paris at paris: joined, up");
+  }));
+  const Outcome waited = run({"drain", "--relay", "paris", "--wait"});
+  ASSERT_EQ(waited.ending, kSuccess) << waited.output;
+  EXPECT_THAT(waited.output, HasSubstr("paris has exited"));
   ASSERT_TRUE(eventually([&] { return relays_.at("paris").ending().has_value(); }));
   EXPECT_EQ(relays_.at("paris").ending(), kSuccess);
 }

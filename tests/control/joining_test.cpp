@@ -192,6 +192,34 @@ TEST(JoinedRelays, ThatHaveMissedAWholeRotationDrain) {
   EXPECT_FALSE(world.status(world.relay_at("london", 1)).draining);
 }
 
+TEST(JoinedRelays, HoldUpTheOnlyListedRelayIfTheyStopTooAndOtherwiseFailItsDrain) {
+  for (const bool stop_too : {false, true}) {
+    Plan plan = elastic(1);
+    plan.resize(1);
+    World world(plan);
+    const RelayId listed = world.relay_at("london");
+    const RelayId joined = world.relay_at("london", 1);
+    std::optional<MatchId> match;
+    for (const Reply& reply : world.surge("london", 20)) {
+      const auto& created = std::get<reply::Created>(reply);
+      if (!match && created.seats[0].id == joined) match = created.match;
+      if (match != created.match) world.ask(listed, request::End{created.match});
+    }
+    world.run_for(2s);
+    world.ask(listed, request::Drain{});
+    world.run_for(600ms);
+    if (stop_too) world.ask(joined, request::Drain{});
+    world.run_for(3s);
+    EXPECT_NE(world.status(listed).drained, stop_too);
+    EXPECT_THAT(world.status(listed).drain_debt, testing::HasSubstr("matches on joined"));
+    if (!stop_too) continue;
+    world.ask(joined, request::End{match.value()});
+    EXPECT_TRUE(world.run_until([&] { return world.machine(listed).plane->drained(); }, 5s));
+    EXPECT_EQ(world.status(listed).drain_debt, "");
+    EXPECT_TRUE(world.machine(listed).disk.copies().contains(match.value()));
+  }
+}
+
 TEST(JoinedRelays, AsManyAsSitesWantTakeARisingLoadAndAreNotWantedAfterIt) {
   Plan plan = elastic(0);
   World world(plan);

@@ -1,4 +1,5 @@
 // Matches on relays that are in no mesh file, and never come back.
+#include "tests/stories/stage.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -43,6 +44,28 @@ TEST(JoinedSeats, AllLeaveAtOnceForRelaysThatHaveJustCome) {
   for (const RelayId seat : seats) EXPECT_FALSE(story.machines[node_of(seat)]->is_running());
   story.expect_smooth_play(*match.players[0]);
   story.conclude();
+}
+
+TEST(JoinedSeats, LeaveWithinSecondsWhileOthersDrainOrDie) {
+  for (std::uint64_t seed = 0; seed < 70; ++seed) {
+    Layout layout = prop_region({}, 3);
+    for (Layout::Site& site : layout.sites) site.joined = 2;
+    Stage stage(layout);
+    lab::Dice dice(seed);
+    for (const auto& machine : stage.machines) machine->start();
+    stage.run_for(1s);
+    for (int match = 0; match < 12; ++match)
+      stage.guests.emplace_back(stage, stage.create(stage.lobby(1)).tickets[0]);
+    stage.run_for(1s);
+    const auto victim = static_cast<Node>(dice.below(9));
+    stage.timeline.after(dice.between({}, 500ms), [&] { fault::crash(stage, victim, 1s); });
+    for (Node relay = 3; relay < 9; ++relay)
+      stage.timeline.after(dice.between({}, 500ms), [&, relay] { stage.machines[relay]->drain(); });
+    stage.run_for(500ms);
+    EXPECT_TRUE(
+        stage.run_until([&] { return std::ranges::none_of(stage.machines, &Machine::is_draining); }, 4s))
+        << seed;
+  }
 }
 
 TEST(JoinedSeats, FailOverAndKeepTheResultWhileEveryListedRelayIsDown) {
@@ -92,6 +115,28 @@ TEST_P(AStopOfTheWholeMesh, WaitsForTheResultsOfMatchesOnJoinedRelays) {
 
 INSTANTIATE_TEST_SUITE_P(, AStopOfTheWholeMesh,
                          testing::Combine(testing::Values(3, 9), testing::Values(0s, 1s)));
+
+TEST(JoinedSeats, KeepNoRelayThatHasMissedAWholeRotation) {
+  for (const std::size_t rank : {0, 1}) {
+    Story story(three_sites_with_joined());
+    const Node late = node_of(play_on_joined(story).roll().newest().seats[rank]);
+    story.network.on_send = [](const Datagram& /*the wiretap knows only the first secret*/) {};
+    fault::isolate(story, late, 7s);
+    Mesh file = *story.mesh;
+    const auto take_up = [&] {
+      for (Node listed = 0; listed < 3; ++listed)
+        story.machines[listed]->reload(std::make_shared<Mesh>(file));
+      story.run_for(2s);
+    };
+    file.other_secret = derive({}, "new");
+    take_up();
+    std::swap(file.secret, *file.other_secret);
+    take_up();
+    file.other_secret.reset();
+    take_up();
+    EXPECT_TRUE(story.run_until([&] { return !story.machines[late]->is_running(); }, kJoinedForgottenAfter));
+  }
+}
 
 TEST(JoinedSeats, HoldUpTheSecondOfThreeListedRelaysOnlyUntilTheFirstIsBack) {
   Story story(three_sites_with_joined());

@@ -168,12 +168,8 @@ test("from the map to a match, whose authority is drained and then shown as such
       page.once("dialog", (dialog) => dialog.accept());
       await page.getByRole("button", { name: "Drain" }).click();
       await page.getByRole("status").waitFor();
-      await card(page, "Last heard draining").waitFor();
+      await card(page, "Drained").waitFor();
       await lab.printed(/london-1 exited with status 0/);
-      await assert.rejects(
-        card(page, "Drained").waitFor({ timeout: 2000 }),
-        "Known bug F185 no longer shows: take this mark away",
-      );
       await photograph(page, "relay-unknown");
 
       await find(page, match);
@@ -186,10 +182,10 @@ test("from the map to a match, whose authority is drained and then shown as such
 
       await page.getByRole("link", { name: "Tidewater" }).click();
       await card(page, "Relays")
-        .getByRole("row", { name: /london-1 last heard draining( unknown){6}/ })
+        .getByRole("row", { name: /london-1 drained( unknown){6}/ })
         .waitFor();
-      await card(page, "Sites").getByRole("row", { name: "london last heard draining" }).waitFor();
-      await card(page, "Map").getByText("last heard draining").first().waitFor({ state: "attached" });
+      await card(page, "Sites").getByRole("row", { name: "london drained" }).waitFor();
+      await card(page, "Map").getByText("drained").first().waitFor({ state: "attached" });
       await photograph(page, "mesh-unknown");
     });
   }));

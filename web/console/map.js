@@ -48,10 +48,12 @@ function toneOf({ heard, relays, room, busy }) {
 }
 
 /** @type {(site: Site) => string} */
-const describe = ({ heard, leftDraining, leading, busy, room }) =>
+const describe = ({ heard, leftDraining, drained, leading, busy, room }) =>
   heard === 0
     ? leftDraining
-      ? "last heard draining"
+      ? drained
+        ? "drained"
+        : "last heard draining"
       : "unknown"
     : `${decimal(leading ?? 0)} led, ${decimal(100 * (busy ?? 0))}% busy${room === null ? "" : `, room for ${decimal(room)}`}`;
 

@@ -23,6 +23,7 @@ function summarise(peers) {
     relays: peers.length,
     heard: heard.length,
     leftDraining: peers.every((peer) => !peer.up && peer.draining),
+    drained: peers.every((peer) => !peer.up && peer.drained),
     leading: total("leading"),
     standingBy: total("standing_by"),
     room: peers.every((peer) => peer.entry) ? null : total("room"),
@@ -54,8 +55,8 @@ const loadCells = (load) => [
 /** The worst first. @type {{label: string, tone: string, fits: (peer: Peer) => boolean}[]} */
 const CONDITIONS = [
   { label: "unheard", tone: "bad", fits: (peer) => !peer.up && !peer.draining },
-  // Peers are not told whether a drain ended, or a crash cut it short.
-  { label: "last heard draining", tone: "warn", fits: (peer) => !peer.up },
+  { label: "last heard draining", tone: "warn", fits: (peer) => !peer.up && !peer.drained },
+  { label: "drained", tone: "dim", fits: (peer) => !peer.up },
   { label: "draining", tone: "warn", fits: (peer) => peer.draining },
   { label: "other mesh file", tone: "warn", fits: (peer) => !peer.same_mesh },
   { label: "full", tone: "warn", fits: (peer) => !peer.entry && peer.room === 0 },
@@ -122,7 +123,11 @@ export const meshPage = () => ({
           ["Site", "Relays heard", ...(elastic ? ["Joined threads"] : []), ...LOAD_HEADINGS],
           sites.map((site) => [
             linkTo("site", site.site),
-            site.leftDraining ? toned("warn", "last heard draining") : hearing(site.heard, site.relays),
+            site.drained
+              ? toned("dim", "drained")
+              : site.leftDraining
+                ? toned("warn", "last heard draining")
+                : hearing(site.heard, site.relays),
             ...(elastic ? [joinedThreads(site)] : []),
             ...loadCells(site),
           ]),

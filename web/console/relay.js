@@ -166,10 +166,11 @@ export function relayPage(name, query) {
       if (body && drainOutcome && atS - body.uptime_us / 1e6 > drainOutcome.atS) drainOutcome = undefined;
       const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome.text);
       if (error) {
-        const left = mesh?.peers.some((peer) => peer.relay === name && !peer.up && peer.draining);
-        const why = left
-          ? card("Last heard draining", note("Its log says whether the drain ended, or was cut short."))
-          : trouble(error);
+        const left = mesh?.peers.find((peer) => peer.relay === name && !peer.up && peer.draining);
+        if (!left) return [heading(`Relay ${name}`), outcome, trouble(error)];
+        const why = left.drained
+          ? card("Drained", note("It owed nothing, and has exited."))
+          : card("Last heard draining", note("Its drain may have failed, or been cut short. Keep its disk."));
         return [heading(`Relay ${name}`), outcome, why];
       }
       return [

@@ -36,7 +36,7 @@ void Directory::receive(ByteView datagram, const Address& from) {
   if (const auto* const unopened = std::get_if<joining::Unopened>(&outcome)) {
     ++context_.counters.bad_datagrams;
     if (unopened->question != 0 && from.port != 0 && bounce_budget_.take(kDirectoryAnswerRate, context_.now))
-      bounce(*unopened, from, context_.host);
+      bounce(*unopened, from, context_.host, rotation_.retirement());
   } else if (const auto* const bounced = std::get_if<joining::Bounce>(&outcome)) {
     if (bounced->question == asked_) on(*bounced);
   }
@@ -48,7 +48,7 @@ void Directory::receive(ByteView datagram, const Address& from) {
                    if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now);
                  },
                  [&](joining::Farewell& farewell) {
-                   if (farewell.relay != context_.self) members_.note_farewell(farewell.relay);
+                   if (farewell.relay != context_.self) members_.note(farewell);
                  },
                  [](joining::NumberTaken&) {},
                  [&](auto& answered) {
@@ -169,9 +169,18 @@ void Directory::on(const joining::Refused& refused) {
 /// Anybody could have sent it, so it counts only once the listed relays must have forgotten us.
 void Directory::on(const joining::Bounce& bounced) {
   if (context_.now > followed_at_ + kJoinedForgottenAfter) on(joining::Refused{bounced.why});
+  shut_out_ = bounced.retirement &&
+              secrets_equal(*bounced.retirement, joining::proof_of_retirement(context_.mesh->secret));
   if (std::exchange(refusal_, bounced.why) == bounced.why) return;
   context_.host.log(ControlHost::Severity::kWarning,
                     fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), bounced.why));
+}
+
+bool Directory::plays_with_outcasts() const {
+  const std::vector<RelayCondition>& relays = watch_.view()->relays;
+  return std::ranges::count(relays, true, &RelayCondition::up) > 1 &&
+         std::ranges::any_of(relays,
+                             [](const RelayCondition& its) { return its.up && its.load.leading > 0; });
 }
 
 std::uint64_t Directory::terms_digest() {
@@ -265,10 +274,10 @@ void Directory::beat() {
   polled_at_ = context_.now;
 }
 
-void Directory::say_farewell() {
+void Directory::say_farewell(bool well) {
   if (!is_joined(context_.self)) return;
   for (const Relay& relay : context_.mesh->relays) {
-    if (relay.id != context_.self) context_.post(relay.trunk_address, joining::Farewell{context_.self});
+    if (relay.id != context_.self) context_.post(relay.trunk_address, joining::Farewell{context_.self, well});
   }
 }
 

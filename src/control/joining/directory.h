@@ -20,7 +20,7 @@ class Directory {
   void beat();
   /// Where to ask while no listed relay answers, since they may all have moved.
   void set_join_addresses(std::vector<Address> addresses) { join_addresses_ = std::move(addresses); }
-  void say_farewell();
+  void say_farewell(bool well);
 
   /// The context's mesh should be passed through with_members() again.
   [[nodiscard]] bool has_news() const;
@@ -31,6 +31,11 @@ class Directory {
   [[nodiscard]] const std::string& dismissal() const { return dismissal_; }
   /// The others still know us, so we can hand our matches over first.
   [[nodiscard]] bool may_drain_first() const { return may_drain_first_; }
+  /// A listed relay has proved that our secret is retired, so none will hear our seats again.
+  [[nodiscard]] bool is_shut_out() const { return shut_out_; }
+  /// We hear other relays, which are then shut out too, and a match may be in play among us.
+  [[nodiscard]] bool plays_with_outcasts() const;
+  [[nodiscard]] std::vector<RelayId> departed() const { return members_.departed(); }
 
  private:
   void on(const joining::Envelope& asked, const joining::Application& application);
@@ -76,6 +81,7 @@ class Directory {
   std::string refusal_;  ///< The last that was logged.
   std::string dismissal_;
   bool may_drain_first_ = false;
+  bool shut_out_ = false;
 };
 
 }  // namespace tw::control

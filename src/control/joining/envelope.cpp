@@ -64,9 +64,12 @@ void post(const Envelope& envelope, const Address& to, Random& random, Outlet& o
   for_each_piece(number, message, send, kEnclosedBytesMax);
 }
 
-void bounce(const Unopened& unopened, const Address& to, Outlet& outlet) {
-  copy_bytes(encode(EnvelopeHeader{unopened.question}),
-             outlet.datagram(to, EnvelopeHeader::kBytes, kNever).data());
+void bounce(const Unopened& unopened, const Address& to, Outlet& outlet,
+            const std::optional<Secret>& retirement) {
+  static_assert(sizeof(Secret) <= sizeof(Salt) + kTagBytes, "a bounce is shorter than what it answers");
+  const EnvelopeHeader header{unopened.question};
+  const Bytes bytes = retirement && unopened.of_our_release ? encode(header, *retirement) : encode(header);
+  copy_bytes(bytes, outlet.datagram(to, bytes.size(), kNever).data());
 }
 
 EnvelopeReader::Outcome EnvelopeReader::read(ByteView datagram, const Secret& secret,
@@ -75,6 +78,8 @@ EnvelopeReader::Outcome EnvelopeReader::read(ByteView datagram, const Secret& se
   Reader reader(datagram);
   const auto header = reader.read<EnvelopeHeader>();
   if (reader.empty()) return Bounce{header.question, header.why_bounced()};
+  if (reader.rest().size() == sizeof(Secret))
+    return Bounce{header.question, header.why_bounced(), reader.read<Secret>()};
   const auto salt = reader.read<Salt>();
   if (reader.rest().size() <= kTagBytes) return {};
 
@@ -87,7 +92,7 @@ EnvelopeReader::Outcome EnvelopeReader::read(ByteView datagram, const Secret& se
     if (!message) return {};
     return Envelope{header.question, *candidate, *std::move(message)};
   }
-  return Unopened{header.question};
+  return Unopened{header.question, header.is_of_our_release()};
 }
 
 std::optional<Message> EnvelopeReader::assemble(std::uint64_t question, ByteView payload) {

@@ -22,18 +22,21 @@ struct Envelope {
 struct Bounce {
   std::uint64_t question = 0;
   std::string why;
+  std::optional<Secret> retirement{};  ///< See Rotation. It follows the header only within one release.
 };
 
 /// It is from another release, or was sealed with another secret.
 struct Unopened {
   std::uint64_t question = 0;
+  bool of_our_release = false;
 };
 
 [[nodiscard]] bool is_envelope(ByteView datagram);
 /// `number` counts the sender's messages that may need several datagrams.
 void post(const Envelope& envelope, const Address& to, Random& random, Outlet& outlet,
           std::uint32_t number = 0);
-void bounce(const Unopened& unopened, const Address& to, Outlet& outlet);
+void bounce(const Unopened& unopened, const Address& to, Outlet& outlet,
+            const std::optional<Secret>& retirement = {});
 
 class EnvelopeReader {
  public:

@@ -20,9 +20,19 @@ void Members::renew(RelayId id, Instant now) {
   if (const auto found = known_.find(id); found != known_.end()) found->second.heard_at = now;
 }
 
-void Members::note_farewell(RelayId id) {
-  if (const auto found = known_.find(id); found != known_.end())
-    changed_ |= !std::exchange(found->second.left, true);
+void Members::note(const Farewell& farewell) {
+  const auto found = known_.find(farewell.relay);
+  if (found == known_.end()) return;
+  changed_ |= !std::exchange(found->second.left, true);
+  found->second.left_well = farewell.well;
+}
+
+std::vector<RelayId> Members::departed() const {
+  std::vector<RelayId> ids;
+  for (const auto& [id, known] : known_) {
+    if (known.left_well) ids.push_back(id);
+  }
+  return ids;
 }
 
 bool Members::had_joined_by(const Member& member, Instant time) const {

@@ -17,12 +17,14 @@ class Members {
   /// There is word that it runs.
   void hear_of(const Member& member, Instant now);
   void renew(RelayId id, Instant now);
-  void note_farewell(RelayId id);
+  void note(const Farewell& farewell);
   /// Forgets those of which there has been no word for kJoinedForgottenAfter.
   void expire(Instant now);
 
   /// At this very address.
   [[nodiscard]] bool had_joined_by(const Member& member, Instant time) const;
+  /// Those that left well, until they are forgotten.
+  [[nodiscard]] std::vector<RelayId> departed() const;
   [[nodiscard]] bool is_full() const { return known_.size() >= kMax; }
   /// Since the last add_to().
   [[nodiscard]] bool have_changed() const { return changed_; }
@@ -34,7 +36,8 @@ class Members {
     Member member;
     Instant first_heard_at;
     Instant heard_at = first_heard_at;
-    bool left = false;  ///< It is remembered only so that stale word of it is ignored.
+    bool left = false;  ///< It is remembered so that stale word of it is ignored.
+    bool left_well = false;
   };
 
   std::map<RelayId, Known> known_;

@@ -46,8 +46,9 @@ struct Introduction {
 /// It has drained, and exits.
 struct Farewell {
   RelayId relay{};
+  bool well = true;  ///< With status 0.
 
-  void fields(auto& io) { io(relay); }
+  void fields(auto& io) { io(relay, well); }
 };
 
 /// Asks for the Terms and each Page that differ from what the sender has.

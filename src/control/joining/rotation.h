@@ -13,6 +13,11 @@ inline Secret proof_of_both_secrets(const Mesh& mesh) {
   return derive(low, "both secrets", high);
 }
 
+/// Only a relay that had the secret can tell this, and it does so only once it accepts the secret no more.
+inline Secret proof_of_retirement(const Secret& secret) {
+  return derive(secret, "retired");
+}
+
 class Rotation {
  public:
   /// A relay that starts amid a rotation has yet to hear of those that joined before it.
@@ -23,8 +28,8 @@ class Rotation {
 
   void follow(const Mesh& mesh, Instant now) {
     if (std::exchange(proof_, proof_of_both_secrets(mesh)) != proof_of_both_secrets(mesh)) began_at_ = now;
+    if (old_ && !mesh.accepts(*old_)) retirement_ = proof_of_retirement(*std::exchange(old_, std::nullopt));
     if (!mesh.other_secret) old_ = mesh.secret;
-    if (old_ && !mesh.accepts(*old_)) old_.reset();
   }
 
   /// Whether a holder of this secret, which the mesh accepts, has nothing to gain from the other.
@@ -33,11 +38,14 @@ class Rotation {
   }
   [[nodiscard]] bool is_proof(const Secret& proof) const { return secrets_equal(proof, proof_); }
   [[nodiscard]] Instant began_at() const { return began_at_; }
+  /// Of the last secret that we saw retired.
+  [[nodiscard]] const std::optional<Secret>& retirement() const { return retirement_; }
 
  private:
   Secret proof_;
   Instant began_at_;
   std::optional<Secret> old_;  ///< If we saw the rotation begin.
+  std::optional<Secret> retirement_;
 };
 
 }  // namespace tw::joining

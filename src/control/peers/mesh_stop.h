@@ -16,9 +16,10 @@ inline constexpr Duration kDrainGrace = 1s;
 class MeshStop {
  public:
   enum class Verdict : std::uint8_t {
-    kNone,  ///< Some relay stays, has fallen silent without draining, or is still being asked.
+    kNone,  ///< Some relay stays, or has fallen silent without draining.
+    kAsking,
     kCertain,
-    kUnsure,  ///< All have drained or do, but some have left, and may be back.
+    kUnsure,  ///< All have drained or do, but some have left, and may be back. Or joined relays play on.
   };
 
   MeshStop(Context& context, Watch& watch) : context_(context), watch_(watch) {}
@@ -26,6 +27,8 @@ class MeshStop {
   /// Each beat of a drain. It is `ready` while only what is on its disk holds it up.
   void beat(bool ready);
   [[nodiscard]] Verdict verdict() const { return verdict_; }
+  /// The matches of joined relays will have nowhere to save their results.
+  [[nodiscard]] bool strands_joined() const { return strands_joined_; }
   /// Another relay may still need our answer.
   [[nodiscard]] bool is_witness() const { return is_witness_; }
 
@@ -35,6 +38,7 @@ class MeshStop {
   Instant asked_at_ = kNever;
   Verdict verdict_ = Verdict::kNone;
   bool is_witness_ = false;
+  bool strands_joined_ = false;
 };
 
 }  // namespace tw::control

@@ -133,8 +133,8 @@ void Watch::announce_drain() {
   tell_all();
 }
 
-void Watch::set_drained(bool drained) {
-  if (std::exchange(own_.drained, drained) || !drained) return;
+void Watch::set_drain_end(DrainEnd end) {
+  if (std::exchange(own_.drain_end, end) == end || end == DrainEnd::kNone) return;
   for (auto& [id, record] : records_) {
     if (record.condition.up) probe(id, record);
   }
@@ -161,7 +161,7 @@ Beacon Watch::beacon() {
     if (context_.games_in_play.contains(beacon.games[index])) beacon.games_in_play.push_back(index);
   }
   beacon.last_ways_back = context_.last_ways_back;
-  beacon.drained = own_.drained;
+  beacon.drain_end = own_.drain_end;
   if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
@@ -277,7 +277,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     condition.since = context_.now;
     outdated_ = true;
   }
-  outdated_ |= std::exchange(condition.drained, beacon.drained) != beacon.drained;
+  outdated_ |= std::exchange(condition.drain_end, beacon.drain_end) != beacon.drain_end;
   outdated_ |= std::exchange(condition.own_site, beacon.own_site) != beacon.own_site;
   take_load(record, beacon.load, beacon.clock_us);
   if (!condition.games || *condition.games != beacon.games) {

@@ -43,7 +43,7 @@ class Watch {
   /// Takes the next turn to drain, and tells every relay.
   void announce_drain();
   /// Those that are up are told at once, since there may be no other beat.
-  void set_drained(bool drained);
+  void set_drain_end(DrainEnd end);
   /// Finds out whether a relay is still there.
   void check(RelayId id);
 
