@@ -7,6 +7,7 @@
 #include <bpf/bpf_helpers.h>
 
 #include "lab/bots/intake.h"
+#include "net/xdp/bound.bpf.h"
 
 const volatile __u32 payload_bytes_max;
 
@@ -24,8 +25,7 @@ struct {
 
 /// Says whether it could. The verifier wants `room` to be a constant.
 static __always_inline int keep(struct __sk_buff* datagram, __u64 bytes, __u64 room) {
-  asm volatile("" : "+r"(bytes));
-  if (bytes < 1 || bytes > room - sizeof(struct tw_intake)) return 0;
+  TW_BOUND(bytes, 1, room - sizeof(struct tw_intake), return 0);
   struct tw_intake* head = bpf_ringbuf_reserve(&ring, room, 0);
   if (!head) return 0;
   *(__s64*)head = bpf_ktime_get_boot_ns();

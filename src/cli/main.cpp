@@ -103,8 +103,8 @@ void add_join_options(CLI::App& relay, toml::table& options) {
   add("--tls-key", text, "Likewise");
   add("--egress-mbit-s", double{}, "What its link can carry");
   add("--datagrams-s", std::int64_t{}, "How many datagrams its machine is allowed, in and out together");
-  add("--io", text, "sockets or xdp [sockets]");
-  add("--interface", text, "For xdp");
+  add("--io", text, "sockets, auto or xdp [sockets]");
+  add("--interface", text, "For xdp, or if auto is not to choose");
 }
 
 void add_relay_commands(CLI::App& app, Arguments& args) {

@@ -59,6 +59,7 @@ RelayProcess::Settings settings_of(const RelayEntry& relay, Watcher& watcher) {
           .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
           .datagrams_per_s = relay.datagrams_s,
           .xdp_interface = relay.xdp_interface,
+          .proves_xdp = relay.proves_xdp,
           .cpus = relay.cpus,
           .recordings_bytes = std::uint64_t{relay.recordings_mib} << 20,
           .watcher = &watcher};

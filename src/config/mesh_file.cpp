@@ -116,7 +116,7 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
   if (before->recordings_mib != after->recordings_mib) return "recordings_mib";
   if (before->egress_mbit_s != after->egress_mbit_s) return "egress_mbit_s";
   if (before->datagrams_s != after->datagrams_s) return "datagrams_s";
-  if (before->xdp_interface != after->xdp_interface) return "io";
+  if (before->xdp_interface != after->xdp_interface || before->proves_xdp != after->proves_xdp) return "io";
   return std::nullopt;
 }
 

@@ -84,7 +84,8 @@ struct RelayEntry {
   std::uint32_t recordings_mib = kRecordingsMibDefault;
   double egress_mbit_s = 0;
   std::uint32_t datagrams_s = 0;
-  std::string xdp_interface;  ///< Empty for ordinary sockets.
+  std::string xdp_interface;  ///< Empty for ordinary sockets, unless `proves_xdp`.
+  bool proves_xdp = false;    ///< `io = "auto"`.
   /// DNS names in lower case, where the file gives them. `address` and `trunk_address` then have only a port.
   std::string address_name{};
   std::string trunk_name{};

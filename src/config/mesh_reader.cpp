@@ -159,16 +159,14 @@ std::vector<std::string> read_origins(const TomlTable& top) {
   return origins;
 }
 
-std::string read_xdp_interface(const TomlTable& table) {
-  if (table.choice("io", {"sockets", "xdp"}, 0) == 0) {
-    if (table.has("interface")) table.fail("interface", R"(is only for io = "xdp")");
-    return "";
-  }
-  std::string interface = table.text("interface");
-  if (interface.empty() || interface.size() >= IF_NAMESIZE) {
+void read_io(const TomlTable& table, RelayEntry& relay) {
+  const auto io = table.choice("io", {"sockets", "xdp", "auto"}, 0);
+  if (io == 0 && table.has("interface")) table.fail("interface", R"(is only for io = "xdp" or "auto")");
+  relay.proves_xdp = io == 2;
+  if (io != 1 && !table.has("interface")) return;
+  relay.xdp_interface = table.text("interface");
+  if (relay.xdp_interface.empty() || relay.xdp_interface.size() >= IF_NAMESIZE)
     table.fail("interface", "must be the name of a network interface");
-  }
-  return interface;
 }
 
 std::vector<int> read_cpus(const TomlTable& table, std::size_t threads) {
@@ -214,7 +212,7 @@ RelayEntry read_machine(const TomlTable& table) {
   read_addresses(table, relay);
   relay.egress_mbit_s = table.number("egress_mbit_s", 0, 1e6, 0);
   relay.datagrams_s = static_cast<std::uint32_t>(table.integer("datagrams_s", 0, 1'000'000'000, 0));
-  relay.xdp_interface = read_xdp_interface(table);
+  read_io(table, relay);
   return relay;
 }
 

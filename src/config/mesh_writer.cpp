@@ -70,10 +70,8 @@ void put_relay(TomlText& out, const RelayEntry& relay) {
     out.put("recordings_mib", std::int64_t{relay.recordings_mib});
   if (relay.egress_mbit_s != 0) out.put("egress_mbit_s", relay.egress_mbit_s);
   if (relay.datagrams_s != 0) out.put("datagrams_s", std::int64_t{relay.datagrams_s});
-  if (!relay.xdp_interface.empty()) {
-    out.put("io", "xdp");
-    out.put("interface", relay.xdp_interface);
-  }
+  if (relay.proves_xdp || !relay.xdp_interface.empty()) out.put("io", relay.proves_xdp ? "auto" : "xdp");
+  if (!relay.xdp_interface.empty()) out.put("interface", relay.xdp_interface);
 }
 
 /// Returns whether `text` is on the disk, and closes the descriptor.

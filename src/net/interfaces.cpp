@@ -3,7 +3,6 @@
 #include <net/if.h>
 
 #include <algorithm>
-#include <set>
 
 #include "net/descriptor.h"
 #include "net/socket_address.h"
@@ -24,19 +23,20 @@ std::optional<Address> ip_of(const ifaddrs& entry) {
   return raw.address();
 }
 
-bool are_on_different_interfaces(const Address& first, const Address& second) {
+std::set<unsigned> interfaces_with(const Address& address) {
   const auto list = list_interfaces();
-  const auto holders_of = [&](const Address& address) {
-    std::set<unsigned> holders;
-    for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
-      const std::optional<Address> its = ip_of(*entry);
-      if (its && its->ip == address.ip && (entry->ifa_flags & IFF_LOOPBACK) == 0)
-        holders.insert(if_nametoindex(entry->ifa_name));
-    }
-    return holders;
-  };
-  const std::set<unsigned> firsts = holders_of(first);
-  const std::set<unsigned> seconds = holders_of(second);
+  std::set<unsigned> holders;
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+    const std::optional<Address> its = ip_of(*entry);
+    if (its && its->ip == address.ip && (entry->ifa_flags & IFF_LOOPBACK) == 0)
+      holders.insert(if_nametoindex(entry->ifa_name));
+  }
+  return holders;
+}
+
+bool are_on_different_interfaces(const Address& first, const Address& second) {
+  const std::set<unsigned> firsts = interfaces_with(first);
+  const std::set<unsigned> seconds = interfaces_with(second);
   return !firsts.empty() && !seconds.empty() && std::ranges::find_first_of(firsts, seconds) == firsts.end();
 }
 

@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/address.h"
 
@@ -14,6 +15,9 @@ namespace tw::net {
 std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list_interfaces();
 /// Nothing for an entry of another family.
 std::optional<Address> ip_of(const ifaddrs& entry);
+
+/// The indices of those that have this IP address, but for loopback.
+std::set<unsigned> interfaces_with(const Address& address);
 
 /// Whether the two IP addresses are on different interfaces. One that the machine lacks, as behind a NAT, or
 /// has on loopback, as a floating address often is, may be reached by any.

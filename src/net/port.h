@@ -4,11 +4,13 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "base/outlet.h"
 #include "base/received.h"
 #include "base/sieve.h"
+#include "net/fast_path.h"
 
 namespace tw::net {
 
@@ -32,6 +34,10 @@ struct PortCounters {
   std::uint64_t sent_by_exchange = 0;
   /// Of late, all the datagrams that an AF_XDP port watches for have come through the kernel's stack.
   bool bypassed = false;
+  /// From whoever tests fast paths: how many are trusted and how many not, and a peer that one failed with.
+  std::uint32_t trusted_paths = 0;
+  std::uint32_t untrusted_paths = 0;
+  std::optional<Address> unreached{};
 
   PortCounters& operator+=(const PortCounters& other) {
     received += other.received;
@@ -44,6 +50,9 @@ struct PortCounters {
     sent_by_kernel += other.sent_by_kernel;
     sent_by_exchange += other.sent_by_exchange;
     bypassed |= other.bypassed;
+    trusted_paths += other.trusted_paths;
+    untrusted_paths += other.untrusted_paths;
+    if (!unreached) unreached = other.unreached;
     return *this;
   }
 };
@@ -82,6 +91,8 @@ class Port : public Outlet {
   /// Has the kernel drop what the sieve does, and count that as overflowed. A back end that reads a datagram
   /// for about the cost of dropping it need not.
   virtual void thin(const Sieve& /*sieve*/) {}
+  /// Null unless the port has one that must be proved.
+  virtual FastPath* fast_path() { return nullptr; }
 
   /// As bound, with the port that the kernel chose if 0 was asked for.
   [[nodiscard]] virtual Address address() const = 0;

@@ -46,6 +46,7 @@ class SplitPort final : public Port {
   void hurry(Instant next_call) override { outer_->hurry(next_call); }
   [[nodiscard]] Instant left_at(Lingering datagrams) const override { return outer_->left_at(datagrams); }
   void thin(const Sieve& sieve) override { outer_->thin(sieve); }
+  FastPath* fast_path() override { return outer_->fast_path(); }
   [[nodiscard]] Address address() const override { return outer_->address(); }
   /// Only the outer port's: a shard keeps to a timer.
   [[nodiscard]] int descriptor() const override { return outer_->descriptor(); }

@@ -44,6 +44,7 @@ ControlThread::ControlThread(Setup setup)
       games_(setup.games) {
   const std::uint64_t threads = setup.shard_ports.size();
   for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
+    port_counters_[shards_.size()].untrusted_paths = port->fast_path() != nullptr ? 1 : 0;
     const Shard::Settings settings{.port = static_cast<PortIndex>(shards_.size() + 1),
                                    .seed = fresh_secret(),
                                    .egress_bytes_per_s = (setup.egress_bytes_per_s + threads - 1) / threads,

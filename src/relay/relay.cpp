@@ -78,7 +78,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
       .trunks_apart = net::are_on_different_interfaces(self->address, self->trunk_address),
       .cpus = settings.cpus,
       .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};
-  ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
+  ShardPorts shards = open_shard_ports(settings, *self);
   setup.shard_ports = std::move(shards.ports);
   // With AF_XDP an ordinary thread of the kernel's may be receiving on the same core.
   setup.real_time = shards.back_end == "sockets";
@@ -96,7 +96,8 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
     open_disk(settings, setup);
   }
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
-               setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
+               setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(),
+               setup.shard_ports.front()->fast_path() != nullptr ? "auto" : shards.back_end);
   // This record is only read, and has no share in the lock, which ends with the threads that write.
   parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, LayoutRecord(settings.data),
                                    std::move(setup));
@@ -157,6 +158,8 @@ bool RelayProcess::wait_for(Duration patience) {
 RelayProcess::Io RelayProcess::io() const {
   Io io = parts_->io;
   io.shards = parts_->control.port_counters();
+  const auto is_untrusted = [](const net::PortCounters& port) { return port.untrusted_paths > 0; };
+  if (std::ranges::all_of(io.shards, is_untrusted)) io.back_end = "sockets";
   return io;
 }
 

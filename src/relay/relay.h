@@ -26,10 +26,11 @@ class RelayProcess {
     std::filesystem::path data;  ///< A joined relay has none.
     std::uint64_t egress_bytes_per_s = 0;  ///< For the whole relay; 0 for no budget.
     std::uint64_t datagrams_per_s = 0;     ///< Likewise, in and out together.
-    std::string xdp_interface;             ///< Empty for sockets.
-    std::vector<int> cpus;                 ///< A core for each shard, or none to leave that to the kernel.
-    std::uint64_t recordings_bytes = 0;    ///< Its budget for them, in `data`.
-    Watcher* watcher = nullptr;            ///< Announces its death. It outlives the relay.
+    std::string xdp_interface;             ///< Empty for sockets, unless `proves_xdp`.
+    bool proves_xdp = false;             ///< Each thread uses AF_XDP only while its peers show that to work.
+    std::vector<int> cpus;               ///< A core for each shard, or none to leave that to the kernel.
+    std::uint64_t recordings_bytes = 0;  ///< Its budget for them, in `data`.
+    Watcher* watcher = nullptr;          ///< Announces its death. It outlives the relay.
   };
 
   struct Io {

@@ -58,6 +58,13 @@ void RelayLog::write(const std::vector<net::PortCounters>& ports) {
     spdlog::warn("datagrams_dropped receive_queue_full={} refused_by_kernel={}",
                  total.overflowed - written_.overflowed, total.unsent - written_.unsent);
   }
+  if (total.trusted_paths > written_.trusted_paths)
+    spdlog::info("xdp_proved threads_on_xdp={} threads_on_sockets={}", total.trusted_paths,
+                 total.untrusted_paths);
+  if (total.unreached && (!written_.unreached || total.trusted_paths < written_.trusted_paths)) {
+    spdlog::error("xdp_failed threads_on_xdp={} threads_on_sockets={} peer={}", total.trusted_paths,
+                  total.untrusted_paths, total.unreached->to_string());
+  }
   written_ = total;
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket_port.h"
+#include "net/xdp/route_watcher.h"
 #include "net/xdp/xdp_port.h"
 #include "protocol/link.h"
 
@@ -24,11 +25,17 @@ ShardPorts open_sockets(const Address& first, unsigned count) {
 
 }  // namespace
 
-ShardPorts open_shard_ports(const Address& first, unsigned count, const std::string& xdp_interface) {
-  if (xdp_interface.empty()) return open_sockets(first, count);
+ShardPorts open_shard_ports(const RelayProcess::Settings& settings, const Relay& self) {
+  const Address first = settings.bind.plus_ports(1);
+  const unsigned count = self.threads;
+  if (settings.xdp_interface.empty() && !settings.proves_xdp) return open_sockets(first, count);
   try {
-    net::XdpPorts xdp =
-        net::open_xdp_ports(xdp_interface, first, count, static_cast<std::uint8_t>(DatagramType::kUp));
+    net::XdpOptions options{.watched_kind = static_cast<std::uint8_t>(DatagramType::kUp)};
+    if (settings.proves_xdp) options.answer_kind = static_cast<std::uint8_t>(DatagramType::kWelcome);
+    const std::string interface = !settings.xdp_interface.empty()
+                                      ? settings.xdp_interface
+                                      : net::interface_for(first.is_wildcard() ? self.address : first);
+    net::XdpPorts xdp = net::open_xdp_ports(interface, first, count, options);
     return {std::move(xdp.ports), xdp.mode};
   } catch (const std::runtime_error& refusal) {
     ShardPorts opened = open_sockets(first, count);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "net/port.h"
+#include "relay/relay.h"
 
 namespace tw {
 
@@ -14,8 +15,8 @@ struct ShardPorts {
   std::string refusal;  ///< Why AF_XDP could not be had.
 };
 
-/// Opens `count` ports from `first` up. A relay that is refused AF_XDP runs on
+/// Opens a port for each thread. A relay that is refused AF_XDP runs on
 /// sockets: it measures its own load, so it only offers the mesh less room.
-ShardPorts open_shard_ports(const Address& first, unsigned count, const std::string& xdp_interface);
+ShardPorts open_shard_ports(const RelayProcess::Settings& settings, const Relay& self);
 
 }  // namespace tw

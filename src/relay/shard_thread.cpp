@@ -33,6 +33,7 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
                          GameList games, std::unique_ptr<net::Port> port, net::Doorbell& control,
                          Watcher* watcher, const Address& trunk_bind)
     : port_(std::move(port)), control_(control), stand_in_(trunk_bind) {
+  if (port_->fast_path() != nullptr) prover_.emplace(*port_, settings.port).use(*view);
   thread_ = std::jthread([this, settings, watcher, view = std::move(view),
                           games = std::move(games)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
@@ -72,10 +73,20 @@ bool ShardThread::obey_some(Shard& shard) {
     orders_.receive([&](Order order) { next = std::move(order); }, 1);
     if (!next) return false;
     if (!start) start = net::now();
+    if (const auto* const use = std::get_if<order::UseView>(&*next); use != nullptr && prover_)
+      prover_->use(*use->view);
     shard.obey(*std::move(next));
     if (net::now() - *start > kOrdersTimeMax) break;
   }
   return true;
+}
+
+void ShardThread::receive(Shard& shard, std::span<const Received> batch) {
+  auto from = batch.begin();
+  for (auto each = from; prover_ && each != batch.end(); ++each) {
+    if (prover_->take(*each)) shard.receive({std::exchange(from, each + 1), each});
+  }
+  shard.receive({from, batch.end()});
 }
 
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
@@ -85,9 +96,10 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     net::note_progress();
     const bool more_orders = obey_some(shard);
     const net::Port::Turn turn =
-        port_->receive_batches([&](std::span<const Received> batch) { shard.receive(batch); });
+        port_->receive_batches([&](std::span<const Received> batch) { receive(shard, batch); });
     const Instant next = shard.run(turn.heard_until, slept);
     port_->hurry(next);
+    if (prover_) prover_->run(turn.heard_until);
     const Instant finished = net::now();
     pass_news(finished);
 
@@ -108,7 +120,11 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
 
 void ShardThread::pass_news(Instant now) {
   if (now >= next_counters_) {
-    const net::PortCounters counters = port_->counters();
+    net::PortCounters counters = port_->counters();
+    if (prover_) {
+      ++(prover_->proof().is_trusted() ? counters.trusted_paths : counters.untrusted_paths);
+      counters.unreached = prover_->proof().unreached();
+    }
     thronged_ = counters.received - std::exchange(received_, counters.received) >= kThrongedPerPeriod;
     news_.send(counters);
     next_counters_ = now + kCountersPeriod;

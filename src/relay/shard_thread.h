@@ -8,6 +8,7 @@
 #include "net/doorbell.h"
 #include "net/port.h"
 #include "relay/channel.h"
+#include "relay/path_prover.h"
 #include "relay/precedence.h"
 #include "relay/shard_heap.h"
 #include "relay/sleep_meter.h"
@@ -53,10 +54,12 @@ class ShardThread final : private ShardHost {
 
   /// Says whether it may have left some orders for the next turn.
   bool obey_some(Shard& shard);
+  void receive(Shard& shard, std::span<const Received> batch);
   void run(Shard& shard, const std::stop_token& stop);
   void pass_news(Instant now);
 
   std::unique_ptr<net::Port> port_;
+  std::optional<PathProver> prover_;
   net::Doorbell& control_;
   StandIn stand_in_;
   ProcessHost games_{[this] { stand_in_.speak(); }};

@@ -203,6 +203,7 @@ TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
   relay.egress_mbit_s = 12.5;
   relay.datagrams_s = 250'000;
   relay.xdp_interface = "eth0";
+  file.relays[1].proves_xdp = true;
   file.relays[1].api_plain_http = true;
   EXPECT_EQ(parse(to_toml(file)), file);
 }

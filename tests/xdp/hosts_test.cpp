@@ -15,7 +15,7 @@ class Hosts : public Xdp {
  protected:
   net::XdpPorts open_on(const std::string& interface, unsigned count = 1) {
     return host().space.inside(
-        [&] { return net::open_xdp_ports(interface, kEveryAddress, count, kWatched); });
+        [&] { return net::open_xdp_ports(interface, kEveryAddress, count, {kWatched}); });
   }
 
   /// Returns how many of the two datagrams went through the kernel's stack.

@@ -77,6 +77,42 @@ TEST_F(Xdp, ADatagramPastItsDeadlineStays) {
   EXPECT_EQ(ports[0]->counters().expired, 1U);
 }
 
+TEST_F(Xdp, APathThatIsNotTrustedCarriesOnlyTestsAndTheirAnswers) {
+  const auto ports = host().space.inside(
+      [&] { return net::open_xdp_ports(host().interface, kEveryAddress, 1, {.answer_kind = 'a'}).ports; });
+  net::Port& port = *ports[0];
+  net::FastPath& path = *port.fast_path();
+  const auto is_diverted = [&](std::string_view text) {
+    const std::uint64_t before = path.diverted();
+    send_now(*player, shard(0), bytes_of(text));
+    receive(port, 1);
+    return path.diverted() > before;
+  };
+  EXPECT_FALSE(is_diverted("input"));
+  path.trust(true);
+  EXPECT_TRUE(is_diverted("input"));
+  send_until(true, port, *player);
+
+  path.trust(false);
+  EXPECT_FALSE(is_diverted("input"));
+  EXPECT_TRUE(is_diverted("answer"));
+  const std::uint64_t by_kernel = port.counters().sent_by_kernel;
+  path.send_test(player->address(), bytes_of("test"), false);
+  EXPECT_EQ(port.counters().sent_by_kernel, by_kernel);
+  send_now(port, player->address(), bytes_of("frame"));
+  EXPECT_EQ(port.counters().sent_by_kernel, by_kernel + 1);
+  receive(*player, 2);
+}
+
+TEST_F(Xdp, TheInterfaceIsTheOneWithTheAddressOrElseTheDefaultRoutes) {
+  host().space.run("ip link add other type veth\nip address add 192.0.2.1/24 dev other");
+  const auto chosen = [&](const char* address) {
+    return host().space.inside([&] { return net::interface_for(*Address::parse(address)); });
+  };
+  EXPECT_EQ(chosen("192.0.2.1:7000"), "other");
+  EXPECT_EQ(chosen("203.0.113.1:7000"), host().interface);
+}
+
 /// With a port that lets datagrams wait for an arrival.
 class Exchange : public Xdp {
  protected:

@@ -78,14 +78,28 @@ static __always_inline __u32 shard_of(const struct xdp_md* packet) {
   return bpf_ntohs(udp->dest) - first_port;
 }
 
+static __always_inline int is_ipv4(struct xdp_md* packet) {
+  __be16 type = 0;
+  bpf_xdp_load_bytes(packet, __builtin_offsetof(struct ethhdr, h_proto), &type, sizeof type);
+  return type == bpf_htons(ETH_P_IP);
+}
+
+static __always_inline __u64 udp_offset(int ipv4) {
+  return ETH_HLEN + (ipv4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
+}
+
+static __always_inline __u8 kind_of(struct xdp_md* packet) {
+  __u8 kind = 0;
+  bpf_xdp_load_bytes(packet, udp_offset(is_ipv4(packet)) + sizeof(struct udphdr), &kind, sizeof kind);
+  return kind;
+}
+
 /// Above the driver a packet may be a run of datagrams, which its sender left whole (GSO) or a card joined
 /// (GRO). Only the socket learns where to cut it. But a run never has a finished checksum of its own.
 static __always_inline int is_one_datagram(struct xdp_md* packet, __u64 bytes) {
-  __be16 type = 0;
+  const int ipv4 = is_ipv4(packet);
+  const __u64 udp_at = udp_offset(ipv4);
   __be16 udp_bytes = 0;
-  bpf_xdp_load_bytes(packet, __builtin_offsetof(struct ethhdr, h_proto), &type, sizeof type);
-  const int ipv4 = type == bpf_htons(ETH_P_IP);
-  const __u64 udp_at = ETH_HLEN + (ipv4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
   bpf_xdp_load_bytes(packet, udp_at + __builtin_offsetof(struct udphdr, len), &udp_bytes, sizeof udp_bytes);
 
   // The two addresses lie just before the datagram, and any padding after it is zeros.
@@ -94,8 +108,7 @@ static __always_inline int is_one_datagram(struct xdp_md* packet, __u64 bytes) {
 #pragma unroll
   for (__u32 done = 0; done < TW_PACKET_BYTES_MAX; done += TW_CHUNK_BYTES) {
     __u64 size = bytes - at < TW_CHUNK_BYTES ? bytes - at : TW_CHUNK_BYTES;
-    asm volatile("" : "+r"(size));
-    if (size < 1 || size > TW_CHUNK_BYTES) break;
+    TW_BOUND(size, 1, TW_CHUNK_BYTES, break);
     __u64 chunk[TW_CHUNK_BYTES / sizeof(__u64)] = {0};
     bpf_xdp_load_bytes(packet, at, chunk, size);
     sum = bpf_csum_diff(0, 0, (__be32*)chunk, sizeof chunk, sum);
@@ -127,8 +140,7 @@ static __always_inline __u64 fill(struct xdp_md* packet, const __u8* from) {
 /// Says whether the berth's packet is now in the buffer.
 static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const struct tw_berth* berth) {
   __u64 bytes = berth->bytes;
-  asm volatile("" : "+r"(bytes));
-  if (bytes < ETH_HLEN || bytes > sizeof berth->packet) return 0;
+  TW_BOUND(bytes, ETH_HLEN, sizeof berth->packet, return 0);
   // Some drivers leave their room before a packet, and others after it.
   const int growth = (int)bytes - (int)in_bytes;
   if ((growth > TW_HEAD_GROWTH_MAX || bpf_xdp_adjust_head(packet, -growth) != 0) &&
@@ -160,6 +172,7 @@ int tidewater(struct xdp_md* packet) {
   void* ring = bpf_map_lookup_elem(&rings, &shard);
   const __u64 bytes = bpf_xdp_get_buff_len(packet);
   if (!ring || bytes > TW_PACKET_BYTES_MAX) return XDP_PASS;
+  if (frame_exchange->only_kind && kind_of(packet) != frame_exchange->only_kind) return XDP_PASS;
   if (frame_exchange->above_driver && !is_one_datagram(packet, bytes)) return XDP_PASS;
 
   const __s64 now_ns =

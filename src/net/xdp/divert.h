@@ -48,6 +48,7 @@ struct tw_exchange {
   __u64 ring_flags;       ///< Whether a record wakes those who poll the ring.
   __s64 clock_offset_ns;  ///< What a time namespace adds to the machine's clock, which the program reads.
   __u64 above_driver;     ///< Packets may then be runs of datagrams.
-  __u64 to_the_cache_line[2];
+  __u64 only_kind;        ///< Unless it is 0, only datagrams with this first byte are diverted.
+  __u64 to_the_cache_line;
   struct tw_berth berths[TW_BERTHS];
 };

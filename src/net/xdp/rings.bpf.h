@@ -6,6 +6,7 @@
 
 #include <bpf/bpf_helpers.h>
 
+#include "net/xdp/bound.bpf.h"
 #include "net/xdp/divert.h"
 
 struct {
@@ -22,9 +23,7 @@ struct {
 /// The verifier wants `room` to be a constant.
 static __always_inline __s64 record_in(struct xdp_md* packet, __u64 bytes, void* ring, __u64 flags,
                                        __s64 clock_offset_ns, __u64 room) {
-  // It also has to see the very register checked that the helper is given.
-  asm volatile("" : "+r"(bytes));
-  if (bytes < ETH_HLEN || bytes > room) return 0;
+  TW_BOUND(bytes, ETH_HLEN, room, return 0);
   struct tw_arrival* arrival = bpf_ringbuf_reserve(ring, room, 0);
   if (!arrival) return 0;
   // Only now, so that a reader who finds the ring empty knows that no earlier time will show.

@@ -2,12 +2,14 @@
 
 #include <linux/fib_rules.h>
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <pthread.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "net/clock.h"
+#include "net/interfaces.h"
 #include "net/xdp/netlink.h"
 
 namespace tw::net {
@@ -82,6 +84,21 @@ NextHops read_next_hops(unsigned interface_index) try {
   return {std::move(routes), read_neighbours(interface_index)};
 } catch (const std::system_error&) {
   return {};
+}
+
+std::string interface_for(const Address& address) {
+  const std::set<unsigned> holders = interfaces_with(address);
+  unsigned index = holders.empty() ? 0 : *holders.begin();
+  // The kernel lists default routes in its order of preference.
+  dump<rtmsg>(RTM_GETROUTE, AF_UNSPEC, [&](const Row<rtmsg>& row) {
+    if (index == 0 && row.header.rtm_table == RT_TABLE_MAIN && row.header.rtm_dst_len == 0)
+      index = row.number(RTA_OIF);
+    return index == 0;
+  });
+  std::array<char, IF_NAMESIZE> name{};
+  if (if_indextoname(index, name.data()) == nullptr)
+    throw std::runtime_error("no network card has the relay's address or a default route");
+  return name.data();
 }
 
 bool driver_sends_xdp_frames(unsigned interface_index) try {

@@ -16,6 +16,10 @@ namespace tw::net {
 /// Reads the next hops of an interface from the kernel now, or has none if it cannot.
 NextHops read_next_hops(unsigned interface_index);
 
+/// The name of the interface that has `address`, or else, as behind a NAT, of the default route's. Throws
+/// std::runtime_error.
+std::string interface_for(const Address& address);
+
 /// Whether the driver says that it can transmit an XDP program's buffers. One that cannot drops them
 /// silently: a veth does, unless its peer polls.
 bool driver_sends_xdp_frames(unsigned interface_index);

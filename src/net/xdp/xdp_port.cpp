@@ -30,15 +30,15 @@ struct Attachment {
   bool in_driver = false;
 };
 
-class XdpPort final : public Port {
+class XdpPort final : public Port, private FastPath {
  public:
   XdpPort(std::shared_ptr<Attachment> attachment, const Address& bind, std::uint32_t shard,
-          std::uint8_t watched_kind)
+          const XdpOptions& options)
       : attachment_(std::move(attachment)),
         bind_(bind),
         wildcard_(bind.is_wildcard()),
         shard_(shard),
-        watched_kind_(watched_kind),
+        options_(options),
         kernel_(open_socket_port(bind, {.local_addresses = locals_})),
         frame_exchange_(attachment_->diverter.frame_exchange(shard),
                         [this](ByteView packet, Instant not_after) { queue_->add_copy(packet, not_after); }),
@@ -72,12 +72,13 @@ class XdpPort final : public Port {
     }
     if (least > Duration{} || most < Duration{})
       attachment_->diverter.frame_exchange(shard_).clock_offset_ns = least.count();
+    trust(fast_path() == nullptr);
   }
 
   /// Once it is attached. A shard for which the interface has no queue sends through its socket.
   void open_queue() {
     try {
-      queue_.emplace(attachment_->interface, shard_, attachment_->in_driver);
+      queue_.emplace(attachment_->interface, shard_, attachment_->in_driver && fast_path() == nullptr);
       queue_->try_out(attachment_->interface.mac);
     } catch (const std::system_error& error) {
       if (shard_ == 0 || error.code() != std::errc::invalid_argument) throw;
@@ -88,6 +89,12 @@ class XdpPort final : public Port {
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    return trusted_ ? fast_datagram(to, size, not_after) : kernel_->datagram(to, size, not_after);
+  }
+
+  FastPath* fast_path() override { return options_.answer_kind != 0 ? this : nullptr; }
+
+  ByteSpan fast_datagram(const Address& to, std::size_t size, Instant not_after) {
     TW_CHECK(size <= kPayloadBytesMax);
     const NextHops::Hop hop = queue_ && queue_->moves() ? routing_.hops.find(to) : NextHops::Hop{};
     const LocalAddresses::Ip* const source = hop.mac != nullptr ? source_for(to, hop) : nullptr;
@@ -105,7 +112,7 @@ class XdpPort final : public Port {
   }
 
   Lingering flush_by(Instant latest) override {
-    exchanging_ = may_exchange_ && routing_.sends_xdp_frames;
+    exchanging_ = trusted_ && may_exchange_ && routing_.sends_xdp_frames;
     const Lingering group = frame_exchange_.close_group(latest);
     frame_exchange_.settle(now());
     flush_the_rest();
@@ -149,8 +156,7 @@ class XdpPort final : public Port {
     if (queue_) total += queue_->counters();
     total += counters_;
     total += {.sent = frame_exchange_.sent(),
-              .overflowed =
-                  __atomic_load_n(&attachment_->diverter.frame_exchange(shard_).overflowed, __ATOMIC_RELAXED),
+              .overflowed = overflowed(),
               .sent_by_exchange = frame_exchange_.sent(),
               .bypassed = bypassing_ >= kBypassingMin};
     return total;
@@ -161,6 +167,22 @@ class XdpPort final : public Port {
  private:
   /// A second of one match.
   static constexpr std::uint64_t kBypassingMin = 600;
+
+  void trust(bool trusted) override {
+    trusted_ = trusted;
+    __atomic_store_n(&attachment_->diverter.frame_exchange(shard_).only_kind,
+                     trusted ? 0 : options_.answer_kind, __ATOMIC_RELAXED);
+  }
+
+  void send_test(const Address& to, ByteView bytes, bool as_frame) override {
+    std::ranges::copy(bytes, fast_datagram(to, bytes.size(), as_frame ? kNever - 1ns : kNever).begin());
+    flush_the_rest();
+  }
+
+  [[nodiscard]] std::uint64_t diverted() const override { return counters_.received; }
+  [[nodiscard]] std::uint64_t overflowed() const override {
+    return __atomic_load_n(&attachment_->diverter.frame_exchange(shard_).overflowed, __ATOMIC_RELAXED);
+  }
 
   /// The one that the kernel would use, if that is known.
   [[nodiscard]] const LocalAddresses::Ip* source_for(const Address& to, const NextHops::Hop& hop) const {
@@ -187,7 +209,8 @@ class XdpPort final : public Port {
 
   Batch receive_from_socket() {
     const Batch batch = kernel_->receive();
-    for (const Datagram& datagram : batch.datagrams) bypassing_ += datagram.bytes[0] == watched_kind_ ? 1 : 0;
+    for (const Datagram& datagram : batch.datagrams)
+      bypassing_ += datagram.bytes[0] == options_.watched_kind ? 1 : 0;
     return batch;
   }
 
@@ -218,7 +241,8 @@ class XdpPort final : public Port {
   Address bind_;
   bool wildcard_;
   std::uint32_t shard_;
-  std::uint8_t watched_kind_;
+  XdpOptions options_;
+  bool trusted_ = true;
   std::shared_ptr<LocalAddresses> locals_ = std::make_shared<LocalAddresses>();
   std::unique_ptr<Port> kernel_;
   ReceiveRing ring_;
@@ -240,11 +264,11 @@ class XdpPort final : public Port {
 }  // namespace
 
 XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count,
-                        std::uint8_t watched_kind) {
+                        const XdpOptions& options) {
   const auto attachment = std::make_shared<Attachment>(interface, first, count);
   std::vector<std::unique_ptr<XdpPort>> ports;
   for (unsigned shard = 0; shard < count; ++shard) {
-    ports.push_back(std::make_unique<XdpPort>(attachment, first.plus_ports(shard), shard, watched_kind));
+    ports.push_back(std::make_unique<XdpPort>(attachment, first.plus_ports(shard), shard, options));
     ports.back()->prove();
   }
   attachment->in_driver = attachment->diverter.attach(attachment->interface);

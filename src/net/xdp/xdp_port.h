@@ -15,11 +15,19 @@ struct XdpPorts {
   std::string mode;
 };
 
+/// Each kind is a datagram's first byte.
+struct XdpOptions {
+  std::uint8_t watched_kind = 0;  ///< These ought to come by the fast path: see PortCounters::bypassed.
+  /// Unless it is 0, each port has a FastPath to be proved, and this is the kind of the tests' answers. Such
+  /// ports always copy: zero-copy changes how the card receives for sockets too, so there would be no way
+  /// back.
+  std::uint8_t answer_kind = 0;
+};
+
 /// Opens `count` ports from `first` up, and shows that a packet for each reaches it. Each also has an
 /// ordinary socket for whatever the fast path does not cover, so it reaches all that a socket port would.
-/// Datagrams whose first byte is `watched_kind` ought to come by the fast path: see PortCounters::bypassed.
 /// Throws std::runtime_error with the reason, and then leaves nothing attached.
 XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count,
-                        std::uint8_t watched_kind = 0);
+                        const XdpOptions& options = {});
 
 }  // namespace tw::net
