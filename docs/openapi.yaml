@@ -23,6 +23,8 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {description: A different request has had this creation_id., x-codes: [creation_id_reused], content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "410": {$ref: "#/components/responses/Gone"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -388,6 +390,7 @@ components:
         pin: {type: string, description: A site that leads the match whenever it is up. Needs the operate scope.}
         prefer: {type: string, description: A relay that is asked before the others of its site.}
         record: {type: boolean, default: false}
+        creation_id: {type: string, minLength: 1, maxLength: 256, description: "Your own name for this request. A repeat gets the same match."}
         players:
           type: array
           minItems: 1

@@ -56,9 +56,11 @@ class Host : public ControlHost {
 
   static Request take_request(FuzzedDataProvider& input) {
     const request::Create create{.players = {{.name = "a", .rtt_ms = {{"b", 10}, {"c", 20}}}}};
-    const std::array<Request, 6> requests{
-        create,          request::LookUp{}, request::End{}, request::ReadResult{}, request::Status{},
-        request::Drain{}};
+    request::Create keyed = create;
+    keyed.once = request::Create::Once{};
+    const std::array<Request, 7> requests{
+        create, request::LookUp{}, request::End{}, request::ReadResult{}, request::Status{}, request::Drain{},
+        keyed};
     return requests[input.ConsumeIntegralInRange<std::size_t>(0, requests.size() - 1)];
   }
 

@@ -24,11 +24,12 @@ std::vector<MockMesh::SitePlan> first_plan(Dice& dice) {
 
 class Churn {
  public:
-  explicit Churn(std::uint64_t seed)
+  Churn(std::uint64_t seed, bool keys)
       : dice_(~seed),
         plan_(first_plan(dice_)),
         world_(plan_, seed),
-        undated_rounds_(seed % 3 == 0 ? kRounds / 2 : 0) {}
+        undated_rounds_(seed % 3 == 0 ? kRounds / 2 : 0),
+        keys_(keys) {}
 
   ChurnReport run() {
     calm();
@@ -156,6 +157,8 @@ class Churn {
 
   void step() {
     to_one_of(running(), 1, &Churn::play_through);
+    if (keys_) bound_.emplace_back();
+    for (int nth = 0; keys_ && nth < 5; ++nth) to_one_of(running(), 1, &Churn::create_with_key);
     for (const Instant end = world_.now() + dice_.between(25ms, 1s); world_.now() < end;) {
       world_.run_for(25ms);
       note_retentions();
@@ -180,6 +183,18 @@ class Churn {
     for (const MatchId& match : world_.shards().saved()) {
       if (dice_.chance(0.05)) read(via, match);
     }
+  }
+
+  void create_with_key(RelayId via) {
+    const std::size_t among = dice_.chance(0.6) ? std::min<std::size_t>(2, bound_.size()) : bound_.size();
+    const std::size_t number = bound_.size() - 1 - dice_.below(among);
+    world_.ask(via, with_key(world_.lobby_in(world_.site_of(via)), number), [=, this](const Reply& reply) {
+      const auto* const created = std::get_if<reply::Created>(&reply);
+      if (created == nullptr) return;
+      const std::optional<MatchId> earlier = std::exchange(bound_[number], created->match);
+      report_.repeats += earlier ? 1 : 0;
+      if (earlier && *earlier != created->match) fault(fmt::format("key {} has a second match", number));
+    });
   }
 
   std::uint64_t layout_of(RelayId id) { return Roster::of(*world_.machine(id).mesh).layout(); }
@@ -378,6 +393,8 @@ class Churn {
   std::vector<MockMesh::SitePlan> before_removal_;  ///< Until the mesh has caught up with it.
   MockMesh world_;
   int undated_rounds_;  ///< Their results are as those of 0.5.
+  bool keys_;
+  std::vector<std::optional<MatchId>> bound_;  ///< For each key so far.
   std::map<RelayId, State> states_;
   std::map<RelayId, MemoryStore> backups_;
   std::map<RelayId, Instant> started_at_;
@@ -393,8 +410,8 @@ class Churn {
 
 }  // namespace
 
-ChurnReport run_churn(std::uint64_t seed) {
-  return Churn(seed).run();
+ChurnReport run_churn(std::uint64_t seed, bool keys) {
+  return Churn(seed, keys).run();
 }
 
 }  // namespace tw::lab

@@ -15,15 +15,18 @@ struct ChurnReport {
   std::size_t edits = 0;
   std::size_t saved_on_stand_ins = 0;
   std::size_t expired = 0;
+  std::size_t repeats = 0;  ///< Creations that got the match of an earlier one with their key.
 
   void add_counts(const ChurnReport& other) {
     drains += other.drains;
     edits += other.edits;
     saved_on_stand_ins += other.saved_on_stand_ins;
     expired += other.expired;
+    repeats += other.repeats;
   }
 };
 
-ChurnReport run_churn(std::uint64_t seed);
+/// With `keys`, creations are also repeated through any relay, at once and long after.
+ChurnReport run_churn(std::uint64_t seed, bool keys = false);
 
 }  // namespace tw::lab

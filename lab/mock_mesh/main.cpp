@@ -71,11 +71,11 @@ void print(const UpheavalFigures& got) {
 }
 
 /// A single seed is told in full. Returns whether none had a fault.
-bool sweep_churn(std::uint64_t first, std::uint64_t seeds) {
+bool sweep_churn(std::uint64_t first, std::uint64_t seeds, bool keys) {
   ChurnReport all;
   std::uint64_t failed = 0;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const ChurnReport got = run_churn(seed);
+    const ChurnReport got = run_churn(seed, keys);
     if (seeds == 1) fmt::print("{}\n", fmt::join(got.story, "\n"));
     if (!got.faults.empty()) fmt::print("seed {}: {}\n", seed, got.faults.front());
     failed += got.faults.empty() ? 0 : 1;
@@ -83,6 +83,7 @@ bool sweep_churn(std::uint64_t first, std::uint64_t seeds) {
   }
   fmt::print("{} of {} seeds failed; {} drains, {} edits, {} results saved on stand-ins, {} expired\n",
              failed, seeds, all.drains, all.edits, all.saved_on_stand_ins, all.expired);
+  if (keys) fmt::print("{} repeated creations got their match\n", all.repeats);
   return failed == 0;
 }
 
@@ -142,7 +143,9 @@ int run(int argc, char** argv) {
       "churn", "Check answers while relays drain, join and fail, and the retention changes");
   churn.add_option("--seed", launch.seed);
   churn.add_option("--seeds", seeds)->check(CLI::Range(1, 1'000'000));
-  churn.callback([&] { held = sweep_churn(launch.seed, seeds); });
+  bool keys = false;
+  churn.add_flag("--keys", keys, "Also repeat creations that have keys");
+  churn.callback([&] { held = sweep_churn(launch.seed, seeds, keys); });
 
   CLI::App& elastic =
       *app.add_subcommand("elastic", "List one relay at each site, and have the rest come and go");

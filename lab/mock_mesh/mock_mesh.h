@@ -24,6 +24,13 @@ inline MatchId numbered_match(std::uint64_t number) {
   return match;
 }
 
+inline request::Create with_key(request::Create create, std::uint64_t number) {
+  request::Create::Once once;
+  std::copy_n(numbered_match(~number).bytes.rbegin(), once.key.size(), once.key.begin());
+  create.once = once;
+  return create;
+}
+
 class MockMesh {
  public:
   struct SitePlan {

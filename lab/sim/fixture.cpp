@@ -35,7 +35,7 @@ Machine& Fixture::any_machine() {
 }
 
 void Fixture::request() {
-  if (is_created()) return;
+  if (is_created() && !plan_.key) return;
   request::Create create{.seed = history_.setup.seed, .setup = history_.setup.blob, .pin = plan_.pin};
   for (const Entrant& entrant : plan_.entrants) {
     const std::size_t index = create.players.size();
@@ -50,12 +50,16 @@ void Fixture::request() {
   create.reference = "simulated";
   create.sites = plan_.sites;
   create.record = plan_.record;
+  if (plan_.key) create.once = request::Create::Once{{*plan_.key}};
   any_machine().ask(std::move(create), [this](const Reply& reply) {
     // A match may be pinned to a site that is out of the mesh file just now.
     if (const auto* invalid = std::get_if<reply::Invalid>(&reply); invalid && plan_.pin.empty())
       world_.failures.add("api", "{}", invalid->why);
-    if (const auto* created = std::get_if<reply::Created>(&reply); created && !is_created())
-      hand_out(*created);
+    const auto* const created = std::get_if<reply::Created>(&reply);
+    if (created == nullptr) return;
+    if (!is_created()) return hand_out(*created);
+    ++repeats_answered;
+    if (plan_.key && created->match != id()) world_.failures.add("api", "one key has two matches");
   });
   world_.timeline.after(kBackendPatience, [this] { request(); });
 }

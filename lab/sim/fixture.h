@@ -39,6 +39,7 @@ class Fixture {
   [[nodiscard]] std::vector<history::Watching>& spectators() { return history_.spectators; }
 
   std::vector<std::unique_ptr<Player>> players;
+  std::size_t repeats_answered = 0;  ///< Of its creation.
 
  private:
   Machine& any_machine();

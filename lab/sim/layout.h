@@ -62,6 +62,7 @@ struct MatchPlan {
   std::vector<std::string> entries{};  ///< If not empty, every player comes in by these.
   unsigned orders = 0;                 ///< Commands that the backend gives. A result answers for 64.
   bool insists = false;                ///< It repeats them without waiting for an answer.
+  std::optional<std::uint8_t> key{};   ///< The backend goes on repeating its request, with this key.
 };
 
 }  // namespace tw::sim

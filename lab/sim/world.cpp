@@ -251,6 +251,8 @@ void World::called_saved(const MatchId& match) {
 }
 
 void World::made_durable(const Machine& machine, const store::Copy& copy) {
+  // Each home words its own claim to a creation's key.
+  if (!copy.expired() && copy.result[0] == control::kClaimMark) return;
   Stored& stored = stored_.try_emplace(copy.match, Stored{copy.result}).first->second;
   if (stored.result != copy.result)
     failures.add(check::Promise::kSavedAndResumed, "one match has two results");

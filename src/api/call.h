@@ -11,6 +11,9 @@ struct Call {
   const HttpRequest& http;
   const Context& context;
   std::uint64_t entropy = 0;
+
+  /// Only for a route that needs a token.
+  [[nodiscard]] const Bearer& bearer() const { return *context.keyring.bearer_of(http.authorization); }
 };
 
 /// A handler may also throw BadRequest, as may match_of() and parameter().

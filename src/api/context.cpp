@@ -43,15 +43,21 @@ void Context::take_shared_settings(ByteView settings) {
   for (const auto& [site, bits] : shared.places) places[site] = std::bit_cast<Place>(bits);
 }
 
-Keyring::Keyring(const MeshFile& file) : keys_{{digest_of(file.token), Scope::kOperate}} {
-  for (const ScopedToken& token : file.tokens) keys_.push_back({digest_of(token.token), token.scope});
+Keyring::Keyring(const MeshFile& file) : keys_{{digest_of(file.token), {"", Scope::kOperate}}} {
+  for (const ScopedToken& token : file.tokens)
+    keys_.push_back({digest_of(token.token), {token.name, token.scope}});
 }
 
 std::optional<Scope> Keyring::scope_of(std::string_view authorization) const {
+  const Bearer* const bearer = bearer_of(authorization);
+  return bearer != nullptr ? std::optional(bearer->scope) : std::nullopt;
+}
+
+const Bearer* Keyring::bearer_of(std::string_view authorization) const {
   constexpr std::string_view kScheme = "Bearer ";
   if (authorization.size() < kScheme.size() ||
       strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) != 0) {
-    return std::nullopt;
+    return nullptr;
   }
   // HTTP allows blanks around a header's value, and no token holds one.
   std::string token(authorization.substr(kScheme.size()));
@@ -59,11 +65,11 @@ std::optional<Scope> Keyring::scope_of(std::string_view authorization) const {
   token.erase(token.find_last_not_of(" \t") + 1);
 
   const Secret digest = digest_of(token);
-  std::optional<Scope> scope;
+  const Bearer* bearer = nullptr;
   for (const Key& key : keys_) {
-    if (secrets_equal(key.digest, digest)) scope = key.scope;
+    if (secrets_equal(key.digest, digest)) bearer = &key.bearer;
   }
-  return scope;
+  return bearer;
 }
 
 }  // namespace tw::api

@@ -15,13 +15,25 @@
 
 namespace tw::api {
 
+/// Who holds a token, and what it may do.
+struct Bearer {
+  std::string name;  ///< Empty for the mesh file's own `token`.
+  Scope scope = Scope::kRead;
+
+  void fields(auto& io) {
+    io(name, scope);
+    io.require(scope <= Scope::kOperate);
+  }
+};
+
 /// The mesh file's tokens.
 class Keyring {
  public:
   Keyring() = default;
   explicit Keyring(const MeshFile& file);
 
-  /// The scope of the token in an Authorization header. Its time tells nothing about any of ours.
+  /// Of the token in an Authorization header, or null. Its time tells nothing about any of ours.
+  [[nodiscard]] const Bearer* bearer_of(std::string_view authorization) const;
   [[nodiscard]] std::optional<Scope> scope_of(std::string_view authorization) const;
 
   void fields(auto& io) { io(keys_); }
@@ -29,12 +41,9 @@ class Keyring {
  private:
   struct Key {
     Secret digest{};  ///< Digests all have one length, so comparing them does not reveal a token's.
-    Scope scope = Scope::kRead;
+    Bearer bearer;
 
-    void fields(auto& io) {
-      io(digest, scope);
-      io.require(scope <= Scope::kOperate);
-    }
+    void fields(auto& io) { io(digest, bearer); }
   };
 
   std::vector<Key> keys_;

@@ -100,11 +100,12 @@ void read_players(const JsonObject& match, const Context& context, Creation& cre
 
 }  // namespace
 
-Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy) {
+Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy,
+                       const Bearer& bearer) {
   const nlohmann::json document = parse_body(body);
-  const JsonObject match(
-      document, "",
-      {"reference", "game", "seed", "setup", "setup_base64", "players", "sites", "pin", "prefer", "record"});
+  const JsonObject match(document, "",
+                         {"creation_id", "reference", "game", "seed", "setup", "setup_base64", "players",
+                          "sites", "pin", "prefer", "record"});
   Creation creation{.game = choose_game(match, context.games)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
@@ -130,6 +131,15 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
     request.record = record->get<bool>();
   }
   read_players(match, context, creation);
+  if (match.find("creation_id") != nullptr) {
+    const std::string id = match.text("creation_id", kNameBytesMax);
+    if (id.empty()) match.fail("creation_id", "must not be empty");
+    request::Create::Once once;
+    std::copy_n(derive({}, "creation", bearer.name, id).begin(), once.key.size(), once.key.begin());
+    // Stored bindings fix this. Neither blanks nor the order of keys change it.
+    std::copy_n(keyed_hash({}, bytes_of(document.dump())).begin(), once.content.size(), once.content.begin());
+    request.once = once;
+  }
   return creation;
 }
 

@@ -18,6 +18,7 @@ struct Creation {
 };
 
 /// Throws BadRequest. `entropy` makes the seed if the body has none.
-Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy);
+Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy,
+                       const Bearer& bearer = {});
 
 }  // namespace tw::api

@@ -65,6 +65,10 @@ Json created_json(const reply::Created& created, const Json& echo) {
             {"whole", created.whole},
             {"far_flung", created.far_flung}};
   json.update(echo);
+  if (created.origin) {
+    json["seed"] = created.origin->seed;
+    json["game"]["version"] = to_hex(created.origin->game);
+  }
   for (std::size_t i = 0; i < created.tickets.size(); ++i) {
     json["players"][i]["ticket"] = ticket_to_text(created.tickets[i]);
   }

@@ -69,21 +69,23 @@ void refuse_keys(const Call& call) {
 }
 
 Outcome create(const Call& call) {
-  Creation creation = read_creation(call.http.body, call.context, call.entropy);
-  if (!creation.request.pin.empty() &&
-      call.context.keyring.scope_of(call.http.authorization) != Scope::kOperate) {
+  Creation creation = read_creation(call.http.body, call.context, call.entropy, call.bearer());
+  if (!creation.request.pin.empty() && call.bearer().scope != Scope::kOperate)
     return forbidden("pin", Scope::kOperate);
-  }
   Json echo = echo_json(creation);
-  return ask(std::move(creation.request),
-             [echo = std::move(echo), entries = std::move(creation.entries), near = std::move(creation.near)](
-                 reply::Created created, const Context& context) {
-               const std::shared_ptr<const MeshView> view = context.view();
-               for (Ticket& ticket : created.tickets)
-                 ticket = with_gateways(with_entries(ticket, entries.at(ticket.player), *view), *view,
-                                        near.at(ticket.player));
-               return json_response(201, created_json(created, echo));
-             });
+  return ask(
+      std::move(creation.request),
+      [echo = std::move(echo), entries = std::move(creation.entries), near = std::move(creation.near)](
+          reply::Created created, const Context& context) {
+        const std::shared_ptr<const MeshView> view = context.view();
+        for (Ticket& ticket : created.tickets)
+          ticket = with_gateways(with_entries(ticket, entries.at(ticket.player), *view), *view,
+                                 near.at(ticket.player));
+        return json_response(201, created_json(created, echo));
+      },
+      [](const reply::Refused&, const Context&) {
+        return error_response(kCreationIdReused, "a different request has had this creation_id");
+      });
 }
 
 Outcome look_up(const Call& call) {
@@ -122,7 +124,7 @@ Outcome ping_ticket(const Call& call) {
 }
 
 Outcome status(const Call& call) {
-  const Scope scope = call.context.keyring.scope_of(call.http.authorization).value_or(Scope::kRead);
+  const Scope scope = call.bearer().scope;
   return ask(request::Status{}, [scope](const reply::Status& state, const Context& context) {
     Json body = status_json(state, context);
     body["token_scope"] = to_string(scope);

@@ -28,7 +28,7 @@ void new_mesh(const NewMesh& wanted);
 [[nodiscard]] bool check_mesh(const Target& target, bool offline);
 
 /// `request` is a file of JSON, or "-" for standard input.
-void create_match(const Target& target, const std::filesystem::path& request);
+void create_match(const Target& target, const std::filesystem::path& request, const std::string& creation_id);
 void show_match(const Target& target, const std::string& match);
 void end_match(const Target& target, const std::string& match);
 void print_result(const Target& target, const std::string& match, bool wait);

@@ -28,6 +28,7 @@ struct Arguments {
   EndingsArguments endings;
   toml::table join;
   std::string operand;
+  std::string creation_id;
   bool flag = false;
 };
 
@@ -198,7 +199,9 @@ void add_match_commands(CLI::App& app, Arguments& args) {
 
   CLI::App& create = add_call(match, "create", "Create a match and print its tickets", args.target);
   create.add_option("request", args.operand, "A file of JSON, or - for standard input")->required();
-  create.callback([&] { create_match(args.target, args.operand); });
+  create.add_option("--creation-id", args.creation_id,
+                    "Your own name for this request, so that a repeat gets the same match");
+  create.callback([&] { create_match(args.target, args.operand, args.creation_id); });
 
   const auto about_one = [&](const std::string& name, const std::string& description) -> CLI::App& {
     CLI::App& command = add_call(match, name, description, args.target);

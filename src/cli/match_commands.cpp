@@ -24,9 +24,14 @@ std::string read_request(const std::filesystem::path& path) {
 
 }  // namespace
 
-void create_match(const Target& target, const std::filesystem::path& request) {
-  const std::string body = read_request(request);
-  print_json(body_of(connect(target).post("/v1/matches", body)));
+void create_match(const Target& target, const std::filesystem::path& request,
+                  const std::string& creation_id) {
+  std::string body = read_request(request);
+  // The rest stays as it was written, for the API to judge.
+  if (const std::size_t brace = body.find('{'); !creation_id.empty() && brace != std::string::npos)
+    body.insert(brace + 1, R"("creation_id":)" + api::to_text(creation_id) + ",");
+  const auto post = [&](api::Client& client) { return client.post("/v1/matches", body); };
+  print_json(body_of(Caller(target, !creation_id.empty()).call(post)));
 }
 
 void show_match(const Target& target, const std::string& match) {

@@ -8,6 +8,7 @@
 
 #include "control/builds/messages.h"
 #include "control/custody/custody.h"
+#include "control/keys/key_rows.h"
 #include "control/peers/inspection.h"
 #include "control/results/calendar.h"
 #include "control/results/disks.h"
@@ -131,6 +132,13 @@ struct Founding {
   Shortage shortage{};      ///< If there was no room.
 
   void fields(auto& io) { io(question, state, whereabouts, why, shortage); }
+};
+
+/// To its founder: nobody will get the match's tickets.
+struct Unwanted {
+  MatchId match;
+
+  void fields(auto& io) { io(match); }
 };
 
 // ---- Between an authority and the homes ----
@@ -436,11 +444,11 @@ struct Detour {
   void fields(auto& io) { io(from, to, message); }
 };
 
-using Message =
-    std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
-                 Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
-                 Vouch, recording::Message, recording::Piece, Deliver, report::Obeyed, ReadLog, LogRead,
-                 Detour, AskDates, Dates, Backdate, Take, Taken, CellMap, ReadBuild, BuildPart>;
+using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
+                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
+                             Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
+                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Backdate, Take, Taken,
+                             CellMap, ReadBuild, BuildPart, PutKeyRow, KeyRows, Unwanted>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

@@ -53,6 +53,7 @@ void Parts::beat() {
     ready = relays.size() == 1 || std::ranges::count(relays, true, &RelayCondition::up) > 1;
   }
   creations_.beat();
+  keyed_creations_.beat();
   births_.beat();
   leads_.beat();
   saver_.beat();
@@ -157,7 +158,8 @@ void Parts::review_drain() {
   const bool well = drain_debt().empty() && directory.dismissal().empty();
   if (!is_joined(context.self)) watch.set_drain_end(well ? DrainEnd::kDone : DrainEnd::kFailed);
   if (mesh_stop_.is_witness()) return;
-  drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
+  drained |= (creations_.idle() && keyed_creations_.idle() && inquiries_.idle()) ||
+             context.now >= emptied_at_ + kDrainGrace;
   if (drained) directory.say_farewell(well);
 }
 

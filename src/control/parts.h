@@ -7,6 +7,8 @@
 #include "control/endings/endings_feed.h"
 #include "control/endings/feed_readers.h"
 #include "control/joining/directory.h"
+#include "control/keys/key_home.h"
+#include "control/keys/keyed_creations.h"
 #include "control/link_prober.h"
 #include "control/peers/activity_log.h"
 #include "control/peers/foreign_versions.h"
@@ -76,6 +78,7 @@ class Parts {
   Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
+  KeyedCreations keyed_creations_{context, watch, detours_, creations_};
   Tails tails_{context, detours_, recorder.outbox, [this](RelayId from, store::Put put) {
                  if (!hand_over_.has_begun()) home_.keep(from, std::move(put));
                }};
@@ -91,6 +94,7 @@ class Parts {
   Upkeep upkeep_{context, watch, repair_};
   Tidying tidying_{context, watch, upkeep_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};
+  KeyHome key_home_{context, detours_, repair_};
   HandOver hand_over_{context, watch};
   MeshStop mesh_stop_{context, watch};
   Archive archive_{context, home_, hand_over_};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "control/endings/endings.h"
+#include "control/keys/key_rows.h"
 #include "control/peers/inspection.h"
 #include "control/shortage.h"
 #include "exchange/exchange.h"
@@ -25,7 +26,8 @@ inline constexpr Duration kRequestTimeout = 10s;
 
 namespace request {
 
-/// Created, Full, Invalid or Unavailable. The control plane checks every field.
+/// Created, Full, Invalid or Unavailable; with `once`, also Refused or Expired. The control plane checks
+/// every field.
 struct Create {
   struct Player {
     std::string name;
@@ -46,6 +48,12 @@ struct Create {
   std::string prefer;              ///< If not empty, a relay that is asked before the others of its site.
   bool record = false;
   std::set<std::string> entry_sites;  ///< Those whose entry relays its players will come in by.
+
+  struct Once {
+    CreationKey key{};
+    CreationContent content{};
+  };
+  std::optional<Once> once{};  ///< All requests with that key get one match.
 };
 
 /// Live, Saved, PresumedLost, NoSuchMatch or Unavailable.
@@ -124,6 +132,12 @@ struct Created {
   std::uint16_t worst_rtt_ms = 0;
   bool whole = true;       ///< If not, too few sites were up: the group grows when one returns.
   bool far_flung = false;  ///< The seats are too far apart, or too few, to resume within a second.
+
+  struct Origin {
+    std::uint64_t seed = 0;
+    GameVersion game{};
+  };
+  std::optional<Origin> origin{};  ///< With a key, since a repeat's own request may have drawn others.
 };
 
 /// No site has room.

@@ -14,6 +14,14 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](CellMap& map) { watch.on(std::move(map)); },
                  [&](Found& found) { births_.on(from, std::move(found), arrival); },
                  [&](Founding& founding) { creations_.on(from, founding); },
+                 [&](Unwanted& unwanted) {
+                   context.host.order(context.me().port_for(unwanted.match),
+                                      order::End{unwanted.match, EndReason::kExpired});
+                 },
+                 [&](PutKeyRow& put) {
+                   if (!hand_over_.has_begun()) key_home_.on(from, put);
+                 },
+                 [&](KeyRows& rows) { keyed_creations_.on(from, std::move(rows)); },
                  [&](Announce& announce) { home_.on(from, announce); },
                  [&](Noted& noted) {
                    leads_.on(from, noted);
@@ -123,7 +131,11 @@ void Parts::ask(RequestId id, Request& request) {
   using Purpose = Inquiries::Purpose;
   ControlHost& host = context.host;
   std::visit(Overloaded{
-                 [&](request::Create& create) { creations_.start(id, std::move(create)); },
+                 [&](request::Create& create) {
+                   if (create.once) return keyed_creations_.start(id, std::move(create));
+                   creations_.start(std::move(create),
+                                    [&host, id](Reply reply) { host.reply(id, std::move(reply)); });
+                 },
                  [&](request::LookUp& look) { inquiries_.start(id, Purpose::kLookUp, look.match); },
                  [&](request::End& end) { inquiries_.start(id, Purpose::kEnd, end.match); },
                  [&](request::ReadResult& read) { inquiries_.start(id, Purpose::kReadResult, read.match); },

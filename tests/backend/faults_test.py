@@ -10,6 +10,29 @@ def id_of(match):
     return match.rsplit("/", 1)[1]
 
 
+class Creations(MeshTest):
+    def test_a_repeat_gets_the_same_match_after_a_failover_and_an_emptied_disk(self):
+        lobby = {"players": [{"rtt_ms": {"london": 5}}]}
+        request = lobby | {"creation_id": "lobby \"7\""}
+        first = self.ok("POST", "/v1/matches", request)
+
+        def expect_the_first(again):
+            self.assertEqual((again["match"], again["seed"]), (first["match"], first["seed"]))
+
+        authority = first["seats"][0]["site"]
+        self.kill(authority)
+        expect_the_first(self.ok("POST", "/v1/matches", request))
+        self.empty_disk(authority)
+        self.kill(*self.relays)
+        self.start(*self.sites)
+        (self.folder / "lobby.json").write_text(json.dumps(lobby, indent=2))
+        printed = self.tidewater("match", "create", "lobby.json", "--creation-id", request["creation_id"])
+        expect_the_first(json.loads(printed))
+        self.assertEqual(self.refusal("POST", "/v1/matches", request | {"record": True}), "creation_id_reused")
+        others = eventually(lambda: self.call("paris", "POST", "/v1/matches", request, "matchmake")[1].get("match"))
+        self.assertNotEqual(others, first["match"])
+
+
 class Orders(MeshTest):
     def test_a_repeat_gets_the_same_answer_from_a_successor_and_from_the_result(self):
         match = self.create()

@@ -19,5 +19,11 @@ TEST(Churn, LosesNoResultAndGivesNoWrongAnswer) {
   EXPECT_GT(all.expired, 100U);
 }
 
+TEST(Churn, GivesNoKeyASecondMatch) {
+  const lab::ChurnReport got = lab::run_churn(1, true);
+  EXPECT_THAT(got.faults, testing::IsEmpty());
+  EXPECT_GT(got.repeats, 100U);
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -33,15 +33,14 @@ double share_of_cells(const Relay& relay, const Cells& cells) {
 
 }  // namespace
 
-void Creations::start(RequestId id, request::Create request) {
+void Creations::start(request::Create request, Then then) {
   if (open_.size() + held_.size() >= kOpenMax) {
     ++context_.counters.matches_refused;
-    context_.host.reply(id,
-                        reply::Unavailable{"this relay is creating too many matches at once", kRetryAfter});
+    then(reply::Unavailable{"this relay is creating too many matches at once", kRetryAfter});
     return;
   }
   if (!started_) {
-    held_.push_back({id, std::move(request)});
+    held_.push_back({std::move(then), std::move(request)});
     return;
   }
   if (const RelayId home = context_.disks.blocking(context_.homes); home != kNoRelay) {
@@ -49,14 +48,15 @@ void Creations::start(RequestId id, request::Create request) {
     const std::string why = fmt::format(
         "its result could not be saved: too many disks are nearly full or failing, among them that of {}",
         context_.name_of(home));
-    return context_.host.reply(id, reply::Unavailable{why, kRetryAfter});
+    return then(reply::Unavailable{why, kRetryAfter});
   }
   auto lobby = read_lobby(request, context_.games, *watch_.view(), context_.random);
   if (auto* const fault = std::get_if<std::string>(&lobby)) {
-    context_.host.reply(id, reply::Invalid{std::move(*fault)});
+    then(reply::Invalid{std::move(*fault)});
     return;
   }
-  Creation creation{.id = id, .lobby = std::get<Lobby>(std::move(lobby)), .started_at = context_.now};
+  Creation creation{
+      .then = std::move(then), .lobby = std::get<Lobby>(std::move(lobby)), .started_at = context_.now};
   const auto entry = open_.emplace(context_.new_question(), std::move(creation)).first;
   if (!request.pin.empty() || entries_have_room(request.entry_sites, *watch_.view()))
     return offer_to_next(entry);
@@ -174,7 +174,7 @@ void Creations::beat() {
   std::erase_if(refusals_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   if (!started_ && watch_.has_tried_everyone() && !watch_.view_is_outdated()) {
     started_ = true;
-    for (Held& held : std::exchange(held_, {})) start(held.id, std::move(held.request));
+    for (Held& held : std::exchange(held_, {})) start(std::move(held.request), std::move(held.then));
   }
   for (auto entry = open_.begin(); entry != open_.end();) tend(entry++);
 }
@@ -207,8 +207,7 @@ void Creations::finish(Open::iterator entry, Reply reply) {
   } else if (!std::holds_alternative<reply::Invalid>(reply)) {
     ++context_.counters.matches_refused;
   }
-  context_.host.reply(entry->second.id, std::move(reply));
-  open_.erase(entry);
+  open_.extract(entry).mapped().then(std::move(reply));
 }
 
 }  // namespace tw::control

@@ -2,6 +2,7 @@
 // site first, until one founds it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -14,9 +15,11 @@ class Creations {
  public:
   static constexpr std::size_t kOpenMax = 10'000;
 
+  using Then = std::function<void(Reply)>;
+
   Creations(Context& context, Watch& watch) : context_(context), watch_(watch) {}
 
-  void start(RequestId id, request::Create request);
+  void start(request::Create request, Then then);
   void on(RelayId from, const Founding& founding);
   void beat();
 
@@ -24,7 +27,7 @@ class Creations {
 
  private:
   struct Creation {
-    RequestId id = 0;
+    Then then;
     Lobby lobby;
     Instant started_at;
     RelayId founder = kNoRelay;  ///< None while it waits for some relay to become able.
@@ -45,7 +48,7 @@ class Creations {
   };
 
   struct Held {
-    RequestId id = 0;
+    Then then;
     request::Create request;
   };
 

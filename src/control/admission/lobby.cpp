@@ -151,6 +151,11 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   return lobby;
 }
 
+const Secret& secret_with(const SecretMark& mark, const MatchId& match, const Mesh& mesh) {
+  return mesh.other_secret && secret_mark(*mesh.other_secret, match) == mark ? *mesh.other_secret
+                                                                             : mesh.secret;
+}
+
 void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh) {
   if (relay == nullptr || std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0) return;
   ticket.relays.push_back(entry_for(*relay, ticket.match, mesh));

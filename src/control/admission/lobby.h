@@ -27,6 +27,9 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
 reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
                              const Context& context);
 
+/// A repeat gets the keys that were first issued, for as long as they open anything.
+const Secret& secret_with(const SecretMark& mark, const MatchId& match, const Mesh& mesh);
+
 /// Adds a relay to those that the ticket names, unless it is null or there already.
 void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh);
 

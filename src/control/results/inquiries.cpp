@@ -6,7 +6,6 @@
 namespace tw::control {
 namespace {
 
-constexpr Duration kInquiryRepeatPeriod = 200ms;
 /// One that is older may not live to be answered, so it goes after those that will.
 constexpr Duration kInquiryStaleAfter = Inquiries::kTimeMax - 1s;
 
@@ -47,7 +46,7 @@ void Inquiries::mesh_changed() {
 
 void Inquiries::ask(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
-  inquiry.ask_at = context_.now + kInquiryRepeatPeriod;
+  inquiry.ask_at = context_.now + kRepeatPeriod;
   inquiry.seats_asked = false;
   const Ask ask{entry->first, inquiry.match, context_.homes.layout()};
   const Slot slot = slot_of(inquiry.match);
@@ -147,6 +146,7 @@ void Inquiries::judge(Open::iterator entry) {
 
 void Inquiries::read(Open::iterator entry, ByteView packed) {
   if (is_receipt_page(packed)) return finish(entry, reply::NoSuchMatch{}, packed);
+  if (packed[0] == kClaimMark || packed[0] == kBindingMark) return finish(entry, reply::NoSuchMatch{});
   std::optional<MatchResult> result = unpack_result(packed);
   if (!result) return finish(entry, unreadable());
   finish(entry, reply::Saved{std::move(*result)}, packed);

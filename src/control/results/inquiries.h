@@ -14,6 +14,7 @@ class Inquiries {
   static constexpr std::size_t kOpenMax = 10'000;
   /// Outlasts a takeover, and a restarted home's catching up if it missed little.
   static constexpr Duration kTimeMax = 3s;
+  static constexpr Duration kRepeatPeriod = 200ms;
   static constexpr Duration kRetryAfter = 1s;
 
   enum class Purpose : std::uint8_t {

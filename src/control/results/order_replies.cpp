@@ -12,10 +12,7 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
   if (!order.issues_ticket()) return applied;
 
   const Mesh& mesh = *view.mesh;
-  // A repeat gets the key that the order first had, for as long as that opens anything.
-  const bool swapped =
-      mesh.other_secret && secret_mark(*mesh.other_secret, match) == obeyed.terms.secret_mark;
-  const Secret& secret = swapped ? *mesh.other_secret : mesh.secret;
+  const Secret& secret = secret_with(obeyed.terms.secret_mark, match, mesh);
   Ticket& ticket =
       applied.ticket.emplace(Ticket{.match = match,
                                     .player = order.player,

@@ -1,0 +1,34 @@
+# A repeated creation gets the same match
+
+**Problem.** A backend whose reply was lost had to ask again, and got a second match. Two of its workers could each hand out half of the tickets.
+
+The id cannot come from the key: two groups beyond a partition would then found one match. So a match is founded as ever, and the key is *bound* to it before any ticket leaves.
+The question was where a binding lives. The first four options were dropped on paper.
+
+| Option | What breaks it |
+|---|---|
+| One row for each key; the first write wins; a majority decides | Three rivals can split the vote for good. And with A on three homes and B on two, one emptied disk that refills with B gives B the majority. Repair compares only ids, so the loser is never corrected. |
+| The same, and a second row once it is decided | It still sticks on a split vote, and repair turns one stray vote into five. |
+| Paxos with promises in memory | A restarted home grants a lower ballot than that of a stray binding, which later wins. |
+| Paxos with a table of its own | A new format, and a second repair, custody and expiry for rows that change. |
+| **Disk Paxos on rows that never change** | Built. |
+
+A row's id is 12 bytes of the key's hash, and then its ballot and phase. So rivals' rows have different ids, repair's union of sets is exactly the right merge, and a home's whole part is "store this, and list the range".
+`results.db` keeps its format. A repeat writes nothing: it offers the claim of ballot 0, which is there already, and finds the same binding on top at most homes.
+
+## Disks that forget
+
+- A home answers only while it is caught up with the key's slot, under the asker's mesh file.
+- Two rivals may claim one ballot. A claim holds the run of the home that took it, so one that came by repair is granted to nobody.
+- A home can answer, lose its disk, and catch up before the others have the row. So each answer names the stints of all the homes, and answers that disagree are asked for again.
+
+**Limit, by reading.** Just after a change of homes, custody promises a row to two new homes, and not to a majority. If every former holder then dies before the next routine pass, three others could lack it. No seed has shown this.
+
+## Costs
+
+A creation without a key does nothing more. With one, it waits twice more for a majority of the key's homes and their disks. Founding during the claim would hide one of those, but every repeat would then found a match.
+Each key leaves two rows on each home, and one or two more for each attempt that failed or lost.
+
+A key needs more of the mesh than a creation does: most of its own homes, caught up, where a new match may pick any slot with two. No relay stands in for a drained home.
+
+**Tests.** `KeyedCreation.*`, `RepeatedCreation.*` in the simulator, `backend.faults_test.Creations` on real relays, and `mesh_scale churn --keys`.

@@ -1,0 +1,206 @@
+#include "control/keys/keyed_creations.h"
+
+namespace tw::control {
+namespace {
+
+/// Whether the home has done all that we ask of it.
+bool backs(const KeyRows& rows, const PutKeyRow& put) {
+  return rows.top == put.rank && (rows.granted || is_binding(put.rank));
+}
+
+}  // namespace
+
+void KeyedCreations::start(RequestId id, request::Create request) {
+  if (open_.size() >= Creations::kOpenMax) {
+    ++context_.counters.matches_refused;
+    return context_.host.reply(
+        id, reply::Unavailable{"this relay is creating too many matches at once", Inquiries::kRetryAfter});
+  }
+  auto lobby = read_lobby(request, context_.games, *watch_.view(), context_.random);
+  if (auto* const fault = std::get_if<std::string>(&lobby))
+    return context_.host.reply(id, reply::Invalid{std::move(*fault)});
+  const MatchSpec& spec = std::get<Lobby>(lobby).spec;
+  request.seed = spec.setup.seed;
+  request.game = to_hex(spec.game);
+  const PutKeyRow put{.layout = context_.homes.layout(), .key = request.once->key};
+  write({id, std::move(request), std::get<Lobby>(std::move(lobby)), context_.now,
+         context_.now + Inquiries::kTimeMax, put},
+        0);
+}
+
+std::span<const RelayId> KeyedCreations::homes_of(const Attempt& attempt) const {
+  return context_.homes.of(row_id(attempt.put.key, 0));
+}
+
+void KeyedCreations::write(Attempt attempt, KeyRank rank, std::optional<Binding> binding) {
+  const Question question = context_.new_question();
+  attempt.put = {question, attempt.put.layout, attempt.put.key, rank, std::move(binding)};
+  attempt.put_at = context_.now;
+  attempt.answers.clear();
+  attempt.outbid_until = kNever;
+  send(open_.emplace(question, std::move(attempt)).first->second);
+}
+
+void KeyedCreations::rewrite(Open::iterator entry, KeyRank rank, std::optional<Binding> binding) {
+  write(std::move(open_.extract(entry).mapped()), rank, std::move(binding));
+}
+
+void KeyedCreations::send(Attempt& attempt) {
+  attempt.repeat_at = context_.now + Inquiries::kRepeatPeriod;
+  for (const RelayId home : homes_of(attempt)) {
+    const auto answer = attempt.answers.find(home);
+    if (answer == attempt.answers.end() || !backs(answer->second, attempt.put))
+      detours_.ask(home, attempt.put, context_.now >= attempt.put_at + Detours::kPatience);
+  }
+}
+
+void KeyedCreations::on(RelayId from, KeyRows rows) {
+  const auto entry = open_.find(rows.question);
+  if (entry == open_.end()) return;
+  Attempt& attempt = entry->second;
+  const std::span<const RelayId> homes = homes_of(attempt);
+  if (attempt.founding || attempt.put.layout != context_.homes.layout() ||
+      rows.stints.size() != homes.size() || std::ranges::count(homes, from) == 0) {
+    return;
+  }
+  attempt.answers[from] = std::move(rows);
+  drop_outdated_answers(attempt);
+  judge(entry);
+}
+
+/// A home may have answered, lost its disk, and caught up with the others before they had our row. They then
+/// know of its new stint.
+void KeyedCreations::drop_outdated_answers(Attempt& attempt) const {
+  std::vector<RelayId> outdated;
+  for (std::size_t place = 0; const RelayId home : homes_of(attempt)) {
+    const auto own = attempt.answers.find(home);
+    const auto knows_better = [&](const auto& other) {
+      const std::uint64_t stint = other.second.stints[place];
+      return stint != 0 && stint != own->second.stints[place];
+    };
+    // Stints have no order, so either may be the old one, and both are asked again.
+    for (const auto& other : attempt.answers) {
+      if (own != attempt.answers.end() && knows_better(other))
+        outdated.insert(outdated.end(), {home, other.first});
+    }
+    ++place;
+  }
+  for (const RelayId home : outdated) attempt.answers.erase(home);
+}
+
+void KeyedCreations::judge(Open::iterator entry) {
+  Attempt& attempt = entry->second;
+  const auto most = [&](auto holds) {
+    const auto count =
+        std::ranges::count_if(attempt.answers, [&](const auto& answer) { return holds(answer.second); });
+    return 2 * count > std::ssize(homes_of(attempt));
+  };
+  for (const auto& answer : attempt.answers) {
+    const KeyRank top = answer.second.top;
+    if (is_binding(top) && most([&](const KeyRows& rows) { return rows.top == top; }))
+      return conclude(entry, answer.second.binding);
+  }
+  const auto is_backing = [&](const KeyRows& rows) { return backs(rows, attempt.put); };
+  if (most(is_backing)) return use_ballot(entry);
+  // A request that reaches few homes must not disturb one that reaches most. Rivals wait for different times.
+  if (attempt.outbid_until == kNever && most([](const KeyRows&) { return true; }))
+    attempt.outbid_until =
+        context_.now + Inquiries::kRepeatPeriod * static_cast<int>(150 + context_.random() % 300) / 100;
+}
+
+void KeyedCreations::use_ballot(Open::iterator entry) {
+  Attempt& attempt = entry->second;
+  const KeyRank rank = attempt.put.rank + 1;
+  attempt.give_up_at = attempt.started_at + kRequestTimeout - Inquiries::kRetryAfter;
+  const KeyRows* highest = nullptr;
+  for (const auto& [home, rows] : attempt.answers) {
+    if (backs(rows, attempt.put) && rows.bound > (highest != nullptr ? highest->bound : 0)) highest = &rows;
+  }
+  if (highest != nullptr)
+    return highest->binding ? rewrite(entry, rank, highest->binding) : finish(entry, reply::Expired{});
+  if (attempt.own) return rewrite(entry, rank, attempt.own);
+  attempt.founding = true;
+  creations_.start(attempt.request,
+                   [this, question = entry->first](Reply reply) { founded(question, std::move(reply)); });
+}
+
+void KeyedCreations::founded(Question question, Reply reply) {
+  const auto entry = open_.find(question);
+  const auto* const created = std::get_if<reply::Created>(&reply);
+  if (entry == open_.end()) {
+    if (created != nullptr) context_.send(created->seats.front().id, Unwanted{created->match});
+    return;
+  }
+  if (created == nullptr) return finish(entry, std::move(reply));
+  Attempt& attempt = entry->second;
+  const Ticket& ticket = created->tickets.front();
+  attempt.founding = false;
+  attempt.own = Binding{.content = attempt.request.once->content,
+                        .match = created->match,
+                        .whole = created->whole,
+                        .secret_mark = secret_mark(context_.mesh->secret, created->match),
+                        .seed = attempt.lobby.spec.setup.seed,
+                        .game = attempt.lobby.spec.game,
+                        .tick_rate = ticket.tick_rate,
+                        .view_bytes = ticket.view_bytes};
+  for (const reply::Seat& seat : created->seats) attempt.own->seats.push_back(seat.id);
+  rewrite(entry, attempt.put.rank + 1, attempt.own);
+}
+
+void KeyedCreations::conclude(Open::iterator entry, const std::optional<Binding>& chosen) {
+  const Attempt& attempt = entry->second;
+  if (!chosen) return finish(entry, reply::Expired{});
+  // If this is lost, the match expires as any does that nobody joins.
+  if (attempt.own && attempt.own->match != chosen->match)
+    context_.send(attempt.own->seats.front(), Unwanted{attempt.own->match});
+  if (chosen->content != attempt.request.once->content)
+    return finish(entry, reply::Refused{OrderRefusal::kKeyReused});
+  finish(entry, tickets_of(*chosen, attempt.lobby));
+}
+
+reply::Created KeyedCreations::tickets_of(const Binding& binding, const Lobby& lobby) const {
+  const MeshView& view = *watch_.view();
+  Whereabouts born{.match = binding.match, .seats = binding.seats, .whole = binding.whole};
+  // Its first seats may all have left the mesh. A home knows where it went.
+  if (std::ranges::none_of(born.seats, [&](RelayId seat) { return view.mesh->find(seat) != nullptr; }))
+    born.seats = {context_.homes.of(binding.match).front()};
+  reply::Created created = issue_tickets(lobby, born, view, context_);
+  created.seats = context_.seats_of(binding.seats);
+  created.origin = {binding.seed, binding.game};
+  const Secret& secret = secret_with(binding.secret_mark, binding.match, *view.mesh);
+  for (Ticket& ticket : created.tickets) {
+    ticket.key = player_key(secret, binding.match, ticket.player);
+    ticket.tick_rate = binding.tick_rate;
+    ticket.view_bytes = binding.view_bytes;
+  }
+  return created;
+}
+
+void KeyedCreations::beat() {
+  for (auto next = open_.begin(); next != open_.end();) {
+    const auto entry = next++;
+    Attempt& attempt = entry->second;
+    if (context_.now >= attempt.give_up_at || attempt.put.layout != context_.homes.layout()) {
+      // Its match may be chosen all the same, so it is left for a repeat to find.
+      ++context_.counters.matches_refused;
+      finish(entry, reply::Unavailable{attempt.outbid_until != kNever
+                                           ? "another request with this creation_id is under way"
+                                           : "too few homes of this creation_id are up and caught up",
+                                       Inquiries::kRetryAfter});
+    } else if (attempt.founding) {
+      continue;
+    } else if (context_.now >= attempt.outbid_until) {
+      KeyRank top = attempt.put.rank;
+      for (const auto& [home, rows] : attempt.answers) top = std::max(top, rows.top);
+      rewrite(entry, (top | 1) + 1);
+    } else if (context_.now >= attempt.repeat_at && repeats_.take(kRepeatRate, context_.now)) {
+      send(attempt);
+    }
+  }
+}
+
+void KeyedCreations::finish(Open::iterator entry, Reply reply) {
+  context_.host.reply(open_.extract(entry).mapped().id, std::move(reply));
+}
+
+}  // namespace tw::control

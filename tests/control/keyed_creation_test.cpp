@@ -1,0 +1,174 @@
+// Creations that are repeated with one key.
+#include "tests/control/operator.h"
+
+namespace tw::test {
+namespace {
+
+class Keyed : public Operator {
+ public:
+  using Operator::Operator;
+
+  Reply create_at(RelayId via) { return ask(via, request); }
+
+  /// None if it is unavailable.
+  std::optional<MatchId> match_at(RelayId via) {
+    const Reply reply = create_at(via);
+    EXPECT_TRUE(is<reply::Created>(reply) || is<reply::Unavailable>(reply));
+    return is<reply::Created>(reply) ? std::optional(std::get<reply::Created>(reply).match) : std::nullopt;
+  }
+
+  void part(const std::set<RelayId>& island) {
+    for (const RelayId id : running()) {
+      machine(id).out_of_reach.clear();
+      for (const RelayId other : running()) {
+        if (island.contains(id) != island.contains(other)) machine(id).out_of_reach.insert(other);
+      }
+    }
+    run_for(3s);
+  }
+
+  request::Create request = lab::with_key(lobby_in("london"), 1);
+  const std::vector<RelayId> homes = homes_of(control::row_id(request.once->key, 0));
+};
+
+TEST(KeyedCreation, GivesTheSameTicketsAtEveryRelayAndWritesNothingMore) {
+  Keyed world(cities(0, 8));
+  const auto first = std::get<reply::Created>(world.create_at(world.any()));
+  world.run_for(1s);
+  for (const RelayId via : world.running()) {
+    const auto again = std::get<reply::Created>(world.create_at(via));
+    EXPECT_EQ(ticket_to_text(again.tickets.at(1)), ticket_to_text(first.tickets.at(1)));
+    EXPECT_EQ(again.origin->seed, world.shards().matches().at(first.match).spec.setup.seed);
+  }
+  EXPECT_EQ(world.shards().matches().size(), 1U);
+  for (const RelayId home : world.homes) EXPECT_EQ(world.machine(home).disk.copies().size(), 2U);
+  const request::ReadResult row{control::row_id(world.request.once->key, 1)};
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), row)));
+  world.request = lab::with_key(world.request, 2);
+  EXPECT_NE(world.match_at(world.any()).value(), first.match);
+}
+
+TEST(KeyedCreation, RefusesAChangedRequestUnlessTheFirstMadeNoMatch) {
+  Keyed world;
+  world.request.setup = {1};
+  ASSERT_TRUE(is<reply::Invalid>(world.create_at(world.any())));
+  world.request.setup.clear();
+  world.request.once->content = {1};
+  ASSERT_TRUE(world.match_at(world.any()));
+  world.request.once->content = {2};
+  EXPECT_TRUE(is<reply::Refused>(world.create_at(world.any())));
+  EXPECT_EQ(world.shards().matches().size(), 1U);
+}
+
+TEST(KeyedCreation, RivalsAtEveryRelayGetOneMatch) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Keyed world(cities(0, 8), seed);
+    std::vector<Reply> replies;
+    for (const RelayId via : world.running())
+      world.ask(via, world.request, [&](Reply reply) { replies.push_back(std::move(reply)); });
+    ASSERT_TRUE(world.run_until([&] { return replies.size() == 8; }, kRequestTimeout));
+    ASSERT_EQ(created_in(replies), 8U);
+    world.run_for(2s);
+    ASSERT_EQ(world.shards().matches().size(), 1U);
+    for (const Reply& reply : replies)
+      EXPECT_TRUE(world.shards().matches().contains(std::get<reply::Created>(reply).match));
+  }
+}
+
+TEST(KeyedCreation, ARelayThatWasOvertakenEndsItsOwnMatch) {
+  Keyed world;
+  const RelayId slow = world.relay_at("milan");
+  std::optional<Reply> late;
+  world.ask(slow, world.request, [&](Reply reply) { late = std::move(reply); });
+  while (world.shards().matches().empty() && !late) world.run_for(1ms);
+  world.machine(slow).paused_until = world.now() + 1400ms;
+  const MatchId loser = world.shards().matches().begin()->first;
+  const MatchId winner = world.match_at(world.relay_at("paris")).value();
+  ASSERT_NE(winner, loser);
+  ASSERT_TRUE(world.run_until([&] { return late.has_value(); }, kRequestTimeout));
+  EXPECT_EQ(std::get<reply::Created>(*late).match, winner);
+  EXPECT_TRUE(world.is_saved_within(loser, 2s));
+  EXPECT_FALSE(world.shards().matches().at(winner).whereabouts.ending);
+}
+
+TEST(KeyedCreation, IsUnavailableInAMinorityAndGoesOnInTheMajority) {
+  Keyed world;
+  world.part({world.homes[0], world.homes[1]});
+  EXPECT_FALSE(world.match_at(world.homes[0]));
+  const MatchId match = world.match_at(world.homes[2]).value();
+  EXPECT_FALSE(world.match_at(world.homes[1]));
+  world.part({world.homes[3], world.homes[4]});
+  EXPECT_EQ(world.match_at(world.homes[0]), match);
+}
+
+TEST(KeyedCreation, AnOldOrEmptyDiskMakesNoMajorityWithHomesThatMissedIt) {
+  for (const bool empty : {false, true}) {
+    Keyed world;
+    const std::vector<RelayId>& homes = world.homes;
+    const MemoryStore old = world.machine(homes[2]).disk;
+    world.part({homes[0], homes[1]});
+    const MatchId match = world.match_at(homes[2]).value();
+    for (const RelayId home : {homes[3], homes[4]}) world.kill(home);
+    world.restart(homes[2], empty ? MemoryStore{} : old);
+    world.part({});
+    for (const RelayId via : world.running()) EXPECT_FALSE(world.match_at(via));
+    for (const RelayId home : {homes[3], homes[4]}) world.start(home);
+    world.part({});
+    ASSERT_TRUE(world.all_catch_up());
+    for (const RelayId via : homes) EXPECT_EQ(world.match_at(via), match);
+  }
+}
+
+TEST(KeyedCreation, ABindingThatReachedOneDiskLosesThoughRepairSpreadsIt) {
+  Keyed world;
+  const std::vector<RelayId>& homes = world.homes;
+  const MatchId stray = world.match_at(homes[0]).value();
+  world.run_for(1s);
+  // As if only the first home had got its rows, and two more the claim.
+  const MemoryStore whole = world.machine(homes[0]).disk;
+  const store::Put claim{whole.copies().begin()->second};
+  for (const RelayId home : homes) world.restart(home, {});
+  ASSERT_TRUE(world.all_catch_up());
+  world.part({homes[0]});
+  world.machine(homes[0]).disk = whole;
+  for (const RelayId home : {homes[1], homes[2]}) world.machine(home).disk.execute({{0, claim}});
+  const MatchId match = world.match_at(homes[3]).value();
+  ASSERT_NE(match, stray);
+  world.part({});
+  for (const RelayId home : std::span(homes).subspan(1)) {
+    world.restart(home, {});
+    ASSERT_TRUE(world.all_catch_up());
+    EXPECT_EQ(world.match_at(home), match);
+  }
+}
+
+TEST(KeyedCreation, OutlivesNewHomesAndTheEndButNotTheRetention) {
+  Keyed world(cities(0, 3));
+  const MatchId match = world.match_at(world.any()).value();
+  world.ask(world.any(), request::End{match});
+  ASSERT_EQ(world.roll_out(cities(0, 12)), 0);
+  for (const RelayId via : world.running()) EXPECT_EQ(world.match_at(via).value_or(match), match);
+  ASSERT_TRUE(world.all_catch_up());
+  EXPECT_EQ(world.match_at(world.running().back()), match);
+  world.rewrite_retention(10);
+  for (const RelayId id : world.running()) world.reload(id);
+  world.run_for(20s);
+  EXPECT_TRUE(is<reply::Expired>(world.create_at(world.any())));
+}
+
+TEST(KeyedCreation, KeepsItsPlayersKeysAcrossAChangeOfTheSecret) {
+  Keyed world;
+  const auto first = std::get<reply::Created>(world.create_at(world.any()));
+  Mesh next = world.mesh();
+  next.other_secret = Secret{7};
+  for (int step = 0; step < 2; ++step, std::swap(next.secret, *next.other_secret)) {
+    for (const RelayId id : world.running())
+      ASSERT_FALSE(world.machine(id).plane->reload(std::make_shared<Mesh>(next), world.machine(id).games,
+                                                   world.now()));
+    world.run_for(3s);
+  }
+  EXPECT_EQ(std::get<reply::Created>(world.create_at(world.any())).tickets[0].key, first.tickets[0].key);
+}
+
+}  // namespace
+}  // namespace tw::test
