@@ -4,6 +4,8 @@
 #include "lab/bench/bench.h"
 #include "lab/check/check.h"
 #include "lab/fleet/fleet.h"
+#include "lab/fleet/machine.h"
+#include "lab/fleet/rehearsal.h"
 #include "lab/network/veth_network.h"
 #include "lab/play/play.h"
 #include "lab/sim/sweep.h"
@@ -79,8 +81,61 @@ void add_up(CLI::App& app) {
       [arguments = add_mesh_arguments(*command)] { run_mesh(arguments->read(), {.out = arguments->out}); });
 }
 
+void add_machine_settings(CLI::App& command, fleet::MachineSettings& settings) {
+  command.add_option("--away-share", settings.away_share, "Of a machine's matches, those to be led by another")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  command.add_option("--datagrams-s", settings.datagrams_s, "What relays are told that a machine is allowed");
+}
+
+void add_fleet_run(CLI::App& fleet, int& status) {
+  CLI::App* command = fleet.add_subcommand("run", "Be one machine: its relays, its players and its faults");
+  const auto options = std::make_shared<fleet::MachineOptions>();
+  command->add_option("--machine", options->number, "Its place among the hosts, from 0")->required();
+  command->add_option("--hosts", options->hosts, "Every machine's name or IPv4 address")->required()->delimiter(',');
+  command->add_option("--start-at", options->start_unix_s, "The Unix time at which the warm-up begins")
+      ->required()
+      ->check(CLI::Range(0.0, 8e9));
+  command->add_option("--secret-file", options->secret_file, "Random text, the same on every machine")
+      ->required()
+      ->check(CLI::ExistingFile);
+  command->add_option("--cpus", options->cpus, "One for each thread of its relay, and then of its entry relay")
+      ->delimiter(',');
+  add_machine_settings(*command, options->settings);
+  command->callback([&status, options, arguments = add_mesh_arguments(*command)] {
+    options->out = arguments->out;
+    status = fleet::run_machine(arguments->read(), *options).violations.empty() ? 0 : kPromiseBroken;
+  });
+  command->get_option("scenario")->required();
+}
+
+void add_fleet_plan(CLI::App& fleet) {
+  CLI::App* command = fleet.add_subcommand("plan", "List the machines that a scenario needs");
+  command->callback([arguments = add_mesh_arguments(*command)] { fleet::print_plan(arguments->read(), std::cout); });
+  command->remove_option(command->get_option("--out"));
+  command->get_option("scenario")->required();
+}
+
+void add_fleet_rehearse(CLI::App& fleet, int& status) {
+  CLI::App* command = fleet.add_subcommand("rehearse", "Run every machine here, in network namespaces, and merge");
+  const auto options = std::make_shared<fleet::RehearsalOptions>();
+  command->add_option("--players-machines", options->players_machines, "Machines that have all the players")
+      ->check(CLI::Range(0, 1000));
+  add_machine_settings(*command, options->settings);
+  command->callback([&status, options, arguments = add_mesh_arguments(*command)] {
+    options->scenario_file = arguments->scenario;
+    options->rtt_table = arguments->rtt_table;
+    options->out = arguments->out;
+    status = fleet::rehearse(arguments->read(), *options).at("violations").empty() ? 0 : kPromiseBroken;
+  });
+  command->get_option("scenario")->required();
+}
+
 void add_fleet(CLI::App& app, int& status) {
   CLI::App* fleet = app.add_subcommand("fleet", "Play a scenario across machines")->require_subcommand(1);
+  add_fleet_plan(*fleet);
+  add_fleet_run(*fleet, status);
+  add_fleet_rehearse(*fleet, status);
 
   CLI::App* mesh = fleet->add_subcommand("mesh", "Write DIR/mesh.toml for a scenario's relays");
   const auto hosts = std::make_shared<std::string>();
@@ -118,7 +173,7 @@ void add_fleet(CLI::App& app, int& status) {
 
   CLI::App* merge = fleet->add_subcommand("merge", "Make one report of the parts");
   const auto parts = std::make_shared<std::vector<std::filesystem::path>>();
-  merge->add_option("--parts", *parts, "Each part's part.json")->required();
+  merge->add_option("--parts", *parts, "Each machine's part.json.zst, or each part's part.json")->required();
   const auto faults = std::make_shared<std::string>();
   merge->add_option("--faults", *faults, "A CSV file with the kind, target, unix_s and for_s of each fault");
   merge->callback([&status, parts, faults, arguments = add_mesh_arguments(*merge)] {

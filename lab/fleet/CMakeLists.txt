@@ -1,1 +1,1 @@
-tidewater_component(fleet tw_control tw_trial tw_wire PkgConfig::http_client)
+tidewater_component(fleet tw_control tw_trial tw_wire PkgConfig::http_client PkgConfig::zstd)

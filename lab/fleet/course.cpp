@@ -8,12 +8,6 @@ namespace {
 
 constexpr Duration kAftermath = 2s;
 constexpr Duration kLeftOut = 1s;
-constexpr Duration kResumeMax = 1s;
-constexpr Duration kClocksDiffer = 100ms;
-
-Instant start_of(std::int64_t period) {
-  return Instant{period * kPeriodLength};
-}
 
 void operator+=(TickCounts& sum, const TickCounts& other) {
   sum = {sum.due + other.due, sum.late + other.late, sum.own_late + other.own_late, sum.gated + other.gated};
@@ -79,6 +73,11 @@ void Course::add(const Activity& event, Instant unix_time, std::uint32_t own_lat
 void Course::add(const MatchRecord& record, std::span<const Experience> wired, const Interval& own_timed,
                  Duration offset) {
   const RelayNumber first_authority = record.readings.at(0).seats.at(0);
+  for (const RelayNumber one : record.readings[0].seats) {
+    for (const RelayNumber other : record.readings[0].seats) {
+      if (one < other) note_together({one, other}, record.live.from + offset);
+    }
+  }
   std::map<Epoch, Changeover> changes;
   for (const Experience& player : wired) {
     for (const auto& [epoch, at] : player.new_epochs) {
@@ -106,7 +105,13 @@ void Course::add(const MatchRecord& record, std::span<const Experience> wired, c
   for (auto& [epoch, change] : changes) changeovers.push_back(std::move(change));
 }
 
+void Course::note_together(std::pair<RelayNumber, RelayNumber> pair, Instant at) {
+  Instant& first = first_together.try_emplace(pair, at).first->second;
+  first = std::min(first, at);
+}
+
 void Course::operator+=(const Course& other) {
+  for (const auto& [pair, at] : other.first_together) note_together(pair, at);
   timed = {std::min(timed.from, other.timed.from), std::max(timed.until, other.timed.until)};
   std::ranges::copy(other.successions, std::back_inserter(successions));
   std::ranges::copy(other.changeovers, std::back_inserter(changeovers));

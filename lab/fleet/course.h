@@ -13,9 +13,15 @@ namespace tw::lab::fleet {
 /// A quarter of a second of Unix time, at one relay.
 using Period = std::pair<RelayNumber, std::int64_t>;
 inline constexpr Duration kPeriodLength = 250ms;
+inline constexpr Duration kClocksDiffer = 100ms;
+inline constexpr Duration kResumeMax = 1s;
 
 constexpr std::int64_t period_of(Instant unix_time) {
   return unix_time.time_since_epoch() / kPeriodLength;
+}
+
+constexpr Instant start_of(std::int64_t period) {
+  return Instant{period * kPeriodLength};
 }
 
 /// What to add to this machine's Instants to make them Unix times.
@@ -65,6 +71,8 @@ struct Course {
   std::vector<Standstill> standstills;  ///< Only of matches that were promised the second.
   /// A relay, and another whose seat or match it lost or took then.
   std::set<std::pair<Period, RelayNumber>> dealings;
+  /// When two relays, the lower first, were first given seats in one new match.
+  std::map<std::pair<RelayNumber, RelayNumber>, Instant> first_together;
   std::map<Period, TickCounts> ticks;
   /// By the relay that led the match first, so that a failed relay's matches are still counted together.
   std::map<Period, Recovery::Service> service;
@@ -82,6 +90,7 @@ struct Course {
   [[nodiscard]] std::vector<check::Violation> late_resumptions(const Circumstances& around) const;
 
  private:
+  void note_together(std::pair<RelayNumber, RelayNumber> pair, Instant at);
   void judge_frames(const Circumstances& around, Figures& figures) const;
   void judge_successions(const Circumstances& around, FailoverFigures& failover) const;
   void judge_recovery(const Circumstances& around, Recovery& recovery) const;

@@ -49,6 +49,9 @@ Pulse meter(Values before, Values now, RelayFigures& figures) {
   };
   return {.relays = 1,
           .leading = static_cast<std::uint64_t>(now["matches_leading"]),
+          .standing_by = static_cast<std::uint64_t>(now["matches_standing_by"]),
+          .lacking_a_seat = static_cast<std::uint64_t>(now["matches_lacking_a_seat"]),
+          .handoffs = rise("handoffs_total"),
           .results_saved = rise("results_saved_total"),
           .takeovers = rise("takeovers_total"),
           .ticks = rise("ticks_total"),
@@ -61,7 +64,7 @@ Pulse meter(Values before, Values now, RelayFigures& figures) {
 Doors::Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, PartShare share)
     : scenario_(scenario), backend_(backend), dice_(scenario.seed + 1) {
   const std::size_t count = mesh.relays.size();
-  for (RelayNumber relay = share.index; relay < count; relay += share.count) doors_[relay].metered = true;
+  for (const RelayNumber relay : share.metered(count)) doors_[relay].metered = true;
   for (std::size_t nth = 0; nth < kSpareDoors; ++nth) {
     doors_.try_emplace((share.index + nth * count / kSpareDoors) % count);
   }

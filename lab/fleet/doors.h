@@ -19,6 +19,7 @@ class Doors final : public Directory {
 
   /// Adds what the metered relays did within `timed` to a tally that has an entry for every relay.
   void poll(const Interval& timed, Tally& tally);
+  [[nodiscard]] bool is_open(RelayNumber door) const { return doors_.at(door).ready; }
   [[nodiscard]] bool any_open() const;
   /// The open ones whose calls have not lately failed. If there is none the open ones, or else all.
   [[nodiscard]] std::vector<RelayNumber> healthy() const;

@@ -22,6 +22,7 @@ constexpr int kNiceness = 19;
 /// Longer than the rewind window, for which another player's bad link can hold confirmation back.
 constexpr Duration kStallMin = 250ms;
 constexpr Duration kStallStep = 1s;
+constexpr Duration kJoiningMax = 3s;
 
 const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
   const auto found = std::ranges::find(answers, ResultAnswer::Status::kSaved, &ResultAnswer::status);
@@ -103,6 +104,13 @@ Unsaved Examiner::describe(const MatchRecord& record) const {
 void Examiner::find_stalls(const MatchRecord& record, std::span<const Experience> wired, Tally& tally) const {
   Stall stall{.match = to_string(record.match), .first_seats = first_seats(record)};
 
+  // One who never got in has waited for the whole match. A match that was cut short proves nothing.
+  const auto is_shut_out = [](const Experience& player) { return player.in_match.from == kNever; };
+  if (record.live.length() > kJoiningMax && std::ranges::any_of(wired, is_shut_out)) {
+    stall.ms = in_ms(record.live.length());
+    stall.unix_s = unix_s(record.live.from);
+    tally.add(stall);
+  }
   for (Instant from = record.live.from; from < record.live.until;) {
     Interval longest{};
     for (const Experience& player : wired) {

@@ -16,12 +16,21 @@ bool is_local(const Address& address) {
 }
 
 Feeds::Feeds(const Scenario& scenario, const MeshFile& mesh, PartShare share) : mesh_(mesh) {
-  for (RelayNumber relay = share.index; relay < mesh.relays.size(); relay += share.count) {
+  for (const RelayNumber relay : share.metered(mesh.relays.size())) {
     if (scenario.relays[relay].entry) continue;
     watchers_.emplace_back(scenario, mesh, relay, mail_, Watcher::Reads::kFeedOnly);
     if (is_local(mesh.relays[relay].address)) local_.insert(relay);
   }
-  if (!local_.empty()) stall_meter_.emplace();
+  if (!local_.empty() || share.own_relays) stall_meter_.emplace();
+}
+
+Intervals Feeds::long_host_stalls() const {
+  constexpr Duration kLong = 50ms;
+  Intervals found;
+  for (const Interval& stall : stall_meter_ ? stall_meter_->stalls() : Intervals{}) {
+    if (stall.length() >= kLong) found.push_back({stall.from + unix_offset_, stall.until + unix_offset_});
+  }
+  return found;
 }
 
 void Feeds::poll(const Interval& timed, Tally& tally) {

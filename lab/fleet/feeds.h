@@ -15,6 +15,8 @@ class Feeds {
 
   /// Adds what happened within `timed` to the tally.
   void poll(const Interval& timed, Tally& tally);
+  /// When some core of this machine stood still for long enough to matter to a player, in Unix time.
+  [[nodiscard]] Intervals long_host_stalls() const;
 
  private:
   const MeshFile& mesh_;

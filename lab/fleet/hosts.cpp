@@ -56,38 +56,25 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
                 const std::filesystem::path& out) {
   if (std::ranges::any_of(scenario.relays, &RelayPlan::joined))
     throw std::runtime_error(
-        "a fleet's relays are all listed, so its scenario cannot have joined_relays or grow");
+        "a mesh file has no joined relays; `fleet run` can start them");
   const CsvFile list(hosts);
   if (list.rows().size() != scenario.relays.size()) {
     list.fail(list.header(), fmt::format("has {} addresses, but the scenario has {} relays",
                                          list.rows().size(), scenario.relays.size()));
   }
-  MeshFile file = fresh_mesh_file();
-  file.seats = static_cast<std::uint8_t>(scenario.seats);
-  file.games = {game_for(scenario, venue, StepCost::kBurned)};
-  for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
-    file.sites.push_back(scenario.site_name(site));
+  MeshFile file = mesh_file_for(scenario, venue);
+  auto relay = file.relays.begin();
   for (const CsvFile::Row* row : rows_by_relay(scenario, list)) {
-    const Address address = address_in(list, *row, "address");
-    const Address api = address_in(list, *row, "api");
-    const RelayPlan& plan = scenario.relays[file.relays.size()];
-    file.relays.push_back({.id = id_of(file.relays.size()),
-                           .name = plan.name,
-                           .site = scenario.site_name(plan.site),
-                           .threads = plan.threads,
-                           .entry = plan.entry,
-                           .address = address,
-                           .trunk_address = address,
-                           .bind = address,
-                           .api = api,
-                           .api_plain_http = !is_loopback(api),
-                           .data = std::filesystem::path("data") / plan.name});
-    if (const auto column = list.find_column("interface"))
-      file.relays.back().xdp_interface = row->cells[*column];
+    relay->address = relay->trunk_address = relay->bind = address_in(list, *row, "address");
+    relay->api = address_in(list, *row, "api");
+    relay->api_plain_http = !is_loopback(relay->api);
+    relay->data = std::filesystem::path("data") / relay->name;
+    if (const auto column = list.find_column("interface")) relay->xdp_interface = row->cells[*column];
     if (list.find_column("trunk_address")) {
-      file.relays.back().trunk_address = address_in(list, *row, "trunk_address");
-      file.relays.back().bind = Address::from_v4({}, address.port);
+      relay->trunk_address = address_in(list, *row, "trunk_address");
+      relay->bind = Address::from_v4({}, relay->address.port);
     }
+    ++relay;
   }
   std::filesystem::create_directories(out);
   write_mesh_file(file, out / "mesh.toml", IfExists::kReplace);

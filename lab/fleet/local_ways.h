@@ -1,9 +1,11 @@
 // How a part's bots reach the relays: by wire or loopback on their own machine, and otherwise by its network.
 #pragma once
 
+#include <atomic>
 #include <list>
 
 #include "config/mesh_file.h"
+#include "lab/fleet/tally.h"
 #include "lab/wire/wire.h"
 
 namespace tw::lab::fleet {
@@ -17,7 +19,14 @@ class LocalWays {
   /// As a BotSockets::Opener. What it returns must not outlive this.
   std::unique_ptr<BotSockets> open_sockets(bool crowded);
 
+  [[nodiscard]] PlayersDatagrams counts() const { return {counts_[kOnMachine], counts_[kOverNetwork], counts_[kNone]}; }
+
  private:
+  class Counter;
+  enum Way : std::uint8_t { kOnMachine, kOverNetwork, kNone, kWays };
+
+  [[nodiscard]] Way way_to(const Address& relay) const;
+
   struct Wired {
     Address first;  ///< The relay's own port, and then its threads'.
     unsigned threads;
@@ -25,6 +34,8 @@ class LocalWays {
   };
 
   std::optional<Address> machine_;
+  std::map<decltype(Address::ip), Way> ways_;
+  std::array<std::atomic<std::uint64_t>, kWays> counts_{};
   bool all_wired_ = true;
   std::list<Wired> wired_;
 };

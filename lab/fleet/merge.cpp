@@ -1,5 +1,7 @@
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/launcher_faults.h"
+#include "lab/fleet/bill.h"
+#include "lab/fleet/verdict.h"
 #include "lab/mesh/rig.h"
 #include "lab/report/page.h"
 
@@ -8,10 +10,11 @@ namespace {
 
 using api::Json;
 
-Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>& paths) {
+/// `each` gets the parts, in order.
+Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>& paths, std::vector<Tally>& each) {
   Tally all;
   for (const std::filesystem::path& path : paths) {
-    const Tally part = load_tally(path);
+    const Tally& part = each.emplace_back(load_tally(path));
     if (all.parts.empty()) all.part_count = part.part_count;
     if (part.seed != scenario.seed || part.part_count != all.part_count || part.parts.size() != 1 ||
         part.totals.relays.size() > scenario.relays.size()) {
@@ -26,7 +29,27 @@ Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>&
     all.totals.mishaps.push_back(
         fmt::format("{} of {} parts are missing", all.part_count - all.parts.size(), all.part_count));
   }
+  std::ranges::sort(each, {}, &Tally::parts);
   return all;
+}
+
+/// Adds those that the machines caused themselves. Each lasts from the first machine's start to the last's end.
+std::vector<Strike> with_own_strikes(std::vector<Strike> strikes, const Scenario& scenario, const Tally& all) {
+  std::map<std::size_t, Strike> own;
+  for (const auto& [part, host] : all.hosts) {
+    for (const CausedFault& caused : host.faults) {
+      if (caused.fault >= scenario.faults.size() || caused.relay >= scenario.relays.size())
+        throw std::runtime_error(fmt::format("part {} is from another trial", part));
+      const Fault& fault = scenario.faults[caused.fault];
+      Strike& strike = own.try_emplace(caused.fault, Strike{.fault = &fault, .from = kNever, .until = kLongAgo}).first->second;
+      strike.targets.push_back(caused.relay);
+      strike.from = std::min(strike.from, caused.during.from);
+      strike.until = fault.length ? std::max(strike.until, caused.during.until) : kNever;
+    }
+  }
+  for (const auto& [fault, strike] : own) strikes.push_back(strike);
+  std::ranges::stable_sort(strikes, {}, &Strike::from);
+  return strikes;
 }
 
 /// A fault with a wrong time would excuse nothing, and its recovery would read as instant.
@@ -67,7 +90,7 @@ Json seconds_json(const Tally& all) {
 
 void print(const Json& report, const Tally& all, std::ostream& log) {
   for (const char* key :
-       {"matches", "players", "frames", "failover", "placement", "cost", "lab", "checked"}) {
+       {"matches", "players", "frames", "failover", "placement", "cost", "lab", "checked", "bill"}) {
     Json figures = report.at(key);
     figures.erase("worst");
     log << fmt::format("{:<10}{}\n", key, api::to_text(figures));
@@ -76,19 +99,23 @@ void print(const Json& report, const Tally& all, std::ostream& log) {
                      all.worst_stalls.empty() ? 0 : all.worst_stalls.front().ms, all.violations.size());
   log << (report.at("held") == true ? "The service level held.\n" : "The service level did not hold:\n");
   for (const Json& miss : report.at("missed")) log << "  " << miss.get<std::string>() << '\n';
+  const Json& launch = report.at("launch");
+  log << (launch.at("held") == true ? "As a launch, it held.\n" : "As a launch, it did not hold:\n");
+  for (const Json& miss : launch.at("missed")) log << "  " << miss.get<std::string>() << '\n';
 }
 
 }  // namespace
 
 Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& parts,
            const std::filesystem::path& faults, const std::filesystem::path& out, std::ostream& log) {
-  Tally all = add_up(scenario, parts);
+  std::vector<Tally> each;
+  Tally all = add_up(scenario, parts, each);
   for (const RelayFigures& relay : all.totals.relays)
     all.totals.trunk_bytes += static_cast<std::uint64_t>(relay.count("trunk_bytes_out"));
   const LauncherFaults caused = faults.empty() ? LauncherFaults() : LauncherFaults(scenario, faults);
   const Circumstances around{.scenario = scenario,
                              .timed = all.course.timed,
-                             .strikes = caused.strikes(),
+                             .strikes = with_own_strikes(caused.strikes(), scenario, all),
                              .tick_rate = all.totals.tick_rate};
   check_times(around, faults);
   all.course.judge(around, all.figures);
@@ -111,6 +138,9 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
                    {"late_ms", lab::to_json(all.bots.late_ms)},
                    {"dropped", all.bots.dropped},
                    {"cpu_seconds", to_seconds(all.bots.cpu_time)}};
+  report["machines"] = machines_json(each);
+  report["bill"] = bill_json(report["machines"], all);
+  report["launch"] = judge_launch(around, all, each, report);
   std::filesystem::create_directories(out);
   write_whole_file(out / "report.json", api::to_text(report, 2) + "\n");
   write_whole_file(out / "report.html", report_page(report));

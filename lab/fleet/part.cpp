@@ -1,4 +1,5 @@
 #include <csignal>
+#include <functional>
 
 #include "lab/fleet/doors.h"
 #include "lab/fleet/examiner.h"
@@ -50,6 +51,7 @@ Scenario share_of(Scenario scenario, const PartOptions& options) {
   if (!options.entry.empty() && !scenario.relays[relay_named(scenario, options.entry)].entry)
     throw std::runtime_error("--entry: " + options.entry + " is not an entry relay");
   scenario.matches.entry_relay = options.entry;
+  std::erase_if(scenario.faults, std::not_fn(is_caused_by_parts));
   for (Fault& surge : scenario.faults) surge.matches = share.of(surge.matches);
   scenario.matches.concurrent = share.of(scenario.matches.concurrent);
   scenario.line = {};  // No part sees all that crosses a relay's line.
@@ -59,10 +61,11 @@ Scenario share_of(Scenario scenario, const PartOptions& options) {
 
 class Part {
  public:
-  Part(const Scenario& whole, const PartOptions& options)
+  Part(const Scenario& whole, const MeshFile& mesh, const PartOptions& options)
       : scenario_(share_of(whole, options)),
         options_(options),
-        mesh_(read_mesh_of(whole, options.mesh)),
+        mesh_(mesh),
+ beside_(whole.find_relay(options.beside)),
         game_(scenario_, options.venue),
         tally_{.seed = whole.seed,
                .part_count = options.share.count,
@@ -74,7 +77,7 @@ class Part {
         weather_(scenario_),
         feeds_(scenario_, mesh_, options.share),
         ways_(mesh_,
-              options.beside.empty() ? nullptr : &mesh_.relays[relay_named(scenario_, options.beside)]),
+              beside_ ? &mesh_.relays[*beside_] : nullptr),
         swarm_({scenario_, mesh_, weather_, game_.game->table(),
                 std::bind_front(&LocalWays::open_sockets, &ways_)},
                scenario_.matches.concurrent * game_.players),
@@ -86,6 +89,10 @@ class Part {
   Tally run() {
     history::begin_history(options_.out, {game_.entry.path, game_.entry.options, game_.game->version()});
     tally_.course.timed = {around_.timed.from + unix_offset(), around_.timed.until + unix_offset()};
+    if (const Duration late = net::now() - (around_.timed.from - scenario_.warmup); late > 1s) {
+      tally_.totals.mishaps.push_back(fmt::format("part {} began {:.0f} s late, so its load came too fast",
+                                                  options_.share.index, to_seconds(late)));
+    }
     turn_until([&] { return net::now() >= around_.timed.from; });
     weather_.set({}, true);
     for (const Fault& surge : scenario_.faults) {
@@ -96,6 +103,8 @@ class Part {
     weather_.set({}, false);
     wind_down();
     tally_.bots = swarm_.stop();
+    tally_.players_datagrams = ways_.counts();
+    tally_.hosts[options_.share.index].stalls = feeds_.long_host_stalls();
 
     ReadBack reading(matchmaker_.created(), backend_, doors_, examiner_);
     turn_until([&] {
@@ -142,6 +151,9 @@ class Part {
     while (!done()) {
       const Instant now = net::now();
       doors_.poll(around_.timed, tally_);
+      // No request may name a joined relay that has died, since the mesh forgets it.
+      if (options_.share.own_relays && beside_)
+        scenario_.matches.away_share = doors_.is_open(*beside_) ? options_.away_share : 1;
       feeds_.poll(around_.timed, tally_);
       backend_.poll();
       matchmaker_.poll(net::now());
@@ -163,7 +175,8 @@ class Part {
 
   Scenario scenario_;
   const PartOptions& options_;
-  MeshFile mesh_;
+  const MeshFile& mesh_;
+  std::optional<RelayNumber> beside_;
   LabGame game_;
   Tally tally_;
   Backend backend_;
@@ -181,23 +194,30 @@ class Part {
 
 }  // namespace
 
+bool is_caused_by_parts(const Fault& fault) {
+  return fault.kind == Fault::Kind::kSurge && fault.target.kind == Target::Kind::kEveryRelay && !fault.length;
+}
+
+Tally play_part(const Scenario& scenario, const MeshFile& mesh, const PartOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  allow_many_files();
+  Tally tally = Part(scenario, mesh, options).run();
+  *options.log << fmt::format("{} matches, {} results read back, {} violations.\n", tally.totals.created,
+                              tally.totals.saved, tally.violations.size()) << std::flush;
+  return tally;
+}
+
 Tally run_part(const Scenario& scenario, const PartOptions& options) {
   if (options.share.index >= options.share.count) throw std::runtime_error("--part must be less than --of");
-  for (const Fault& fault : scenario.faults) {
-    if (fault.kind == Fault::Kind::kSurge && fault.target.kind == Target::Kind::kEveryRelay && !fault.length)
-      continue;
+  if (!std::ranges::all_of(scenario.faults, is_caused_by_parts)) {
     throw std::runtime_error(
         "of [[faults]], a part can cause only a surge with no target or for_s: leave the others to your "
         "launcher");
   }
-  std::signal(SIGPIPE, SIG_IGN);
-  allow_many_files();
   std::filesystem::create_directories(options.out);
   std::filesystem::remove(options.out / "part.json");
-  Tally tally = Part(scenario, options).run();
+  Tally tally = play_part(scenario, read_mesh_of(scenario, options.mesh), options);
   save_tally(tally, options.out / "part.json");
-  *options.log << fmt::format("{} matches, {} results read back, {} violations.\n", tally.totals.created,
-                              tally.totals.saved, tally.violations.size());
   return tally;
 }
 

@@ -10,6 +10,9 @@ namespace tw::lab::fleet {
 struct Pulse {
   std::uint64_t relays = 0;
   std::uint64_t leading = 0;
+  std::uint64_t standing_by = 0;
+  std::uint64_t lacking_a_seat = 0;
+  std::uint64_t handoffs = 0;
   std::uint64_t results_saved = 0;
   std::uint64_t takeovers = 0;
   std::uint64_t ticks = 0;
@@ -19,6 +22,9 @@ struct Pulse {
   void operator+=(const Pulse& other) {
     relays += other.relays;
     leading += other.leading;
+    standing_by += other.standing_by;
+    lacking_a_seat += other.lacking_a_seat;
+    handoffs += other.handoffs;
     results_saved += other.results_saved;
     takeovers += other.takeovers;
     ticks += other.ticks;

@@ -1,5 +1,7 @@
 #include "lab/fleet/tally.h"
 
+#include <zstd.h>
+
 #include <fstream>
 
 #include "lab/mesh/rig.h"
@@ -16,13 +18,23 @@ struct nlohmann::adl_serializer<tw::Duration> {
 
 template <>
 struct nlohmann::adl_serializer<tw::Instant> {
-  static void to_json(json& out, tw::Instant at) { out = at.time_since_epoch(); }
+  /// Machines' clocks differ by more than a millisecond, and finer digits would not compress.
+  static void to_json(json& out, tw::Instant at) { out = at.time_since_epoch() - at.time_since_epoch() % std::chrono::milliseconds{1}; }
   static void from_json(const json& in, tw::Instant& at) { at = tw::Instant{in.get<tw::Duration>()}; }
 };
 
 template <>
 struct nlohmann::adl_serializer<tw::lab::Distribution> {
-  static void to_json(json& out, const tw::lab::Distribution& distribution) { out = distribution.counts(); }
+  /// Rounded up to three digits, so that long waits do not make it long.
+  static void to_json(json& out, const tw::lab::Distribution& distribution) {
+    std::map<std::int64_t, std::uint64_t> rounded;
+    for (const auto& [tenths, count] : distribution.counts()) {
+      std::int64_t step = 1;
+      while (tenths / step > 1000) step *= 10;
+      rounded[(tenths + step - 1) / step * step] += count;
+    }
+    out = rounded;
+  }
   static void from_json(const json& in, tw::lab::Distribution& distribution) {
     for (const json& pair : in) distribution.add(pair.at(0).get<double>() / 10, pair.at(1));
   }
@@ -44,7 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarrierFigures, late_ms, dropped, cpu_time)
 namespace tw::lab::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, results_saved, takeovers, ticks, late_ticks,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, standing_by, lacking_a_seat, handoffs, results_saved, takeovers, ticks, late_ticks,
                                    worst_late_pct)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
                                    last_seats, homes, answers)
@@ -53,15 +65,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authori
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority, gap, verdict_gap, frame_gap,
                                    far_flung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings, ticks,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings, first_together, ticks,
                                    service, remote)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms, of_a_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayersDatagrams, on_machine, over_network, unsent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Complaint, count, first)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, faults, stalls, seconds, complaints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
-                                   course, stalls_by_second, worst_stalls)
+                                   course, stalls_by_second, worst_stalls, players_datagrams, hosts)
 
 namespace {
 
-constexpr int kFormatVersion = 4;
+constexpr int kFormatVersion = 5;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
@@ -69,7 +85,7 @@ void rank(std::vector<Stall>& worst, const Stall& stall) {
 }
 
 void operator+=(StallSum& sum, const StallSum& other) {
-  sum = {sum.matches + other.matches, std::max(sum.longest_ms, other.longest_ms)};
+  sum = {sum.matches + other.matches, std::max(sum.longest_ms, other.longest_ms), sum.of_a_second + other.of_a_second};
 }
 
 void operator+=(TrialTotals& totals, const TrialTotals& other) {
@@ -95,7 +111,7 @@ void Tally::add(const check::Findings& findings) {
 }
 
 void Tally::add(const Stall& stall) {
-  stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] += {1, stall.ms};
+  stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] += {1, stall.ms, stall.ms >= in_ms(kResumeMax) ? 1U : 0U};
   rank(worst_stalls, stall);
 }
 
@@ -107,6 +123,10 @@ void Tally::operator+=(const Tally& other) {
   course += other.course;
   violations.insert(violations.end(), other.violations.begin(), other.violations.end());
   unsaved.insert(unsaved.end(), other.unsaved.begin(), other.unsaved.end());
+  players_datagrams.on_machine += other.players_datagrams.on_machine;
+  players_datagrams.over_network += other.players_datagrams.over_network;
+  players_datagrams.unsent += other.players_datagrams.unsent;
+  hosts.insert(other.hosts.begin(), other.hosts.end());
   checked += other.checked;
   unchecked += other.unchecked;
   for (const auto& [second, sum] : other.stalls_by_second) stalls_by_second[second] += sum;
@@ -126,7 +146,27 @@ api::Json to_json(const Pulse& pulse) {
   return nlohmann::json(pulse);
 }
 
-void save_tally(const Tally& tally, const std::filesystem::path& path) {
+namespace {
+
+std::string packed_for(const std::filesystem::path& path, std::string text) {
+  constexpr int kLevel = 17;
+  if (path.extension() != ".zst") return text;
+  std::string packed(ZSTD_compressBound(text.size()), 0);
+  packed.resize(ZSTD_compress(packed.data(), packed.size(), text.data(), text.size(), kLevel));
+  return packed;
+}
+
+std::string unpacked_from(const std::filesystem::path& path, std::string packed) {
+  constexpr std::uint64_t kTextBytesMax = 1U << 28;
+  if (path.extension() != ".zst") return packed;
+  const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  std::string text(size > kTextBytesMax ? 0 : size, 0);
+  if (ZSTD_decompress(text.data(), text.size(), packed.data(), packed.size()) != text.size())
+    throw std::runtime_error("it does not decompress");
+  return text;
+}
+
+std::string text_of(const Tally& tally) {
   api::Json json = nlohmann::json(tally);
   json["version"] = kFormatVersion;
   json["violations"] = tally.violations;
@@ -137,7 +177,40 @@ void save_tally(const Tally& tally, const std::filesystem::path& path) {
     const RelayFigures& figures = tally.totals.relays[relay];
     if (!figures.counters.empty()) json["relays"].emplace_back(nlohmann::json::array({relay, figures}));
   }
-  write_whole_file(path, api::to_text(json) + "\n");
+  return api::to_text(json) + "\n";
+}
+
+/// Keeps the first `count` of each list that grows with trouble.
+void cut_short(Tally& tally, std::size_t count) {
+  const auto cut = [count](auto& list) {
+    if (list.size() > count) list.erase(std::next(list.begin(), static_cast<std::ptrdiff_t>(count)), list.end());
+  };
+  std::ranges::sort(tally.course.changeovers, {}, &Changeover::at);
+  cut(tally.course.changeovers);
+  cut(tally.course.successions);
+  cut(tally.course.standstills);
+  cut(tally.course.dealings);
+  cut(tally.course.service);
+  cut(tally.violations);
+}
+
+}  // namespace
+
+void save_tally(const Tally& tally, const std::filesystem::path& path) {
+  write_whole_file(path, packed_for(path, text_of(tally)));
+}
+
+void save_tally_within(Tally tally, const std::filesystem::path& path, std::size_t bytes_max) {
+  constexpr std::size_t kFirstCut = 16'384;
+  std::string packed = packed_for(path, text_of(tally));
+  tally.totals.mishaps.emplace_back();
+  for (std::size_t count = kFirstCut; packed.size() > bytes_max && count >= Tally::kListedMax; count /= 2) {
+    cut_short(tally, count);
+    tally.totals.mishaps.back() =
+        fmt::format("part {} had room for only the first {} of each kind of event", fmt::join(tally.parts, ""), count);
+    packed = packed_for(path, text_of(tally));
+  }
+  write_whole_file(path, packed);
 }
 
 Tally load_tally(const std::filesystem::path& path) {
@@ -145,7 +218,7 @@ Tally load_tally(const std::filesystem::path& path) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot read " + path.string());
   try {
-    const nlohmann::json json = nlohmann::json::parse(file);
+    const nlohmann::json json = nlohmann::json::parse(unpacked_from(path, {std::istreambuf_iterator<char>(file), {}}));
     if (json.at("version") != kFormatVersion) throw std::runtime_error("it has another version");
     auto tally = json.get<Tally>();
     tally.pulses = json.value("pulses", tally.pulses);

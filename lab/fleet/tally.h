@@ -4,6 +4,7 @@
 
 #include "lab/check/findings.h"
 #include "lab/fleet/course.h"
+#include "lab/fleet/host_record.h"
 #include "lab/fleet/pulse.h"
 #include "lab/mesh/carrier.h"
 #include "lab/report/report.h"
@@ -35,6 +36,14 @@ struct Unsaved {
 struct StallSum {
   std::uint64_t matches = 0;
   double longest_ms = 0;
+  std::uint64_t of_a_second = 0;  ///< Or more.
+};
+
+/// What bots sent and received, from the warm-up to the end.
+struct PlayersDatagrams {
+  std::uint64_t on_machine = 0;
+  std::uint64_t over_network = 0;
+  std::uint64_t unsent = 0;  ///< They were for the wire of another machine.
 };
 
 /// All that one match or one part has found. Tallies add up.
@@ -55,6 +64,8 @@ struct Tally {
   std::map<std::int64_t, Pulse> pulses;  ///< By second of Unix time, as are the stalls.
   std::vector<Stall> worst_stalls;       ///< The longest first.
   std::vector<Unsaved> unsaved;
+  PlayersDatagrams players_datagrams;
+  std::map<std::size_t, HostRecord> hosts;  ///< By part.
 
   void add(const check::Findings& findings);
   void add(const Stall& stall);
@@ -65,8 +76,10 @@ api::Json to_json(const Stall& stall);
 api::Json to_json(const Unsaved& unsaved);
 api::Json to_json(const Pulse& pulse);
 
-/// part.json. Reading throws, with the path and the cause.
+/// As JSON, which is compressed if the name ends in .zst. Reading throws, with the path and the cause.
 void save_tally(const Tally& tally, const std::filesystem::path& path);
+/// If it would take over `bytes_max`, as after a collapse, its bulkiest lists are cut short, which is a mishap.
+void save_tally_within(Tally tally, const std::filesystem::path& path, std::size_t bytes_max);
 Tally load_tally(const std::filesystem::path& path);
 
 }  // namespace tw::lab::fleet

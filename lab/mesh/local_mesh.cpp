@@ -56,50 +56,69 @@ GameEntry game_for(const Scenario& scenario, const Venue& venue, StepCost cost) 
   return {games / "heavy_brawl.so", options};
 }
 
+MeshFile mesh_file_for(const Scenario& scenario, const Venue& venue) {
+  MeshFile file = fresh_mesh_file();
+  file.seats = static_cast<std::uint8_t>(scenario.seats);
+  file.games = {game_for(scenario, venue, StepCost::kBurned)};
+  for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
+    file.sites.push_back(scenario.site_name(site));
+  for (const CityPlace& city : kCities) {
+    if (std::ranges::count(file.sites, city.name) > 0)
+      file.places[std::string(city.name)] = {city.latitude, city.longitude};
+  }
+  for (const RelayPlan& plan : scenario.relays) {
+    file.relays.push_back({.id = id_of(file.relays.size()),
+                           .name = plan.name,
+                           .site = scenario.site_name(plan.site),
+                           .threads = plan.threads,
+                           .entry = plan.entry});
+  }
+  return file;
+}
+
 LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
     : venue_(std::move(venue)),
       dir_(fs::absolute(dir)),
       dir_lock_(lock_folder(dir_)),
-      file_(fresh_mesh_file()),
-      relays_(scenario.relays.size()) {
-  allow_many_files();
-  file_.seats = static_cast<std::uint8_t>(scenario.seats);
-  file_.games = {game_for(scenario, venue_, StepCost::kBurned)};
-  for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
-    file_.sites.push_back(scenario.site_name(site));
-  for (const CityPlace& city : kCities) {
-    if (std::ranges::count(file_.sites, city.name) > 0)
-      file_.places[std::string(city.name)] = {city.latitude, city.longitude};
-  }
-  for (RelayNumber number = 0; number < relays_.size(); ++number) add_relay(scenario, number);
-  MeshFile listed = file_;
-  listed.relays.resize(std::ranges::count(relays_, false, &Relay::joined));
-  write_mesh_file(listed, dir_ / "mesh.toml", IfExists::kReplace);
-  if (relays_.back().joined) write_whole_file(dir_ / "secret", to_hex(file_.secret), fs::perms{0600});
-  for (RelayNumber number = 0; number < relays_.size(); ++number) {
-    fs::remove_all(folder_of(number));
-    fs::create_directories(file_.relays[number].data);
-  }
+      file_(mesh_file_for(scenario, venue_)) {
+  std::vector<RelayNumber> all;
+  while (all.size() < scenario.relays.size()) find_addresses(all.emplace_back(all.size()));
+  prepare(scenario, all);
 }
 
-void LocalMesh::add_relay(const Scenario& scenario, RelayNumber number) {
+LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir, MeshFile file,
+                     const std::vector<RelayNumber>& own)
+    : venue_(std::move(venue)), dir_(fs::absolute(dir)), dir_lock_(lock_folder(dir_)), file_(std::move(file)) {
+  prepare(scenario, own);
+}
+
+void LocalMesh::find_addresses(RelayNumber number) {
   const Venue::Host host = venue_.host(number);
-  const std::size_t ports = scenario.relays[number].threads + 1U;
-  RelayEntry& entry = file_.relays.emplace_back();
-  entry.id = id_of(number);
-  entry.name = scenario.relays[number].name;
-  entry.site = scenario.site_name(scenario.relays[number].site);
-  entry.threads = scenario.relays[number].threads;
-  entry.entry = scenario.relays[number].entry;
+  RelayEntry& entry = file_.relays[number];
+  const std::size_t ports = entry.threads + 1U;
   entry.cpus = host.cpus;
   entry.address = entry.bind = {host.ip.ip, host.ip.port != 0 ? host.ip.port : ports_.udp(ports)};
   entry.trunk_address = {venue_.lab_ip.ip, ports_.udp(ports)};
   entry.api = {host.ip.ip, ports_.tcp()};
   entry.api_plain_http = !is_loopback(entry.api);
-  entry.data = folder_of(number) / "data";
   entry.xdp_interface = host.xdp_interface;
-  const RelayPlan& plan = scenario.relays[number];
-  relays_[number] = {.joined = plan.joined, .stops = plan.grown ? 1 : 0, .told_to_end = plan.grown};
+}
+
+void LocalMesh::prepare(const Scenario& scenario, const std::vector<RelayNumber>& own) {
+  allow_many_files();
+  for (const RelayPlan& plan : scenario.relays) {
+    file_.relays[relays_.size()].data = folder_of(relays_.size()) / "data";
+    relays_.push_back({.joined = plan.joined, .stops = 1, .told_to_end = true});
+  }
+  MeshFile listed = file_;
+  listed.relays.resize(std::ranges::count(relays_, false, &Relay::joined));
+  write_mesh_file(listed, dir_ / "mesh.toml", IfExists::kReplace);
+  if (relays_.back().joined) write_whole_file(dir_ / "secret", to_hex(file_.secret), fs::perms{0600});
+  for (const RelayNumber number : own) {
+    if (!scenario.relays[number].grown) relays_[number] = {.joined = scenario.relays[number].joined};
+    fs::remove_all(folder_of(number));
+    fs::create_directories(file_.relays[number].data);
+  }
 }
 
 fs::path LocalMesh::folder_of(RelayNumber relay) const {
@@ -142,6 +161,9 @@ std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
   add("--threads", std::to_string(entry.threads));
   add("--address", entry.address.to_string());
   add("--trunk-address", entry.trunk_address.to_string());
+  add("--bind", entry.bind.to_string());
+  if (entry.entry) words.emplace_back("--entry");
+  if (entry.datagrams_s != 0) add("--datagrams-s", std::to_string(entry.datagrams_s));
   add("--api", entry.api.to_string());
   if (entry.api_plain_http) words.emplace_back("--api-plain-http");
   for (const int cpu : entry.cpus) add("--cpus", std::to_string(cpu));
@@ -201,7 +223,7 @@ void LocalMesh::grow(const Strike& strike) {
 
 void LocalMesh::remember_disks() {
   for (RelayNumber number = 0; number < relays_.size(); ++number) {
-    copy_disk(file_.relays[number].data, folder_of(number) / "old-data");
+    if (fs::exists(folder_of(number))) copy_disk(file_.relays[number].data, folder_of(number) / "old-data");
   }
 }
 
@@ -219,6 +241,12 @@ std::vector<std::string> LocalMesh::tend() {
     }
   }
   return crashes;
+}
+
+void LocalMesh::revive() {
+  for (RelayNumber number = 0; number < relays_.size(); ++number) {
+    if (relays_[number].crashed) start(number);
+  }
 }
 
 bool LocalMesh::is_running(RelayNumber relay) const {

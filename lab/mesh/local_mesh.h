@@ -23,12 +23,19 @@ constexpr RelayId id_of(RelayNumber relay) {
   return static_cast<RelayId>(relay + 1);
 }
 
+/// With fresh secrets, and all of the scenario's relays, which have yet to be given addresses and folders.
+MeshFile mesh_file_for(const Scenario& scenario, const Venue& venue);
+
 /// A scenario's relays, each a process of the shipped program with its own folder under DIR/relays.
-/// Their trunk addresses belong to the TrunkProxy. All calls come from one thread, which outlives them.
+/// All calls come from one thread, which outlives them.
 class LocalMesh {
  public:
   /// Takes the folder, clears what an earlier run left there and writes the mesh file. Starts nothing.
+  /// The trunk addresses are for a TrunkProxy.
   LocalMesh(const Scenario& scenario, Venue venue, const std::filesystem::path& dir);
+  /// Likewise for one machine of a fleet. `file` has every relay's addresses, but only its `own` ever start.
+  LocalMesh(const Scenario& scenario, Venue venue, const std::filesystem::path& dir, MeshFile file,
+            const std::vector<RelayNumber>& own);
 
   /// With the joined relays too, which the one on disk lacks.
   [[nodiscard]] const MeshFile& file() const { return file_; }
@@ -47,6 +54,8 @@ class LocalMesh {
 
   /// Restarts the relays that are due to. Returns a line for each that has ended without being told to.
   std::vector<std::string> tend();
+  /// Restarts those too.
+  void revive();
   [[nodiscard]] bool is_running(RelayNumber relay) const;
 
   /// Both are over all the relay's runs.
@@ -66,7 +75,8 @@ class LocalMesh {
     double peak_rss_mib = 0;
   };
 
-  void add_relay(const Scenario& scenario, RelayNumber number);
+  void find_addresses(RelayNumber number);
+  void prepare(const Scenario& scenario, const std::vector<RelayNumber>& own);
   void start(RelayNumber number);
   [[nodiscard]] std::vector<std::string> command_of(RelayNumber number) const;
   [[nodiscard]] std::filesystem::path folder_of(RelayNumber relay) const;

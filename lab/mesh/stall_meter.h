@@ -15,11 +15,14 @@ class StallMeter {
   /// The times at which a tick that came due can have been made late by a stall: the stall, the few
   /// milliseconds before it, and as long again after it for catching up.
   [[nodiscard]] Intervals shadows() const { return shadows_.all(); }
+  /// Just the times for which some core is known to have stood still.
+  [[nodiscard]] Intervals stalls() const { return stalls_.all(); }
 
  private:
   void watch(const std::stop_token& stop, int core);
 
   IntervalLog shadows_;
+  IntervalLog stalls_;
   std::vector<std::jthread> threads_;
 };
 

@@ -81,11 +81,11 @@ struct SpectatorKind {
 
 /// Which relays a fault strikes.
 struct Target {
-  enum class Kind : std::uint8_t { kEveryRelay, kSite, kBusiest, kRandom, kGrown };
+  enum class Kind : std::uint8_t { kEveryRelay, kSite, kBusiest, kRandom, kGrown, kRelay };
 
   Kind kind = Kind::kEveryRelay;
   SiteNumber site = 0;
-  std::vector<RelayNumber> grown{};
+  std::vector<RelayNumber> relays{};  ///< Those that were grown, or the one that is named.
 };
 
 struct Fault {

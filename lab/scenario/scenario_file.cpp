@@ -131,7 +131,7 @@ class ScenarioReader {
   void read_mesh(const TomlTable& mesh) {
     mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line",
                      "threads", "seats", "entry_relays_per_site", "extra_entry_relays",
-                     "threads_per_entry_relay", "joined_relays"});
+                     "threads_per_entry_relay", "joined_relays", "joined_relays_per_site", "joined_entry_relays"});
     for (const std::string& name : mesh.texts("sites")) {
       const City place = city(mesh, "sites", name);
       if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");
@@ -144,13 +144,16 @@ class ScenarioReader {
     add_relays(mesh.integer("relays_per_site", 1, kRelaysMax, 1), mesh.table("extra_relays"),
                {.threads = static_cast<std::uint8_t>(threads)});
     read_threads(mesh.table("threads"));
+    const auto entry_threads =
+        static_cast<std::uint8_t>(mesh.integer("threads_per_entry_relay", 1, kRelayThreadsMax, threads));
     add_relays(mesh.integer("entry_relays_per_site", 0, kRelaysMax, 0), mesh.table("extra_entry_relays"),
-               {.entry = true,
-                .threads = static_cast<std::uint8_t>(
-                    mesh.integer("threads_per_entry_relay", 1, kRelayThreadsMax, threads))});
+               {.entry = true, .threads = entry_threads});
+    for (SiteNumber at = 0; at < scenario_.sites.size(); ++at)
+      add_joined(at, mesh.integer("joined_relays_per_site", 0, kRelaysMax, 0), false);
     const TomlTable joined = mesh.table("joined_relays");
     for (const std::string& name : joined.keys())
       add_joined(site(joined, name, name), joined.integer(name, 0, kRelaysMax), false);
+    if (mesh.flag("joined_entry_relays", false)) add_joined_entries(entry_threads);
     if (scenario_.relays.size() > kRelaysMax)
       mesh.fail("sites", fmt::format("have over {} relays", kRelaysMax));
 
@@ -203,6 +206,16 @@ class ScenarioReader {
       scenario_.relays.push_back(plan);
     }
     return added;
+  }
+
+  void add_joined_entries(std::uint8_t threads) {
+    for (RelayPlan plan : std::vector(scenario_.relays)) {
+      if (!plan.joined) continue;
+      plan.name.insert(plan.name.rfind('-'), "-entry");
+      plan.entry = true;
+      plan.threads = threads;
+      scenario_.relays.push_back(plan);
+    }
   }
 
   void add_fault(const TomlTable& table) {
@@ -298,6 +311,8 @@ class ScenarioReader {
     const std::string name = table.text(key);
     if (name == "busiest") return {Target::Kind::kBusiest};
     if (name == "random") return {Target::Kind::kRandom};
+    if (const std::optional<RelayNumber> relay = scenario_.find_relay(name))
+      return {Target::Kind::kRelay, scenario_.relays[*relay].site, {*relay}};
     return {Target::Kind::kSite, site(table, key, name)};
   }
 

@@ -68,7 +68,7 @@ void Injector::undo(Strike& strike, Instant now) {
 }
 
 std::vector<RelayNumber> Injector::choose(const Target& target, const std::vector<RelayNumber>& avoid) {
-  if (target.kind == Target::Kind::kGrown) return target.grown;
+  if (!target.relays.empty()) return target.relays;
   if (target.kind == Target::Kind::kSite) return scenario_.relays_at(target.site);
   std::vector<RelayNumber> all(scenario_.relays.size());
   std::iota(all.begin(), all.end(), 0);

@@ -44,7 +44,7 @@ TEST(Scenario, FiveKeysAreEnough) {
 
 TEST(Scenario, EveryShippedFileReads) {
   int files = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(SCENARIOS_DIR)) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(SCENARIOS_DIR)) {
     if (entry.path().extension() != ".toml") continue;
     EXPECT_NO_THROW(read_scenario(entry.path(), Geography::modelled())) << entry.path();
     ++files;

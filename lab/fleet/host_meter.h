@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/address.h"
+#include "lab/fleet/host_record.h"
+
+namespace tw::lab::fleet {
+
+/// Reads what the whole machine uses: its cores, and the interface by which it reaches the others.
+class HostMeter {
+ public:
+  /// Throws std::runtime_error if no interface has that address.
+  explicit HostMeter(const Address& own);
+
+  /// Takes a reading, and adds the rises since the one before to the record.
+  void read(HostRecord& record);
+
+ private:
+  std::string interface_;
+  std::map<std::string, std::int64_t> last_;
+};
+
+/// Adds the warnings and errors of a relay's log.
+void read_complaints(const std::filesystem::path& log, HostRecord& record);
+
+}  // namespace tw::lab::fleet

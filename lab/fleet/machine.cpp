@@ -1,0 +1,193 @@
+#include "lab/fleet/machine.h"
+
+#include <fstream>
+#include <future>
+
+#include "config/resolver.h"
+#include "crypto/keys.h"
+#include "lab/fleet/busy_sign.h"
+#include "lab/fleet/host_meter.h"
+#include "lab/mesh/local_mesh.h"
+#include "lab/wire/wire.h"
+#include "net/clock.h"
+
+namespace tw::lab::fleet {
+namespace {
+
+constexpr Duration kTendingPeriod = 5ms;
+/// For the other machines to finish, after this one has.
+constexpr Duration kStragglersMax = 5min;
+
+std::vector<Address> addresses_of(const std::vector<std::string>& hosts) {
+  std::vector<Address> addresses;
+  for (const std::string& host : hosts) {
+    const Resolution found = resolve_by_system(host);
+    const auto ipv4 = std::ranges::find_if(found.addresses, &Address::is_v4);
+    if (ipv4 == found.addresses.end()) throw std::runtime_error("--hosts: " + host + " has no IPv4 address");
+    if (std::ranges::count(addresses, ipv4->ip, &Address::ip) > 0)
+      throw std::runtime_error("--hosts has the address of " + host + " twice");
+    addresses.push_back(*ipv4);
+  }
+  return addresses;
+}
+
+/// Each start time has its own, so that no relay left over from an earlier run is heard.
+Secret shared_secret(const MachineOptions& options) {
+  constexpr std::size_t kTextBytesMin = 16;
+  std::ifstream file(options.secret_file);
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  if (text.size() < kTextBytesMin)
+    throw std::runtime_error(fmt::format("--secret-file must have at least {} random bytes", kTextBytesMin));
+  return derive(keyed_hash({}, bytes_of(text)), "fleet", static_cast<std::uint64_t>(options.start_unix_s));
+}
+
+Interval timed_part(const Scenario& scenario, double start_unix_s) {
+  const Instant start = Instant{from_ms(1000 * start_unix_s)} - unix_offset();
+  if (start < net::now()) throw std::runtime_error("--start-at has passed");
+  if (start > net::now() + 1h) throw std::runtime_error("--start-at is over an hour away");
+  return {start + scenario.warmup, start + scenario.warmup + scenario.duration};
+}
+
+class Machine {
+ public:
+  Machine(const Scenario& scenario, const MachineOptions& options)
+      : scenario_(scenario),
+        options_(options),
+        layout_(scenario, options.hosts.size()),
+        timed_(timed_part(scenario, options.start_unix_s)),
+        hosts_(addresses_of(options.hosts)),
+        own_(layout_.relays_of(options.number)),
+        meter_(hosts_[options.number]),
+        sign_(hosts_[options.number]),
+        mesh_(scenario, options.venue, options.out, mesh_file(), own_),
+        record_{.name = own_.empty() ? "players" : scenario.relays[own_.front()].name} {}
+
+  Tally run() {
+    std::filesystem::remove(options_.out / kSummaryName);
+    for (const Wire::Kind& kind : Wire::kKinds) {
+      if (!layout_.is_wired()) break;
+      const std::string address = mesh_.file().relays[own_.front()].address.to_string();
+      Wire::lay(kind, address.substr(0, address.find(':')));
+    }
+    mesh_.start_all();
+    plan();
+    auto playing = std::async(std::launch::async, [this] { return play_part(scenario_, mesh_.file(), part_options()); });
+    // If its own part fails, the others still count on its relays and its faults.
+    while (playing.wait_for(0s) != std::future_status::ready || !agenda_.empty()) {
+      net::sleep_until(net::now() + kTendingPeriod);
+      tend();
+    }
+    try {
+      Tally tally = playing.get();
+      finish(tally);
+      return tally;
+    } catch (const std::exception& error) {
+      mishaps_.push_back(fmt::format("part {} failed: {}", options_.number, error.what()));
+      Tally empty{.seed = scenario_.seed, .part_count = hosts_.size(), .parts = {options_.number}};
+      finish(empty);
+      throw;
+    }
+  }
+
+ private:
+  [[nodiscard]] MeshFile mesh_file() const {
+    MeshFile file = layout_.mesh_file(hosts_, shared_secret(options_), options_.venue);
+    std::span cpus(options_.cpus);
+    for (const RelayNumber number : own_) {
+      RelayEntry& relay = file.relays[number];
+      relay.datagrams_s = options_.settings.datagrams_s;
+      if (cpus.empty()) continue;
+      if (cpus.size() < relay.threads) throw std::runtime_error("--cpus has too few for the threads of " + relay.name);
+      relay.cpus.assign(cpus.begin(), cpus.begin() + relay.threads);
+      cpus = cpus.subspan(relay.threads);
+    }
+    return file;
+  }
+
+  [[nodiscard]] PartOptions part_options() const {
+    PartOptions part{.out = options_.out,
+                     .share = {options_.number, hosts_.size(), layout_.first_playing(), own_},
+                     .start_unix_s = options_.start_unix_s,
+                     .venue = options_.venue,
+                     .log = options_.log};
+    if (layout_.is_wired()) {
+      part.beside = scenario_.relays[own_.front()].name;
+      part.entry = scenario_.relays[own_.back()].name;
+      part.away_share = options_.settings.away_share;
+    }
+    return part;
+  }
+
+  void plan() {
+    for (Instant at = timed_.from; at <= timed_.until; at += 1s) agenda_.emplace(at, [this] { meter_.read(record_); });
+    if (std::ranges::count(scenario_.faults, Fault::Disk::kOld, &Fault::disk) > 0)
+      agenda_.emplace(timed_.from, [this] { mesh_.remember_disks(); });
+    for (std::size_t number = 0; number < scenario_.faults.size(); ++number) {
+      for (const RelayNumber relay : layout_.targets_of(scenario_.faults[number], options_.number))
+        plan_fault(number, relay);
+    }
+  }
+
+  void plan_fault(std::size_t number, RelayNumber relay) {
+    const Fault& fault = scenario_.faults[number];
+    const Strike strike{.fault = &fault, .targets = {relay}};
+    const std::size_t nth = record_.faults.size();
+    record_.faults.push_back({number, relay});
+    agenda_.emplace(timed_.from + fault.at, [this, strike, nth] {
+      record_.faults[nth].during.from = net::now() + unix_offset();
+      mesh_.apply(strike);
+    });
+    if (!fault.length) return;
+    agenda_.emplace(std::min(timed_.from + fault.at + *fault.length, timed_.until), [this, strike, nth] {
+      mesh_.undo(strike);
+      record_.faults[nth].during.until = net::now() + unix_offset();
+    });
+  }
+
+  void tend() {
+    while (!agenda_.empty() && agenda_.begin()->first <= net::now()) agenda_.extract(agenda_.begin()).mapped()();
+    if (net::now() >= timed_.from - scenario_.warmup) {
+      std::ranges::move(mesh_.tend(), std::back_inserter(mishaps_));
+    } else if (net::now() >= next_revival_) {
+      // A joined relay gives up if its machine starts long before those of the listed ones.
+      next_revival_ = net::now() + 1s;
+      mesh_.tend();
+      mesh_.revive();
+    }
+  }
+
+  void finish(Tally& tally) {
+    for (const RelayNumber relay : own_) read_complaints(mesh_.log_of(relay), record_);
+    record_.stalls = tally.hosts[options_.number].stalls;
+    tally.hosts[options_.number] = record_;
+    std::ranges::copy(mishaps_, std::back_inserter(tally.totals.mishaps));
+    save_tally_within(tally, options_.out / kSummaryName, kSummaryBytesMax);
+    for (const std::string& mishap : tally.totals.mishaps) *options_.log << mishap << '\n';
+    *options_.log << "Waiting for the other machines to finish.\n" << std::flush;
+    if (!sign_.await_all(hosts_, net::now() + kStragglersMax))
+      *options_.log << "Some have not, and will find this one's relays gone.\n";
+  }
+
+  const Scenario& scenario_;
+  const MachineOptions& options_;
+  Layout layout_;
+  Interval timed_;
+  std::vector<Address> hosts_;
+  std::vector<RelayNumber> own_;
+  HostMeter meter_;
+  BusySign sign_;
+  LocalMesh mesh_;
+  HostRecord record_;
+  std::multimap<Instant, std::function<void()>> agenda_;
+  std::vector<std::string> mishaps_;
+  Instant next_revival_;
+};
+
+}  // namespace
+
+Tally run_machine(const Scenario& scenario, const MachineOptions& options) {
+  if (options.number >= options.hosts.size()) throw std::runtime_error("--machine must be less than the number of --hosts");
+  return Machine(scenario, options).run();
+}
+
+}  // namespace tw::lab::fleet

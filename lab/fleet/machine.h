@@ -1,0 +1,34 @@
+// `tidewater-lab fleet run`: all that one machine does in a trial across machines. Nothing directs it. Each
+// works out its relays, matches and faults from the same scenario, hosts and start time.
+#pragma once
+
+#include "lab/fleet/fleet.h"
+#include "lab/fleet/layout.h"
+
+namespace tw::lab::fleet {
+
+inline constexpr const char* kSummaryName = "part.json.zst";
+inline constexpr std::size_t kSummaryBytesMax = 200'000;
+
+/// What is the same on every machine.
+struct MachineSettings {
+  double away_share = 0.2;        ///< As in PartOptions. It applies on wires.
+  std::uint32_t datagrams_s = 0;  ///< As in RelayEntry.
+};
+
+struct MachineOptions {
+  std::size_t number = 0;
+  std::vector<std::string> hosts;
+  double start_unix_s = 0;
+  std::filesystem::path secret_file;
+  std::filesystem::path out;
+  std::vector<int> cpus;  ///< For its relays' threads in turn, or none.
+  MachineSettings settings;
+  Venue venue;
+  std::ostream* log = &std::cout;
+};
+
+/// Returns what it wrote to its summary, once no machine needs its relays. Throws if it could not run.
+Tally run_machine(const Scenario& scenario, const MachineOptions& options);
+
+}  // namespace tw::lab::fleet
