@@ -81,27 +81,30 @@ void add_up(CLI::App& app) {
       [arguments = add_mesh_arguments(*command)] { run_mesh(arguments->read(), {.out = arguments->out}); });
 }
 
-void add_machine_settings(CLI::App& command, fleet::MachineSettings& settings) {
-  command.add_option("--away-share", settings.away_share, "Of a machine's matches, those to be led by another")
+void add_away_share(CLI::App& command, double& share) {
+  command
+      .add_option("--away-share", share, "Of a machine's matches, those to be led by another")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
-  command.add_option("--datagrams-s", settings.datagrams_s, "What relays are told that a machine is allowed");
 }
 
 void add_fleet_run(CLI::App& fleet, int& status) {
   CLI::App* command = fleet.add_subcommand("run", "Be one machine: its relays, its players and its faults");
   const auto options = std::make_shared<fleet::MachineOptions>();
   command->add_option("--machine", options->number, "Its place among the hosts, from 0")->required();
-  command->add_option("--hosts", options->hosts, "Every machine's name or IPv4 address")->required()->delimiter(',');
+  command->add_option("--hosts", options->hosts, "Every machine's name or IPv4 address")
+      ->required()
+      ->delimiter(',');
   command->add_option("--start-at", options->start_unix_s, "The Unix time at which the warm-up begins")
       ->required()
       ->check(CLI::Range(0.0, 8e9));
   command->add_option("--secret-file", options->secret_file, "Random text, the same on every machine")
       ->required()
       ->check(CLI::ExistingFile);
-  command->add_option("--cpus", options->cpus, "One for each thread of its relay, and then of its entry relay")
+  command
+      ->add_option("--cpus", options->cpus, "One for each thread of its relay, and then of its entry relay")
       ->delimiter(',');
-  add_machine_settings(*command, options->settings);
+  add_away_share(*command, options->away_share);
   command->callback([&status, options, arguments = add_mesh_arguments(*command)] {
     options->out = arguments->out;
     status = fleet::run_machine(arguments->read(), *options).violations.empty() ? 0 : kPromiseBroken;
@@ -111,17 +114,19 @@ void add_fleet_run(CLI::App& fleet, int& status) {
 
 void add_fleet_plan(CLI::App& fleet) {
   CLI::App* command = fleet.add_subcommand("plan", "List the machines that a scenario needs");
-  command->callback([arguments = add_mesh_arguments(*command)] { fleet::print_plan(arguments->read(), std::cout); });
+  command->callback(
+      [arguments = add_mesh_arguments(*command)] { fleet::print_plan(arguments->read(), std::cout); });
   command->remove_option(command->get_option("--out"));
   command->get_option("scenario")->required();
 }
 
 void add_fleet_rehearse(CLI::App& fleet, int& status) {
-  CLI::App* command = fleet.add_subcommand("rehearse", "Run every machine here, in network namespaces, and merge");
+  CLI::App* command =
+      fleet.add_subcommand("rehearse", "Run every machine here, in network namespaces, and merge");
   const auto options = std::make_shared<fleet::RehearsalOptions>();
   command->add_option("--players-machines", options->players_machines, "Machines that have all the players")
       ->check(CLI::Range(0, 1000));
-  add_machine_settings(*command, options->settings);
+  add_away_share(*command, options->away_share);
   command->callback([&status, options, arguments = add_mesh_arguments(*command)] {
     options->scenario_file = arguments->scenario;
     options->rtt_table = arguments->rtt_table;

@@ -16,7 +16,8 @@ constexpr std::string_view kCard = "tw-backbone";
 constexpr std::size_t kMtu = 1500;
 
 net::Descriptor open_tunnel() {
-  net::Descriptor tunnel(net::checked(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open /dev/net/tun"));
+  net::Descriptor tunnel(
+      net::checked(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open /dev/net/tun"));
   ifreq request{};
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   std::ranges::copy(kCard, std::begin(request.ifr_name));
@@ -56,7 +57,8 @@ Backbone::Backbone(const Scenario& scenario, std::vector<std::optional<City>> ci
     lines_out_[machine].set(scenario.line, false);
   }
   for (std::size_t first = 0; first < figures_.size(); ++first)
-    threads_.emplace_back([this, first](const std::stop_token& stop) { carry(stop, first, figures_.size()); });
+    threads_.emplace_back(
+        [this, first](const std::stop_token& stop) { carry(stop, first, figures_.size()); });
 }
 
 void Backbone::carry(const std::stop_token& stop, std::size_t first, std::size_t step) {
@@ -81,7 +83,8 @@ void Backbone::carry(const std::stop_token& stop, std::size_t first, std::size_t
     const Duration distance =
         cities_[from] && cities_[to] ? scenario_.geography.round_trip(*cities_[from], *cities_[to]) / 2 : 0s;
     const std::size_t pair = from * cities_.size() + to;
-    Shaper& shaper = shapers.try_emplace(pair, scenario_.backbone, scenario_.seed + pair, *left).first->second;
+    Shaper& shaper =
+        shapers.try_emplace(pair, scenario_.backbone, scenario_.seed + pair, *left).first->second;
     for (const Instant at : shaper.pass(*left, payload_bytes)) {
       if (!waiting.push(at + distance, {to}, packet)) ++figures.dropped;
     }

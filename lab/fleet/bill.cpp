@@ -43,7 +43,8 @@ api::Json bill_json(const api::Json& machines, const Tally& all) {
                   {{"on_machine", all.players_datagrams.on_machine},
                    {"over_network", all.players_datagrams.over_network},
                    {"unsent", all.players_datagrams.unsent}}}};
-  for (const auto& [name, figure] : figures) bill["per_second"][name] = {{"fleet", figure.first}, {"machine_max", figure.second}};
+  for (const auto& [name, figure] : figures)
+    bill["per_second"][name] = {{"fleet", figure.first}, {"machine_max", figure.second}};
   return bill;
 }
 

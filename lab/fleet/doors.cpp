@@ -18,15 +18,18 @@ constexpr Duration kShunned = 10s;
 
 using Values = std::map<std::string, double>;
 
-/// Only the series that have no labels.
+/// Only the series that have no labels, and the most of the threads' `thread_busy_ratio`.
 Values parse_metrics(const std::string& text) {
   constexpr std::string_view kPrefix = "tidewater_";
   Values values;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     const std::size_t end = line.find_first_of("{ ");
-    if (!line.starts_with(kPrefix) || end == std::string::npos || line[end] != ' ') continue;
-    values[line.substr(kPrefix.size(), end - kPrefix.size())] = std::strtod(&line[end], nullptr);
+    if (!line.starts_with(kPrefix) || end == std::string::npos) continue;
+    const std::string name = line.substr(kPrefix.size(), end - kPrefix.size());
+    const double value = std::strtod(&line[line.rfind(' ') + 1], nullptr);
+    if (line[end] == ' ') values[name] = value;
+    if (name == "thread_busy_ratio") values[name] = std::max(values[name], value);
   }
   return values;
 }
@@ -56,12 +59,14 @@ Pulse meter(Values before, Values now, RelayFigures& figures) {
           .takeovers = rise("takeovers_total"),
           .ticks = rise("ticks_total"),
           .late_ticks = rise("late_ticks_total"),
-          .worst_late_pct = Share{rise("late_ticks_total"), rise("ticks_total")}.pct(0)};
+          .worst_late_pct = Share{rise("late_ticks_total"), rise("ticks_total")}.pct(0),
+ .busiest_thread = now["thread_busy_ratio"],
+ .slowed = static_cast<std::uint64_t>(now["matches_slowed"])};
 }
 
 }  // namespace
 
-Doors::Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, PartShare share)
+Doors::Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, const PartShare& share)
     : scenario_(scenario), backend_(backend), dice_(scenario.seed + 1) {
   const std::size_t count = mesh.relays.size();
   for (const RelayNumber relay : share.metered(count)) doors_[relay].metered = true;

@@ -15,7 +15,7 @@ namespace tw::lab::fleet {
 /// match, so watching costs a relay the same in a mesh of any size. Each relay is metered by just one part.
 class Doors final : public Directory {
  public:
-  Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, PartShare share);
+  Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, const PartShare& share);
 
   /// Adds what the metered relays did within `timed` to a tally that has an entry for every relay.
   void poll(const Interval& timed, Tally& tally);

@@ -15,7 +15,7 @@ bool is_local(const Address& address) {
   return bind(fd.get(), &any_port.any, any_port.size()) == 0;
 }
 
-Feeds::Feeds(const Scenario& scenario, const MeshFile& mesh, PartShare share) : mesh_(mesh) {
+Feeds::Feeds(const Scenario& scenario, const MeshFile& mesh, const PartShare& share) : mesh_(mesh) {
   for (const RelayNumber relay : share.metered(mesh.relays.size())) {
     if (scenario.relays[relay].entry) continue;
     watchers_.emplace_back(scenario, mesh, relay, mail_, Watcher::Reads::kFeedOnly);

@@ -11,7 +11,7 @@ namespace tw::lab::fleet {
 /// Reads the activity feeds of the relays that a part meters.
 class Feeds {
  public:
-  Feeds(const Scenario& scenario, const MeshFile& mesh, PartShare share);
+  Feeds(const Scenario& scenario, const MeshFile& mesh, const PartShare& share);
 
   /// Adds what happened within `timed` to the tally.
   void poll(const Interval& timed, Tally& tally);

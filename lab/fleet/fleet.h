@@ -1,7 +1,8 @@
 // A trial across machines: `tidewater-lab fleet`. docs/scale.md describes it.
 //
-// Either machine.h or the user's own launcher starts the relays and the parts, and causes the faults. Parts never talk to each
-// other. All the bots of a match are in one part, so no history needs two machines' clocks.
+// Either machine.h or the user's own launcher starts the relays and the parts, and causes the faults. Parts
+// never talk to each other. All the bots of a match are in one part, so no history needs two machines'
+// clocks.
 #pragma once
 
 #include <iostream>
@@ -15,7 +16,7 @@ namespace tw::lab::fleet {
 struct PartShare {
   std::size_t index = 0;
   std::size_t count = 1;
-  std::size_t first_playing = 0;  ///< The parts before this one only meter relays.
+  std::size_t first_playing = 0;                         ///< The parts before this one only meter relays.
   std::optional<std::vector<RelayNumber>> own_relays{};  ///< Those of its machine, if it is told.
 
   /// How many of `total` matches fall to it.
@@ -49,7 +50,8 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
 
 /// Returns what it wrote to part.json. Throws if it could not run.
 Tally run_part(const Scenario& scenario, const PartOptions& options);
-/// The same, but it reads no mesh file and writes no part.json. It passes over the faults that are not a part's.
+/// The same, but it reads no mesh file and writes no part.json. It passes over the faults that are not a
+/// part's.
 Tally play_part(const Scenario& scenario, const MeshFile& mesh, const PartOptions& options);
 /// Whether it is a surge with no target or end.
 bool is_caused_by_parts(const Fault& fault);

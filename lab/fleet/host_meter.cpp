@@ -31,7 +31,8 @@ Columns columns_after(const char* path, std::string_view label) {
 HostMeter::HostMeter(const Address& own) {
   const auto list = net::list_interfaces();
   for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
-    if (const std::optional<Address> its = net::ip_of(*entry); its && its->ip == own.ip) interface_ = entry->ifa_name;
+    if (const std::optional<Address> its = net::ip_of(*entry); its && its->ip == own.ip)
+      interface_ = entry->ifa_name;
   }
   if (interface_.empty()) throw std::runtime_error("--machine names a host whose address this machine lacks");
 }
@@ -63,7 +64,8 @@ void read_complaints(const std::filesystem::path& log, HostRecord& record) {
     std::string relay;
     std::string kind;
     std::istringstream(line) >> time >> level >> relay >> kind;
-    if (level == "info" || (record.complaints.size() == kKindsMax && !record.complaints.contains(kind))) continue;
+    if (level == "info" || (record.complaints.size() == kKindsMax && !record.complaints.contains(kind)))
+      continue;
     ++record.complaints.try_emplace(kind, Complaint{.first = line}).first->second.count;
   }
 }

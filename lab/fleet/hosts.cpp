@@ -55,8 +55,7 @@ std::vector<const CsvFile::Row*> rows_by_relay(const Scenario& scenario, const C
 void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, const Venue& venue,
                 const std::filesystem::path& out) {
   if (std::ranges::any_of(scenario.relays, &RelayPlan::joined))
-    throw std::runtime_error(
-        "a mesh file has no joined relays; `fleet run` can start them");
+    throw std::runtime_error("a mesh file has no joined relays; `fleet run` can start them");
   const CsvFile list(hosts);
   if (list.rows().size() != scenario.relays.size()) {
     list.fail(list.header(), fmt::format("has {} addresses, but the scenario has {} relays",

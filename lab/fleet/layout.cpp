@@ -16,11 +16,13 @@ constexpr std::array<std::uint16_t, 2> kFirstPorts{7000, 7100};
 /// In a range that is set aside for benchmarks.
 Address wire_address(std::size_t machine, std::uint16_t port) {
   const std::size_t nth = machine + 1;
-  return Address::from_v4({198, 18, static_cast<std::uint8_t>(nth >> 8), static_cast<std::uint8_t>(nth)}, port);
+  return Address::from_v4({198, 18, static_cast<std::uint8_t>(nth >> 8), static_cast<std::uint8_t>(nth)},
+                          port);
 }
 
 bool is_caused_by_machines(const Fault& fault) {
-  return fault.stops_process() && (fault.target.kind == Target::Kind::kSite || fault.target.kind == Target::Kind::kRelay);
+  return fault.stops_process() &&
+         (fault.target.kind == Target::Kind::kSite || fault.target.kind == Target::Kind::kRelay);
 }
 
 }  // namespace
@@ -54,17 +56,20 @@ void print_plan(const Scenario& scenario, std::ostream& out) {
 Layout::Layout(const Scenario& scenario, std::size_t hosts)
     : scenario_(scenario), machines_(relays_by_machine(scenario)), wired_(hosts == machines_.size()) {
   if (hosts < machines_.size())
-    throw std::runtime_error(fmt::format("the scenario's relays need {} hosts, not {}", machines_.size(), hosts));
+    throw std::runtime_error(
+        fmt::format("the scenario's relays need {} hosts, not {}", machines_.size(), hosts));
   for (const std::vector<RelayNumber>& relays : machines_) {
     if (!wired_ || relays.size() == 2) continue;
-    throw std::runtime_error(scenario.relays[relays.front()].name +
-                             " would be alone on its machine, but players on wires need both a relay and an entry "
-                             "relay: add one, or add hosts for the players");
+    throw std::runtime_error(
+        scenario.relays[relays.front()].name +
+        " would be alone on its machine, but players on wires need both a relay and an entry "
+        "relay: add one, or add hosts for the players");
   }
   for (const Fault& fault : scenario.faults) {
     if (is_caused_by_parts(fault) || is_caused_by_machines(fault)) continue;
     throw std::runtime_error(
-        "a fleet can cause only a surge with no target or for_s, and a kill, crash, pause or drain of a site or "
+        "a fleet can cause only a surge with no target or for_s, and a kill, crash, pause or drain of a site "
+        "or "
         "of a named relay");
   }
 }
@@ -80,7 +85,8 @@ std::vector<RelayNumber> Layout::targets_of(const Fault& fault, std::size_t mach
   return targets;
 }
 
-MeshFile Layout::mesh_file(const std::vector<Address>& hosts, const Secret& shared, const Venue& venue) const {
+MeshFile Layout::mesh_file(const std::vector<Address>& hosts, const Secret& shared,
+                           const Venue& venue) const {
   MeshFile file = mesh_file_for(scenario_, venue);
   file.secret = derive(shared, "fleet secret");
   file.token = to_hex(derive(shared, "fleet token"));
@@ -88,7 +94,8 @@ MeshFile Layout::mesh_file(const std::vector<Address>& hosts, const Secret& shar
     for (const RelayNumber number : machines_[machine]) {
       RelayEntry& relay = file.relays[number];
       const std::size_t kind = relay.entry ? 1 : 0;
-      relay.address = relay.trunk_address = relay.bind = relay.api = {hosts.at(machine).ip, kFirstPorts[kind]};
+      relay.address = relay.trunk_address = relay.bind =
+          relay.api = {hosts.at(machine).ip, kFirstPorts[kind]};
       relay.api_plain_http = !is_loopback(relay.api);
       if (!wired_) continue;
       relay.address = wire_address(machine, kFirstPorts[kind]);

@@ -26,11 +26,13 @@ class Layout {
   [[nodiscard]] std::vector<RelayNumber> relays_of(std::size_t machine) const {
     return machine < machines_.size() ? machines_[machine] : std::vector<RelayNumber>{};
   }
-  /// Those of a machine's relays. Players on wires have no other way in, so a site's fault spares their entry relays.
+  /// Those of a machine's relays. Players on wires have no other way in, so a site's fault spares their entry
+  /// relays.
   [[nodiscard]] std::vector<RelayNumber> targets_of(const Fault& fault, std::size_t machine) const;
 
   /// With the joined relays too, and secrets that follow from `shared`.
-  [[nodiscard]] MeshFile mesh_file(const std::vector<Address>& hosts, const Secret& shared, const Venue& venue) const;
+  [[nodiscard]] MeshFile mesh_file(const std::vector<Address>& hosts, const Secret& shared,
+                                   const Venue& venue) const;
 
  private:
   const Scenario& scenario_;

@@ -46,8 +46,9 @@ LocalWays::Way LocalWays::way_to(const Address& relay) const {
 
 LocalWays::LocalWays(const MeshFile& mesh, const RelayEntry* beside) {
   for (const RelayEntry& relay : mesh.relays) {
-    const bool only_by_wire = relay.address.ip != relay.trunk_address.ip &&
-                              std::ranges::count(Wire::kKinds, relay.xdp_interface, &Wire::Kind::relays_end) > 0;
+    const bool only_by_wire =
+        relay.address.ip != relay.trunk_address.ip &&
+        std::ranges::count(Wire::kKinds, relay.xdp_interface, &Wire::Kind::relays_end) > 0;
     if (only_by_wire) ways_[relay.address.ip] = kNone;
     if (is_local(relay.address)) ways_[relay.address.ip] = kOnMachine;
   }

@@ -19,7 +19,9 @@ class LocalWays {
   /// As a BotSockets::Opener. What it returns must not outlive this.
   std::unique_ptr<BotSockets> open_sockets(bool crowded);
 
-  [[nodiscard]] PlayersDatagrams counts() const { return {counts_[kOnMachine], counts_[kOverNetwork], counts_[kNone]}; }
+  [[nodiscard]] PlayersDatagrams counts() const {
+    return {counts_[kOnMachine], counts_[kOverNetwork], counts_[kNone]};
+  }
 
  private:
   class Counter;

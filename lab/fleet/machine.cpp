@@ -71,7 +71,8 @@ class Machine {
     }
     mesh_.start_all();
     plan();
-    auto playing = std::async(std::launch::async, [this] { return play_part(scenario_, mesh_.file(), part_options()); });
+    auto playing =
+        std::async(std::launch::async, [this] { return play_part(scenario_, mesh_.file(), part_options()); });
     // If its own part fails, the others still count on its relays and its faults.
     while (playing.wait_for(0s) != std::future_status::ready || !agenda_.empty()) {
       net::sleep_until(net::now() + kTendingPeriod);
@@ -95,9 +96,9 @@ class Machine {
     std::span cpus(options_.cpus);
     for (const RelayNumber number : own_) {
       RelayEntry& relay = file.relays[number];
-      relay.datagrams_s = options_.settings.datagrams_s;
       if (cpus.empty()) continue;
-      if (cpus.size() < relay.threads) throw std::runtime_error("--cpus has too few for the threads of " + relay.name);
+      if (cpus.size() < relay.threads)
+        throw std::runtime_error("--cpus has too few for the threads of " + relay.name);
       relay.cpus.assign(cpus.begin(), cpus.begin() + relay.threads);
       cpus = cpus.subspan(relay.threads);
     }
@@ -113,13 +114,14 @@ class Machine {
     if (layout_.is_wired()) {
       part.beside = scenario_.relays[own_.front()].name;
       part.entry = scenario_.relays[own_.back()].name;
-      part.away_share = options_.settings.away_share;
+      part.away_share = options_.away_share;
     }
     return part;
   }
 
   void plan() {
-    for (Instant at = timed_.from; at <= timed_.until; at += 1s) agenda_.emplace(at, [this] { meter_.read(record_); });
+    for (Instant at = timed_.from; at <= timed_.until; at += 1s)
+      agenda_.emplace(at, [this] { meter_.read(record_); });
     if (std::ranges::count(scenario_.faults, Fault::Disk::kOld, &Fault::disk) > 0)
       agenda_.emplace(timed_.from, [this] { mesh_.remember_disks(); });
     for (std::size_t number = 0; number < scenario_.faults.size(); ++number) {
@@ -145,7 +147,8 @@ class Machine {
   }
 
   void tend() {
-    while (!agenda_.empty() && agenda_.begin()->first <= net::now()) agenda_.extract(agenda_.begin()).mapped()();
+    while (!agenda_.empty() && agenda_.begin()->first <= net::now())
+      agenda_.extract(agenda_.begin()).mapped()();
     if (net::now() >= timed_.from - scenario_.warmup) {
       std::ranges::move(mesh_.tend(), std::back_inserter(mishaps_));
     } else if (net::now() >= next_revival_) {
@@ -186,7 +189,8 @@ class Machine {
 }  // namespace
 
 Tally run_machine(const Scenario& scenario, const MachineOptions& options) {
-  if (options.number >= options.hosts.size()) throw std::runtime_error("--machine must be less than the number of --hosts");
+  if (options.number >= options.hosts.size())
+    throw std::runtime_error("--machine must be less than the number of --hosts");
   return Machine(scenario, options).run();
 }
 

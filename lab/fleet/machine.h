@@ -9,12 +9,7 @@ namespace tw::lab::fleet {
 
 inline constexpr const char* kSummaryName = "part.json.zst";
 inline constexpr std::size_t kSummaryBytesMax = 200'000;
-
-/// What is the same on every machine.
-struct MachineSettings {
-  double away_share = 0.2;        ///< As in PartOptions. It applies on wires.
-  std::uint32_t datagrams_s = 0;  ///< As in RelayEntry.
-};
+inline constexpr double kAwayShareDefault = 0.2;
 
 struct MachineOptions {
   std::size_t number = 0;
@@ -23,7 +18,7 @@ struct MachineOptions {
   std::filesystem::path secret_file;
   std::filesystem::path out;
   std::vector<int> cpus;  ///< For its relays' threads in turn, or none.
-  MachineSettings settings;
+  double away_share = kAwayShareDefault;  ///< As in PartOptions. It applies on wires.
   Venue venue;
   std::ostream* log = &std::cout;
 };

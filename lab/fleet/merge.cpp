@@ -1,6 +1,6 @@
+#include "lab/fleet/bill.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/launcher_faults.h"
-#include "lab/fleet/bill.h"
 #include "lab/fleet/verdict.h"
 #include "lab/mesh/rig.h"
 #include "lab/report/page.h"
@@ -11,7 +11,8 @@ namespace {
 using api::Json;
 
 /// `each` gets the parts, in order.
-Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>& paths, std::vector<Tally>& each) {
+Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>& paths,
+             std::vector<Tally>& each) {
   Tally all;
   for (const std::filesystem::path& path : paths) {
     const Tally& part = each.emplace_back(load_tally(path));
@@ -33,15 +34,19 @@ Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>&
   return all;
 }
 
-/// Adds those that the machines caused themselves. Each lasts from the first machine's start to the last's end.
-std::vector<Strike> with_own_strikes(std::vector<Strike> strikes, const Scenario& scenario, const Tally& all) {
+/// Adds those that the machines caused themselves. Each lasts from the first machine's start to the last's
+/// end.
+std::vector<Strike> with_own_strikes(std::vector<Strike> strikes, const Scenario& scenario,
+                                     const Tally& all) {
   std::map<std::size_t, Strike> own;
   for (const auto& [part, host] : all.hosts) {
     for (const CausedFault& caused : host.faults) {
       if (caused.fault >= scenario.faults.size() || caused.relay >= scenario.relays.size())
         throw std::runtime_error(fmt::format("part {} is from another trial", part));
       const Fault& fault = scenario.faults[caused.fault];
-      Strike& strike = own.try_emplace(caused.fault, Strike{.fault = &fault, .from = kNever, .until = kLongAgo}).first->second;
+      Strike& strike =
+          own.try_emplace(caused.fault, Strike{.fault = &fault, .from = kNever, .until = kLongAgo})
+              .first->second;
       strike.targets.push_back(caused.relay);
       strike.from = std::min(strike.from, caused.during.from);
       strike.until = fault.length ? std::max(strike.until, caused.during.until) : kNever;

@@ -65,7 +65,7 @@ class Part {
       : scenario_(share_of(whole, options)),
         options_(options),
         mesh_(mesh),
- beside_(whole.find_relay(options.beside)),
+        beside_(whole.find_relay(options.beside)),
         game_(scenario_, options.venue),
         tally_{.seed = whole.seed,
                .part_count = options.share.count,
@@ -76,8 +76,7 @@ class Part {
         doors_(scenario_, mesh_, backend_, options.share),
         weather_(scenario_),
         feeds_(scenario_, mesh_, options.share),
-        ways_(mesh_,
-              beside_ ? &mesh_.relays[*beside_] : nullptr),
+        ways_(mesh_, beside_ ? &mesh_.relays[*beside_] : nullptr),
         swarm_({scenario_, mesh_, weather_, game_.game->table(),
                 std::bind_front(&LocalWays::open_sockets, &ways_)},
                scenario_.matches.concurrent * game_.players),
@@ -203,7 +202,8 @@ Tally play_part(const Scenario& scenario, const MeshFile& mesh, const PartOption
   allow_many_files();
   Tally tally = Part(scenario, mesh, options).run();
   *options.log << fmt::format("{} matches, {} results read back, {} violations.\n", tally.totals.created,
-                              tally.totals.saved, tally.violations.size()) << std::flush;
+                              tally.totals.saved, tally.violations.size())
+               << std::flush;
   return tally;
 }
 

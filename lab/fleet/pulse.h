@@ -18,8 +18,12 @@ struct Pulse {
   std::uint64_t ticks = 0;
   std::uint64_t late_ticks = 0;
   double worst_late_pct = 0;  ///< On any one relay.
+  double busiest_thread = 0;  ///< Its share of the time.
+  std::uint64_t slowed = 0;
 
   void operator+=(const Pulse& other) {
+    busiest_thread = std::max(busiest_thread, other.busiest_thread);
+    slowed += other.slowed;
     relays += other.relays;
     leading += other.leading;
     standing_by += other.standing_by;

@@ -24,7 +24,8 @@ class CoreShare {
     }
     const std::size_t count = std::max<std::size_t>(2, kMachinesOnACore * cores.size() / machines);
     cpu_set_t share{};
-    for (std::size_t nth = 0; nth < count; ++nth) CPU_SET(cores[(machine * count + nth) % cores.size()], &share);
+    for (std::size_t nth = 0; nth < count; ++nth)
+      CPU_SET(cores[(machine * count + nth) % cores.size()], &share);
     sched_setaffinity(0, sizeof share, &share);
   }
   ~CoreShare() { sched_setaffinity(0, sizeof all_, &all_); }
@@ -39,13 +40,16 @@ class CoreShare {
 std::vector<std::string> common_command(const RehearsalOptions& options, std::size_t machines) {
   const Duration to_get_ready = 12s + 2s * static_cast<int>(machines) / static_cast<int>(core_count());
   const Instant start = net::now() + unix_offset() + to_get_ready;
-  std::vector<std::string> words{options.venue.programs_folder() / "tidewater-lab", "fleet", "run", options.scenario_file,
+  std::vector<std::string> words{options.venue.programs_folder() / "tidewater-lab",
+                                 "fleet",
+                                 "run",
+                                 options.scenario_file,
                                  fmt::format("--start-at={:.3f}", to_seconds(start.time_since_epoch())),
                                  "--secret-file=" + (options.out / "secret").string(),
-                                 fmt::format("--away-share={}", options.settings.away_share),
-                                 fmt::format("--datagrams-s={}", options.settings.datagrams_s)};
+                                 fmt::format("--away-share={}", options.away_share)};
   if (!options.rtt_table.empty()) words.push_back("--rtt-table=" + options.rtt_table.string());
-  for (std::size_t machine = 0; machine < machines; ++machine) words.push_back("--hosts=" + Backbone::address_of(machine));
+  for (std::size_t machine = 0; machine < machines; ++machine)
+    words.push_back("--hosts=" + Backbone::address_of(machine));
   return words;
 }
 
@@ -53,7 +57,8 @@ std::vector<std::string> common_command(const RehearsalOptions& options, std::si
 
 api::Json rehearse(const Scenario& scenario, const RehearsalOptions& options) {
   std::vector<std::optional<City>> cities;
-  for (const std::vector<RelayNumber>& relays : relays_by_machine(scenario)) cities.emplace_back(scenario.city_of(relays.front()));
+  for (const std::vector<RelayNumber>& relays : relays_by_machine(scenario))
+    cities.emplace_back(scenario.city_of(relays.front()));
   cities.resize(cities.size() + options.players_machines);
   const Layout layout(scenario, cities.size());
   allow_many_files();
@@ -84,12 +89,14 @@ api::Json rehearse(const Scenario& scenario, const RehearsalOptions& options) {
       const std::optional<std::string>& ending = machines[machine].ending();
       if (!ending) ++running;
       if (!ending || std::filesystem::exists(summaries[machine])) continue;
-      throw std::runtime_error(fmt::format("machine {} {}; see {}/log", machine, *ending, summaries[machine].parent_path().string()));
+      throw std::runtime_error(fmt::format("machine {} {}; see {}/log", machine, *ending,
+                                           summaries[machine].parent_path().string()));
     }
   }
   const CarrierFigures carried = backbone.stop();
-  *options.log << fmt::format("The backbone was {} ms late at p99, and dropped {} packets of its own accord.\n",
-                              carried.late_ms.quantile(0.99), carried.dropped);
+  *options.log << fmt::format(
+      "The backbone was {} ms late at p99, and dropped {} packets of its own accord.\n",
+      carried.late_ms.quantile(0.99), carried.dropped);
   return merge(scenario, summaries, {}, options.out, *options.log);
 }
 

@@ -10,7 +10,7 @@ struct RehearsalOptions {
   std::filesystem::path rtt_table;  ///< Or empty.
   std::filesystem::path out;        ///< Each machine gets a folder in it, named by its number.
   std::size_t players_machines = 0;
-  MachineSettings settings;
+  double away_share = kAwayShareDefault;  ///< As in PartOptions. It applies on wires.
   Venue venue;
   std::ostream* log = &std::cout;
 };

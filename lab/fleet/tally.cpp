@@ -19,7 +19,9 @@ struct nlohmann::adl_serializer<tw::Duration> {
 template <>
 struct nlohmann::adl_serializer<tw::Instant> {
   /// Machines' clocks differ by more than a millisecond, and finer digits would not compress.
-  static void to_json(json& out, tw::Instant at) { out = at.time_since_epoch() - at.time_since_epoch() % std::chrono::milliseconds{1}; }
+  static void to_json(json& out, tw::Instant at) {
+    out = at.time_since_epoch() - at.time_since_epoch() % std::chrono::milliseconds{1};
+  }
   static void from_json(const json& in, tw::Instant& at) { at = tw::Instant{in.get<tw::Duration>()}; }
 };
 
@@ -56,8 +58,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarrierFigures, late_ms, dropped, cpu_time)
 namespace tw::lab::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, standing_by, lacking_a_seat, handoffs, results_saved, takeovers, ticks, late_ticks,
-                                   worst_late_pct)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, standing_by, lacking_a_seat, handoffs,
+                                   results_saved, takeovers, ticks, late_ticks, worst_late_pct, busiest_thread, slowed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
                                    last_seats, homes, answers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff, successor)
@@ -65,8 +67,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authori
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority, gap, verdict_gap, frame_gap,
                                    far_flung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings, first_together, ticks,
-                                   service, remote)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings,
+                                   first_together, ticks, service, remote)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms, of_a_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayersDatagrams, on_machine, over_network, unsent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
@@ -85,7 +87,8 @@ void rank(std::vector<Stall>& worst, const Stall& stall) {
 }
 
 void operator+=(StallSum& sum, const StallSum& other) {
-  sum = {sum.matches + other.matches, std::max(sum.longest_ms, other.longest_ms), sum.of_a_second + other.of_a_second};
+  sum = {sum.matches + other.matches, std::max(sum.longest_ms, other.longest_ms),
+         sum.of_a_second + other.of_a_second};
 }
 
 void operator+=(TrialTotals& totals, const TrialTotals& other) {
@@ -111,7 +114,8 @@ void Tally::add(const check::Findings& findings) {
 }
 
 void Tally::add(const Stall& stall) {
-  stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] += {1, stall.ms, stall.ms >= in_ms(kResumeMax) ? 1U : 0U};
+  stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] +=
+      {1, stall.ms, stall.ms >= in_ms(kResumeMax) ? 1U : 0U};
   rank(worst_stalls, stall);
 }
 
@@ -183,7 +187,8 @@ std::string text_of(const Tally& tally) {
 /// Keeps the first `count` of each list that grows with trouble.
 void cut_short(Tally& tally, std::size_t count) {
   const auto cut = [count](auto& list) {
-    if (list.size() > count) list.erase(std::next(list.begin(), static_cast<std::ptrdiff_t>(count)), list.end());
+    if (list.size() > count)
+      list.erase(std::next(list.begin(), static_cast<std::ptrdiff_t>(count)), list.end());
   };
   std::ranges::sort(tally.course.changeovers, {}, &Changeover::at);
   cut(tally.course.changeovers);
@@ -206,8 +211,8 @@ void save_tally_within(Tally tally, const std::filesystem::path& path, std::size
   tally.totals.mishaps.emplace_back();
   for (std::size_t count = kFirstCut; packed.size() > bytes_max && count >= Tally::kListedMax; count /= 2) {
     cut_short(tally, count);
-    tally.totals.mishaps.back() =
-        fmt::format("part {} had room for only the first {} of each kind of event", fmt::join(tally.parts, ""), count);
+    tally.totals.mishaps.back() = fmt::format("part {} had room for only the first {} of each kind of event",
+                                              fmt::join(tally.parts, ""), count);
     packed = packed_for(path, text_of(tally));
   }
   write_whole_file(path, packed);
@@ -218,7 +223,8 @@ Tally load_tally(const std::filesystem::path& path) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot read " + path.string());
   try {
-    const nlohmann::json json = nlohmann::json::parse(unpacked_from(path, {std::istreambuf_iterator<char>(file), {}}));
+    const nlohmann::json json =
+        nlohmann::json::parse(unpacked_from(path, {std::istreambuf_iterator<char>(file), {}}));
     if (json.at("version") != kFormatVersion) throw std::runtime_error("it has another version");
     auto tally = json.get<Tally>();
     tally.pulses = json.value("pulses", tally.pulses);

@@ -78,7 +78,8 @@ api::Json to_json(const Pulse& pulse);
 
 /// As JSON, which is compressed if the name ends in .zst. Reading throws, with the path and the cause.
 void save_tally(const Tally& tally, const std::filesystem::path& path);
-/// If it would take over `bytes_max`, as after a collapse, its bulkiest lists are cut short, which is a mishap.
+/// If it would take over `bytes_max`, as after a collapse, its bulkiest lists are cut short, which is a
+/// mishap.
 void save_tally_within(Tally tally, const std::filesystem::path& path, std::size_t bytes_max);
 Tally load_tally(const std::filesystem::path& path);
 

@@ -8,7 +8,8 @@ namespace {
 constexpr double kOwnLatePctMax = 0.1;
 constexpr double kLiveShareMin = 0.95;
 
-/// The longest that one machine stood still during the wait: the players' own, or that of one of the first seats.
+/// The longest that one machine stood still during the wait: the players' own, or that of one of the first
+/// seats.
 Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally& all) {
   const Instant from{from_ms(1000 * stall.unix_s)};
   const Interval wait{from, from + from_ms(stall.ms)};
@@ -29,7 +30,8 @@ api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
     for (const Stall& stall : part.worst_stalls) {
       if (stall.ms < in_ms(kResumeMax)) break;
       const Duration stood = host_stall_in(stall, *part.parts.begin(), all);
-      if (from_ms(stall.ms) - stood < kResumeMax) explained.emplace_back(to_json(stall))["host_stall_ms"] = to_ms(stood);
+      if (from_ms(stall.ms) - stood < kResumeMax)
+        explained.emplace_back(to_json(stall))["host_stall_ms"] = to_ms(stood);
     }
   }
   std::uint64_t count = 0;
@@ -42,7 +44,9 @@ api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
 std::vector<Instant> struck_since(const Circumstances& around, const Course& course) {
   std::vector<Instant> since(around.scenario.relays.size(), kNever);
   for (const Strike& strike : around.strikes) {
-    const auto mark = [&](RelayNumber relay) { since.at(relay) = std::min(since.at(relay), strike.from - kClocksDiffer); };
+    const auto mark = [&](RelayNumber relay) {
+      since.at(relay) = std::min(since.at(relay), strike.from - kClocksDiffer);
+    };
     for (const RelayNumber relay : strike.targets) {
       if (strike.touches(relay)) mark(relay);
     }
@@ -65,12 +69,15 @@ api::Json outside_struck_cells(const Circumstances& around, const Course& course
     ++counts[kind];
     ++by_pair[fmt::format("{} {} {}", kind, relays[from].name, relays[to].name)];
   };
-  for (const Succession& one : course.successions) note(one.handoff ? "handoffs" : "takeovers", one.predecessor, one.successor, one.at);
-  for (const auto& [period, other] : course.dealings) note("partings", other, period.first, start_of(period.second + 1));
+  for (const Succession& one : course.successions)
+    note(one.handoff ? "handoffs" : "takeovers", one.predecessor, one.successor, one.at);
+  for (const auto& [period, other] : course.dealings)
+    note("partings", other, period.first, start_of(period.second + 1));
 
   api::Json outside = counts;
   std::size_t spared = 0;
-  for (RelayNumber relay = 0; relay < relays.size(); ++relay) spared += !relays[relay].entry && since[relay] == kNever ? 1 : 0;
+  for (RelayNumber relay = 0; relay < relays.size(); ++relay)
+    spared += !relays[relay].entry && since[relay] == kNever ? 1 : 0;
   outside["relays"] = spared;
   outside["by_pair"] = by_pair;
   return outside;
@@ -78,7 +85,8 @@ api::Json outside_struck_cells(const Circumstances& around, const Course& course
 
 }  // namespace
 
-api::Json judge_launch(const Circumstances& around, const Tally& all, const std::vector<Tally>& parts, const api::Json& report) {
+api::Json judge_launch(const Circumstances& around, const Tally& all, const std::vector<Tally>& parts,
+                       const api::Json& report) {
   const api::Json waits = long_waits(all, parts);
   const api::Json outside = outside_struck_cells(around, all.course);
   std::vector<std::string> missed = all.totals.mishaps;
@@ -88,13 +96,15 @@ api::Json judge_launch(const Circumstances& around, const Tally& all, const std:
   none(all.violations.size(), "broken promises");
   none(all.totals.created - all.totals.saved, "results not read back");
   none(waits.at("unexplained"), "waits of a second that no host's stall explains");
-  for (const std::string kind : {"takeovers", "handoffs", "partings"}) none(outside.at(kind), kind + " outside the struck cells");
+  for (const std::string kind : {"takeovers", "handoffs", "partings"})
+    none(outside.at(kind), kind + " outside the struck cells");
   if (const double late = report.at("frames").at("own_late_pct"); late >= kOwnLatePctMax)
     missed.push_back(fmt::format("ticks late of the relays' own doing: {:.3g}%", late));
   const auto wanted = static_cast<double>(around.scenario.matches.concurrent);
   if (const double live = report.at("matches").at("mean_live"); live < kLiveShareMin * wanted)
     missed.push_back(fmt::format("live matches: {:.0f} of {}", live, wanted));
-  return {{"held", missed.empty()}, {"missed", missed}, {"long_waits", waits}, {"outside_struck_cells", outside}};
+  return {
+      {"held", missed.empty()}, {"missed", missed}, {"long_waits", waits}, {"outside_struck_cells", outside}};
 }
 
 }  // namespace tw::lab::fleet

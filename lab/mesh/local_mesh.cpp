@@ -88,7 +88,10 @@ LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
 
 LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir, MeshFile file,
                      const std::vector<RelayNumber>& own)
-    : venue_(std::move(venue)), dir_(fs::absolute(dir)), dir_lock_(lock_folder(dir_)), file_(std::move(file)) {
+    : venue_(std::move(venue)),
+      dir_(fs::absolute(dir)),
+      dir_lock_(lock_folder(dir_)),
+      file_(std::move(file)) {
   prepare(scenario, own);
 }
 
@@ -163,7 +166,6 @@ std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
   add("--trunk-address", entry.trunk_address.to_string());
   add("--bind", entry.bind.to_string());
   if (entry.entry) words.emplace_back("--entry");
-  if (entry.datagrams_s != 0) add("--datagrams-s", std::to_string(entry.datagrams_s));
   add("--api", entry.api.to_string());
   if (entry.api_plain_http) words.emplace_back("--api-plain-http");
   for (const int cpu : entry.cpus) add("--cpus", std::to_string(cpu));

@@ -40,8 +40,10 @@ void StallMeter::watch(const std::stop_token& stop, int core) {
     net::sleep_until(asleep + kSleep);
     const Instant awake = net::now();
     const Duration late = awake - asleep - kSleep;
-    if (late >= kLateMin) { shadows_.note({asleep - kSleep, awake + std::min(late, kCatchUpMax)});
- stalls_.note({awake - late, awake}); }
+    if (late >= kLateMin) {
+      shadows_.note({asleep - kSleep, awake + std::min(late, kCatchUpMax)});
+      stalls_.note({awake - late, awake});
+    }
     asleep = awake;
   }
 }

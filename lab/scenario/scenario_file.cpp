@@ -131,7 +131,8 @@ class ScenarioReader {
   void read_mesh(const TomlTable& mesh) {
     mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line",
                      "threads", "seats", "entry_relays_per_site", "extra_entry_relays",
-                     "threads_per_entry_relay", "joined_relays", "joined_relays_per_site", "joined_entry_relays"});
+                     "threads_per_entry_relay", "joined_relays", "joined_relays_per_site",
+                     "joined_entry_relays"});
     for (const std::string& name : mesh.texts("sites")) {
       const City place = city(mesh, "sites", name);
       if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");

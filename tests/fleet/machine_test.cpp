@@ -56,7 +56,8 @@ TEST_F(Machines, EachHasARelayAndAnEntryRelayWhichOnlyWiresSpare) {
   EXPECT_THAT(names(wired.relays_of(2)), ElementsAre("london-1", "london-entry-1"));
   EXPECT_THAT(names(wired.targets_of(scenario.faults[0], 0)), ElementsAre("frankfurt-1"));
   EXPECT_THAT(wired.targets_of(scenario.faults[0], 2), IsEmpty());
-  EXPECT_THAT(names(Layout(scenario, 6).targets_of(scenario.faults[0], 0)), ElementsAre("frankfurt-1", "frankfurt-entry-1"));
+  EXPECT_THAT(names(Layout(scenario, 6).targets_of(scenario.faults[0], 0)),
+              ElementsAre("frankfurt-1", "frankfurt-entry-1"));
 }
 
 TEST_F(Machines, AFaultCanNameOneRelay) {
@@ -77,7 +78,8 @@ TEST_F(Machines, HostsBeyondTheRelaysShareAllTheMatches) {
 
 TEST_F(Machines, WhatWouldSpoilARunIsRefusedBeforeAnythingStarts) {
   const auto refuses = [&](std::size_t hosts, const char* cause) {
-    const MachineOptions options{.hosts = std::vector<std::string>(hosts, "127.0.0.1"), .start_unix_s = 1, .out = dir};
+    const MachineOptions options{
+        .hosts = std::vector<std::string>(hosts, "127.0.0.1"), .start_unix_s = 1, .out = dir};
     EXPECT_THAT([&] { run_machine(scenario, options); }, ThrowsMessage<std::runtime_error>(HasSubstr(cause)));
   };
   refuses(4, "need 5 hosts");
@@ -104,9 +106,11 @@ TEST_F(Machines, NoneStopsWhileAnotherIsBusy) {
 }
 
 TEST_F(Machines, ARehearsalKillsItsOwnSiteAndReadsEveryResultBack) {
-  if (!NetworkNamespace::can_make() || !std::fstream("/dev/net/tun")) GTEST_SKIP() << "it needs root and tunnels";
+  if (!NetworkNamespace::can_make() || !std::fstream("/dev/net/tun"))
+    GTEST_SKIP() << "it needs root and tunnels";
   std::ofstream(dir / "s.toml") << kFiveMachines;
-  const api::Json report = rehearse(scenario, {.scenario_file = dir / "s.toml", .out = dir, .venue = {.programs = PROGRAMS}});
+  const api::Json report =
+      rehearse(scenario, {.scenario_file = dir / "s.toml", .out = dir, .venue = {.programs = PROGRAMS}});
   // How soon play resumed depends on the machine.
   for (const api::Json& violation : report.at("violations"))
     EXPECT_THAT(violation.at("evidence").get<std::string>(), HasSubstr("a wired player waited"));
@@ -144,7 +148,8 @@ TEST_F(Launch, MissesByLateTicksLostResultsOrTooFewMatches) {
   tally.course.ticks.begin()->second.own_late = 11;
   tally.totals.created = 1;
   tally.figures.match_time = 80s;
-  EXPECT_THAT(missed(), ElementsAre("results not read back: 1", "ticks late of the relays' own doing: 0.11%", "live matches: 4 of 5"));
+  EXPECT_THAT(missed(), ElementsAre("results not read back: 1", "ticks late of the relays' own doing: 0.11%",
+                                    "live matches: 4 of 5"));
 }
 
 TEST_F(Launch, AHostsStallExcusesOnlyAsMuchOfAWaitAsItCovers) {
@@ -161,14 +166,16 @@ TEST_F(Launch, OnlyTheCellsThatWereStruckMayStir) {
   tally.course.successions = {{.at = kStart + 11s, .predecessor = 0, .successor = 3},
                               {.at = kStart + 5s, .predecessor = 1, .handoff = true, .successor = 2}};
   tally.course.dealings = {{{3, period_of(kStart + 11s)}, 2}};
-  EXPECT_THAT(missed(), ElementsAre("takeovers outside the struck cells: 1", "handoffs outside the struck cells: 1",
-                                    "partings outside the struck cells: 1"));
+  EXPECT_THAT(missed(),
+              ElementsAre("takeovers outside the struck cells: 1", "handoffs outside the struck cells: 1",
+                          "partings outside the struck cells: 1"));
 }
 
 TEST_F(Launch, TheSummaryOfACollapseStillFitsAndSaysWhatItLacks) {
   Dice dice(1);
   while (tally.course.successions.size() < 17'000)
-    tally.course.successions.push_back({.match = fmt::format("{:016x}{:016x}", dice.next(), dice.next()), .at = kStart + 11s});
+    tally.course.successions.push_back(
+        {.match = fmt::format("{:016x}{:016x}", dice.next(), dice.next()), .at = kStart + 11s});
   EXPECT_THAT(missed(), Contains("part 0 had room for only the first 8192 of each kind of event"));
   EXPECT_LE(std::filesystem::file_size(dir / kSummaryName), kSummaryBytesMax);
 }

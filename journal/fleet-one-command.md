@@ -1,0 +1,52 @@
+# A fleet is one command on each machine
+
+## The problem
+
+A fleet was four commands and a launcher that was no part of the project. That launcher spoiled two runs ([launch.md](launch.md)). One started late, and asked for 121,000 matches in 10 s.
+The other stopped the relays while late parts were still reading, and 271 saved results were reported lost. A third run kept no logs, which is why K2 is unexplained.
+None of it could be tried on one machine first, and it knew no joined relays.
+
+## The design
+
+Each machine works everything out from the scenario, the list of hosts, its own number and the start time. Nothing directs it, so there is nothing to be late.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Who causes faults? | Each machine strikes its own relays by the clock, and notes when | A director, which needs a way to run commands everywhere. The price is that a target cannot be `busiest` |
+| When may relays stop? | When no host listens on a port that it holds open while it reads results | A fixed time, which is either too short once or paid for on every machine |
+| What if a machine is late? | It refuses a start time that has passed, and a part that begins over a second late says so in the report | Catching up, which was the first spoiled run |
+| What if a part fails? | Its machine goes on running its relays and its faults | Exiting, which is an unplanned kill |
+| Where do the secrets come from? | One shared file and the start time | A mesh file that is copied around first |
+| How does a summary stay small? | zstd, times in milliseconds, and waits to three digits. Past 200 KB its lists of events are cut, and the run counts as missed | Summing on each machine, which cannot tell a provoked takeover without the others' faults |
+| Which cells were struck? | The relays that had shared a new match with a struck one before its fault | Asking the relays, whose plan is what is on trial. At a light load this finds too few, which errs towards a miss |
+| When does a host's stall excuse a wait? | When the wait less one machine's measured stalls is under a second | Any overlap, as for late ticks, which would excuse nearly all |
+
+Players on wires cannot reach another machine's wire. Their datagrams for it used to go to the network and be dropped there. Bots now drop and count them: about 2% of all.
+They are the keep-alives of a ticket's second site, so wires also hide that load from the entry relays.
+
+`fleet rehearse` runs the same command in a network namespace for each machine. Their only card is a tunnel to one process, which delays whole IP packets. The kernel here has no `netem`, and the
+trunk proxy would have needed other addresses than a real fleet has, and left the API undelayed.
+
+## Rehearsals
+
+All on 12 cores of a 32-core virtual machine whose other cores were full. One run each, with a surge, a pause of 2 s, and Frankfurt's death and return with empty disks.
+
+| Machines and sites | Live matches | Results read back | Longest wait | Outside the struck cells | `own_late_pct` | Backbone late, p99 |
+|---|---|---|---|---|---|---|
+| 20 and 8 | 105 | 386 of 386 | 218 ms | Nothing | 0.06 | 1.2 ms |
+| 56 and 48 | 126 | 553 of 553 | **1,020 ms** | **67 handoffs and a takeover** | **1.8** | 90 ms |
+| The same, with the backbone's threads in real time and half the load | 60 | 277 of 277 | 432 ms | Nothing, among 40 relays | **1.2** | 3.1 ms |
+| 4 and 4, asked for 600 | **416** | 549 of 549 | 229 ms | All were struck | **1.2** | 0.4 ms |
+
+None broke a promise. I took the last row's refusals for false, since a relay used 0.6 of a core. Its two threads were each 52% busy by their own measure, and the reserve was rightly spent.
+
+## The question that one machine leaves
+
+One machine can have many relays or full ones, and not both. Twelve cores carried 540 matches with their bots, and one machine of the launch has 482. Cells have held under a limit on packets only with matches
+that had no players, behind a queue that I wrote. The collapses happened where real tunnels shared cores with full relays.
+
+1. **With 482 played matches on each machine, on a network that carries about 100,000 packets a second for each, do cells keep a pause and the loss of the largest site from spreading?**
+   It takes eight sites, the most that a region has. Each needs two machines, or there is only one set of cells and no peer to gain. Frankfurt needs six, to be the same 42% of its neighbours
+   as in the launch. That is 20 machines of 8 cores: `scenarios/fleet/region.toml`.
+2. **Does play hold when every player's datagram crosses a real network with an MTU of 1,500?** Wires hide that. It takes five sites, one of them with a joined relay, and two machines of players:
+   `scenarios/fleet/crossing.toml`.
