@@ -48,5 +48,5 @@ that had no players, behind a queue that I wrote. The collapses happened where r
 1. **With 482 played matches on each machine, on a network that carries about 100,000 packets a second for each, do cells keep a pause and the loss of the largest site from spreading?**
    It takes eight sites, the most that a region has. Each needs two machines, or there is only one set of cells and no peer to gain. Frankfurt needs six, to be the same 42% of its neighbours
    as in the launch. That is 20 machines of 8 cores: `scenarios/fleet/region.toml`.
-2. **Does play hold when every player's datagram crosses a real network with an MTU of 1,500?** Wires hide that. It takes five sites, one of them with a joined relay, and two machines of players:
+2. **Does play hold when every player's datagram crosses a real network with an MTU of 1,500?** Wires hide that. It takes five sites, one of them with a joined relay, and four machines of players, since two would each carry 90,000 packets a second:
    `scenarios/fleet/crossing.toml`.

@@ -82,8 +82,7 @@ void add_up(CLI::App& app) {
 }
 
 void add_away_share(CLI::App& command, double& share) {
-  command
-      .add_option("--away-share", share, "Of a machine's matches, those to be led by another")
+  command.add_option("--away-share", share, "Of a machine's matches, those to be led by another")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
 }

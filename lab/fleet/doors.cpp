@@ -60,8 +60,8 @@ Pulse meter(Values before, Values now, RelayFigures& figures) {
           .ticks = rise("ticks_total"),
           .late_ticks = rise("late_ticks_total"),
           .worst_late_pct = Share{rise("late_ticks_total"), rise("ticks_total")}.pct(0),
- .busiest_thread = now["thread_busy_ratio"],
- .slowed = static_cast<std::uint64_t>(now["matches_slowed"])};
+          .busiest_thread = now["thread_busy_ratio"],
+          .slowed = static_cast<std::uint64_t>(now["matches_slowed"])};
 }
 
 }  // namespace

@@ -59,7 +59,8 @@ namespace tw::lab::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, standing_by, lacking_a_seat, handoffs,
-                                   results_saved, takeovers, ticks, late_ticks, worst_late_pct, busiest_thread, slowed)
+                                   results_saved, takeovers, ticks, late_ticks, worst_late_pct,
+                                   busiest_thread, slowed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
                                    last_seats, homes, answers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff, successor)
