@@ -50,3 +50,22 @@ that had no players, behind a queue that I wrote. The collapses happened where r
    as in the launch. That is 20 machines of 8 cores: `scenarios/fleet/region.toml`.
 2. **Does play hold when every player's datagram crosses a real network with an MTU of 1,500?** Wires hide that. It takes five sites, one of them with a joined relay, and four machines of players, since two would each carry 90,000 packets a second:
    `scenarios/fleet/crossing.toml`.
+
+## On real machines
+
+Virtual EPYCs on shared hosts, with the measured round trips between the sites, but for Milan and Madrid, which had 35 ms in place of 60. One run each.
+
+**`crossing.toml` held.** All 12.6 million of the players' datagrams crossed the network at an MTU of 1,500, about 150,000 a second. 129 matches were live, 261 of 261 results were read back, no wait reached 250 ms, and
+`own_late_pct` was 0.02. Eight takeovers had no fault before them. They came in the second in which their relay's host stood still for 141 ms.
+
+**The first try of `region.toml` did not answer its question**, since only 4,437 of 9,640 matches got in. At that load it broke no promise, read back all 5,936 results and had no needless takeover.
+The longest wait was 683 ms, as all matches ended together. But 1.16% of ticks were late of the relays' own doing, and 319 matches were handed off with no fault near them. The hosts took 0.6 of a core from a mean machine, and up to 4.
+
+| What was wrong | How I knew | What changed |
+|---|---|---|
+| Frankfurt's and Paris's machines got about 30 matches each, with Frankfurt's threads a quarter busy (F345) | A player's second way in is the next nearest site, so admission books all of Frankfurt's entry load on Paris. 2.3 and 1.8 busy threads were over 90% of Paris's four | The refusal is right while `"nearest"` means the two nearest sites. The scenarios give entry relays a third thread. Spreading a large site's second ways would end it, and change that promise |
+| Entry threads that used 17% of a core called themselves 50% busy | I had pinned them with `cpus`, and a pinned thread counts all the kernel's time on its core, which was the bots' | `--cores` only keeps the relays off the card's cores |
+| Ticks were late | Shards on AF_XDP ran at ordinary priority. The old launcher had raised them itself | Below |
+| Restarted relays reported a peak of 4.5 GB, where others had 0.5 (F346) | `ru_maxrss` survives an exec, so it was the launcher's memory | `memory_peak_bytes` reads `VmHWM` |
+
+Refused requests are repeated every half second, as in any trial. That was 900 a second at a shut machine, and 60% of a core in its relays' APIs.

@@ -2,7 +2,7 @@
 
 The target is 120,000 matches in 2,048 cores, bots included, which is 470 on each 8-core machine. All machines were virtual Zen 5 EPYCs on shared
 hosts, joined by a user-space tunnel that carries about 100,000 datagrams a second for a machine. Every row is one run. The runs of earlier releases are in
-[scale-runs.md](scale-runs.md), and the closing ones in [docs/scale.md](../docs/scale.md).
+[scale-runs.md](scale-runs.md), and those with cells in [fleet-one-command.md](fleet-one-command.md).
 
 ## Making 470 matches fit on a machine
 
@@ -134,3 +134,19 @@ changes, at most 81%, and in 1 and 5 of 40 with those two marks, at most 78%.
 At 2975cc7, 1,000 relays ran on 500 one-core machines, which were nearly saturated. A site of 21 was killed and 30 disks were emptied. Only 961 parts reported. One of their 3,611 saved
 results was not read back, and the logs were not kept. A search in the mock mesh later found two ways to get that: a saved result could be answered `presumed_lost`, and a home could lack one for
 300 s. Both are mended, but neither is known to have been the cause. The run has not been repeated, and nor have the 252 machines, for want of machine time.
+
+## The closing runs before cells
+
+Each machine was a virtual Zen 5 EPYC with 8 cores, on a shared host, whose tunnel to the others carried about 100,000 datagrams a second. It ran a real-time relay of three or four threads,
+an entry relay and its bots, on wires. Matches were Skyline Brawl with ten players, a fifth of them led from another machine. Each row is one run of a build without cells.
+
+| Machines | Sites | Live matches | Matches per relay core | `own_late_pct` | Faults, and the longest takeover gap | Longest stall |
+|---|---|---|---|---|---|---|
+| 4 | 4 | 1,880 | 334 | 0.04 | None | |
+| 16 | 8 | 7,520 | 321 | 0.18 | A pause, a crash and a kill: 236 ms | 1.1 s |
+| 48 | 8 | 22,790 | 302 | 0.21 | A pause, and a site of six killed: 438 ms | 4.0 s |
+| 64 | 48 | 24,570 | 298 | 0.10 | A pause, a surge, and a site of seven killed: 341 ms | 3.7 s, and 9.3 s as all matches ended |
+| 252 | 48 | 81,300 | 241 | | **Collapsed after 105 s**, before any fault | 50 s |
+| 252 | 48 | 115,000 of 121,000 | | | **Collapsed as the load arrived** | |
+
+The first four had no violation and read every result back, but none held the whole [service level](lab.md#the-service-level). The last two are unchecked.

@@ -100,8 +100,7 @@ void add_fleet_run(CLI::App& fleet, int& status) {
   command->add_option("--secret-file", options->secret_file, "Random text, the same on every machine")
       ->required()
       ->check(CLI::ExistingFile);
-  command
-      ->add_option("--cpus", options->cpus, "One for each thread of its relay, and then of its entry relay")
+  command->add_option("--cores", options->venue.relays_cores, "Those that its relays may use; by default all")
       ->delimiter(',');
   add_away_share(*command, options->away_share);
   command->callback([&status, options, arguments = add_mesh_arguments(*command)] {

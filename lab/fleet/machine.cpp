@@ -59,7 +59,8 @@ class Machine {
         own_(layout_.relays_of(options.number)),
         meter_(hosts_[options.number]),
         sign_(hosts_[options.number]),
-        mesh_(scenario, options.venue, options.out, mesh_file(), own_),
+        mesh_(scenario, options.venue, options.out,
+              layout_.mesh_file(hosts_, shared_secret(options), options.venue), own_),
         record_{.name = own_.empty() ? "players" : scenario.relays[own_.front()].name} {}
 
   Tally run() {
@@ -91,20 +92,6 @@ class Machine {
   }
 
  private:
-  [[nodiscard]] MeshFile mesh_file() const {
-    MeshFile file = layout_.mesh_file(hosts_, shared_secret(options_), options_.venue);
-    std::span cpus(options_.cpus);
-    for (const RelayNumber number : own_) {
-      RelayEntry& relay = file.relays[number];
-      if (cpus.empty()) continue;
-      if (cpus.size() < relay.threads)
-        throw std::runtime_error("--cpus has too few for the threads of " + relay.name);
-      relay.cpus.assign(cpus.begin(), cpus.begin() + relay.threads);
-      cpus = cpus.subspan(relay.threads);
-    }
-    return file;
-  }
-
   [[nodiscard]] PartOptions part_options() const {
     PartOptions part{.out = options_.out,
                      .share = {options_.number, hosts_.size(), layout_.first_playing(), own_},

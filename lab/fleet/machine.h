@@ -17,7 +17,6 @@ struct MachineOptions {
   double start_unix_s = 0;
   std::filesystem::path secret_file;
   std::filesystem::path out;
-  std::vector<int> cpus;                  ///< For its relays' threads in turn, or none.
   double away_share = kAwayShareDefault;  ///< As in PartOptions. It applies on wires.
   Venue venue;
   std::ostream* log = &std::cout;

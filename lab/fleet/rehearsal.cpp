@@ -1,40 +1,24 @@
 #include "lab/fleet/rehearsal.h"
 
-#include <sched.h>
-
 #include <deque>
 
 #include "crypto/keys.h"
 #include "lab/fleet/backbone.h"
+#include "lab/mesh/confinement.h"
 #include "lab/mesh/rig.h"
 
 namespace tw::lab::fleet {
 namespace {
 
-/// While it lasts, what the calling thread starts runs on one machine's share of its cores. A machine watches
-/// every core that it has for stalls, which would take them all if each had all.
-class CoreShare {
- public:
-  CoreShare(std::size_t machine, std::size_t machines) {
-    constexpr std::size_t kMachinesOnACore = 8;
-    sched_getaffinity(0, sizeof all_, &all_);
-    std::vector<int> cores;
-    for (int core = 0; core < CPU_SETSIZE; ++core) {
-      if (CPU_ISSET(core, &all_)) cores.push_back(core);
-    }
-    const std::size_t count = std::max<std::size_t>(2, kMachinesOnACore * cores.size() / machines);
-    cpu_set_t share{};
-    for (std::size_t nth = 0; nth < count; ++nth)
-      CPU_SET(cores[(machine * count + nth) % cores.size()], &share);
-    sched_setaffinity(0, sizeof share, &share);
-  }
-  ~CoreShare() { sched_setaffinity(0, sizeof all_, &all_); }
-  CoreShare(const CoreShare&) = delete;
-  CoreShare& operator=(const CoreShare&) = delete;
-
- private:
-  cpu_set_t all_{};
-};
+/// A machine watches every core that it has for stalls, which would take them all if each had all.
+std::vector<int> cores_for(std::size_t machine, std::size_t machines) {
+  constexpr std::size_t kMachinesOnACore = 8;
+  const std::vector<int> cores = own_cores();
+  std::vector<int> share(std::max<std::size_t>(2, kMachinesOnACore * cores.size() / machines));
+  for (std::size_t nth = 0; nth < share.size(); ++nth)
+    share[nth] = cores[(machine * share.size() + nth) % cores.size()];
+  return share;
+}
 
 /// All of a machine's command but its number and folder.
 std::vector<std::string> common_command(const RehearsalOptions& options, std::size_t machines) {
@@ -76,7 +60,7 @@ api::Json rehearse(const Scenario& scenario, const RehearsalOptions& options) {
     std::filesystem::remove(summaries.emplace_back(folder / kSummaryName));
     std::vector<std::string> command = common;
     command.insert(command.end(), {fmt::format("--machine={}", machine), "--out=" + folder.string()});
-    const CoreShare cores(machine, cities.size());
+    const Confinement confinement(cores_for(machine, cities.size()));
     machines.emplace_back(command, folder / "log", backbone.network_of(machine).descriptor());
   }
   *options.log << fmt::format("{} machines have started, with the players {}.\n", machines.size(),

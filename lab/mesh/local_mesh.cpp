@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include "lab/mesh/confinement.h"
 #include "lab/mesh/rig.h"
 #include "lab/scenario/cities.h"
 #include "net/core_times.h"
@@ -182,6 +183,7 @@ void LocalMesh::start(RelayNumber number) {
   if (relay.next_disk == Fault::Disk::kEmpty) fs::remove_all(entry.data);
   if (relay.next_disk == Fault::Disk::kOld) copy_disk(folder_of(number) / "old-data", entry.data);
   if (relay.process) relay.earlier_cpu_time += relay.process->cpu_time();
+  const Confinement confinement(venue_.relays_cores);
   relay.process = std::make_unique<Child>(command_of(number), log_of(number), venue_.host(number).netns_fd);
   if (relay.pauses > 0) relay.process->signal_all(SIGSTOP);
   relay.told_to_end = relay.crashed = false;

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "lab/mesh/confinement.h"
 #include "net/clock.h"
 
 namespace tw::lab {
@@ -25,11 +26,8 @@ void take_core(int core) {
 }  // namespace
 
 StallMeter::StallMeter() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed))
-      threads_.emplace_back([this, core](const std::stop_token& stop) { watch(stop, core); });
+  for (const int core : own_cores()) {
+    threads_.emplace_back([this, core](const std::stop_token& stop) { watch(stop, core); });
   }
 }
 
