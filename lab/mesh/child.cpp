@@ -9,7 +9,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 
 #include "net/clock.h"
 #include "net/descriptor.h"
@@ -99,16 +98,10 @@ Duration Child::cpu_time() const {
   return net::to_duration(time) + descendants_cpu_time_;
 }
 
-// wait4 reports a peak too, but one that counts the parent's memory from before the exec.
 double Child::peak_rss_mib() {
   if (ending_) return peak_rss_mib_;
-  std::ifstream status(fmt::format("/proc/{}/status", pid_));
-  double kib = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:" && status >> kib) break;
-  }
-  kib += static_cast<double>(net::memory_of_descendants(pid_)) / 1024;
-  return peak_rss_mib_ = std::max(peak_rss_mib_, kib / 1024);
+  const auto bytes = static_cast<double>(net::peak_memory_of(pid_) + net::memory_of_descendants(pid_));
+  return peak_rss_mib_ = std::max(peak_rss_mib_, bytes / (1 << 20));
 }
 
 }  // namespace tw::lab

@@ -145,7 +145,7 @@ void put_process(Exposition& out) {
   };
   const double cpu =
       seconds(usage.ru_utime) + seconds(usage.ru_stime) + to_seconds(net::cpu_time_of_descendants(getpid()));
-  const std::uint64_t memory = usage.ru_maxrss * 1024 + net::memory_of_descendants(getpid());
+  const std::uint64_t memory = net::peak_memory_of(getpid()) + net::memory_of_descendants(getpid());
   // Children come and go while they are counted, and neither figure may fall.
   static std::mutex mutex;
   static double most_cpu = 0;

@@ -24,8 +24,8 @@ Duration cpu_time_of_reaped_children(pid_t process) {
   return (user + system) * (Duration{1s} / sysconf(_SC_CLK_TCK));
 }
 
-std::uint64_t mapped_bytes(pid_t process, std::string_view figure) {
-  std::ifstream figures(fmt::format("/proc/{}/smaps_rollup", process));
+std::uint64_t bytes_in(pid_t process, std::string_view file, std::string_view figure) {
+  std::ifstream figures(fmt::format("/proc/{}/{}", process, file));
   std::uint64_t kib = 0;
   for (std::string word; figures >> word && word != figure;) continue;
   figures >> kib;
@@ -60,12 +60,17 @@ Duration cpu_time_of_descendants(pid_t process) {
 
 std::uint64_t memory_of_descendants(pid_t process) {
   std::uint64_t total = 0;
-  for (const pid_t descendant : descendants_of(process)) total += mapped_bytes(descendant, "Pss:");
+  for (const pid_t descendant : descendants_of(process))
+    total += bytes_in(descendant, "smaps_rollup", "Pss:");
   return total;
 }
 
 std::uint64_t private_memory_of(pid_t process) {
-  return mapped_bytes(process, "Private_Dirty:");
+  return bytes_in(process, "smaps_rollup", "Private_Dirty:");
+}
+
+std::uint64_t peak_memory_of(pid_t process) {
+  return bytes_in(process, "status", "VmHWM:");
 }
 
 }  // namespace tw::net

@@ -17,5 +17,8 @@ namespace tw::net {
 [[nodiscard]] std::uint64_t memory_of_descendants(pid_t process);
 /// Bytes that it has written, and shares with no other.
 [[nodiscard]] std::uint64_t private_memory_of(pid_t process);
+/// The most bytes that it has had resident. getrusage and wait4 would count its parent's, from before the
+/// exec.
+[[nodiscard]] std::uint64_t peak_memory_of(pid_t process);
 
 }  // namespace tw::net

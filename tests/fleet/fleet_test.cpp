@@ -2,6 +2,7 @@
 #include "lab/fleet/fleet.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <future>
@@ -177,6 +178,25 @@ TEST_F(FleetTest, ARelayWhoseCallFailedIsPassedOverUnlessAllHave) {
   EXPECT_THAT(doors.healthy(), testing::ElementsAre(1, 2, 3));
   for (RelayNumber relay = 1; relay < 4; ++relay) call_in_vain(relay);
   EXPECT_THAT(doors.healthy(), testing::ElementsAre(0, 1, 2, 3));
+}
+
+// F346: a part has gigabytes of history by the time that it restarts a relay.
+TEST_F(FleetTest, ARelaysPeakMemoryIsNotItsLaunchers) {
+  constexpr std::size_t kBallastMib = 1024;
+  void* const ballast = mmap(nullptr, kBallastMib << 20, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  ASSERT_EQ(munmap(ballast, kBallastMib << 20), 0);
+  const std::deque<Child> relays = start_relays();
+  const MeshFile mesh = read_mesh_file(dir / "mesh.toml");
+  const Backend backend(mesh);
+  Doors doors(scenario, mesh, backend, {0, 1});
+  Tally tally{.totals = {.relays = std::vector<RelayFigures>(4)}};
+  for (const Instant deadline = net::now() + 1min; tally.totals.relays[0].peak_rss_mib == 0;) {
+    ASSERT_LT(net::now(), deadline);
+    net::sleep_until(net::now() + 10ms);
+    doors.poll({kLongAgo, kNever}, tally);
+  }
+  EXPECT_LT(tally.totals.relays[0].peak_rss_mib, kBallastMib);
 }
 
 TEST_F(FleetTest, SharesAddUp) {
