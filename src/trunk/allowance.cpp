@@ -25,9 +25,7 @@ constexpr double kLossToExplain = 0.005;
 /// Any machine is allowed the first, and less padding than the second would show nothing.
 constexpr double kPlayersWorthProbing = 3000;
 constexpr double kPaddingWorthSending = 300;
-/// A finding that no probe can reach must not last for good. It rises, and is met again when players who had
-/// fallen off by this factor come back.
-constexpr double kRegrowth = 1.2;
+/// A finding that no probe can reach must not last for good.
 constexpr double kRisePerSecond = 0.0001;
 
 /// A loss is counted over some tens of datagrams, so the usual one strays by up to about its square root.
@@ -46,7 +44,6 @@ void Allowance::review(const Reading& reading, Duration elapsed) {
   std::shift_right(queueing_.begin(), queueing_.end(), 1);
   queueing_[0] = reading.evidence.value_or(usual_).queueing;
   found_ *= 1 + kRisePerSecond * to_seconds(elapsed);
-  if (findings_ > 0 && kRegrowth * reading.players < players_probed_) players_probed_ = reading.players;
 
   if (!reading.evidence) probe_.reset();
   if (probe_ && reading.evidence) return follow_probe(*reading.evidence);
@@ -61,13 +58,15 @@ void Allowance::review(const Reading& reading, Duration elapsed) {
 
 bool Allowance::wants_probe() const {
   if (probe_ || !last_.evidence || last_.affordable < kPaddingWorthSending) return false;
+  const bool is_due = reviews_since_probe_ >= reviews_between_probes_;
+  const bool is_in_reach = last_.use + last_.affordable > found_;
+  // More players are no reason to meet it again, since they would share the drops.
+  if (found_with_players() > 0) return is_due && is_in_reach;
   const double growth_borne = last_.affordable * (last_.peers_are_short ? 0.1 : 0.4);
   if (is_suspected() || last_.players > std::max(players_probed_ + growth_borne, kPlayersWorthProbing))
     return true;
   if (proven_ahead().value_or(1) <= 0) return true;
-  if (reviews_since_probe_ < reviews_between_probes_) return false;
-  return findings_ > 0 ? last_.use + last_.affordable > found_
-                       : is_unexplained_ || usual_.loss > kLossToExplain;
+  return is_due && (findings_ > 0 ? is_in_reach : is_unexplained_ || usual_.loss > kLossToExplain);
 }
 
 double Allowance::found_with_players() const {
@@ -82,14 +81,17 @@ std::optional<double> Allowance::proven_ahead() const {
 }
 
 double Allowance::padding_to_retry() const {
-  return is_suspected() ? first_top_ : kRetriedUpTo * found_with_players() - last_.use;
+  return is_suspected() ? first_top_ : found_with_players() > 0 ? padding_to_pass() : 0;
+}
+
+double Allowance::padding_to_pass() const {
+  return std::pow(kRetriedUpTo, passes_ + 1) * found_ - last_.use;
 }
 
 void Allowance::probe() {
   if (probe_ || !last_.evidence || is_troubled(*last_.evidence, usual_)) return;
-  // It goes little past a sure finding, since players share the drops. A first one may be far too low.
-  const double top =
-      findings_ > 1 ? std::min(last_.affordable, kRetriedUpTo * found_ - last_.use) : last_.affordable;
+  // A first finding may be far too low.
+  const double top = findings_ > 1 ? std::min(last_.affordable, padding_to_pass()) : last_.affordable;
   if (last_.affordable >= kPaddingWorthSending)
     probe_ = {.from = last_.use, .top = std::max(top, kPaddingWorthSending)};
 }
@@ -139,10 +141,13 @@ void Allowance::conclude_probe(double carried) {
     }
     if (findings_ > 1 && probe.loss > kLossToExplain + usual_.loss) return;
     const double tried = last_.use + probe.top;
-    if (is_suspected() || tried > kSameAllowance * found_) findings_ = findings_ > 1 ? 1 : 0;
-    found_ = std::max(found_, tried * (1 - kSignOfALimit.loss));
+    const bool passed = passes_ > 0 || tried > kSameAllowance * found_;
+    if (passed) reviews_since_probe_ = reviews_between_probes_;
+    if (is_suspected() || (passed && ++passes_ == 2)) findings_ = passes_ = 0;
+    found_ = std::max(found_, tried / kSameAllowance);
     return;
   }
+  passes_ = 0;
   found_ = findings_ > 0 ? std::min(std::midpoint(found_, carried), kSameAllowance * carried) : carried;
   if (findings_ == 0) first_top_ = probe.top;
   had_players_ = last_.players > kPlayersWorthProbing;

@@ -56,8 +56,10 @@ class Allowance {
     double carried = 0;  ///< Set once it has met a limit, and stopped padding.
   };
 
-  /// One probe has met a limit, which a stall of the host would explain too. Or one has passed it.
+  /// One probe has met a limit, which a stall of the host would explain too.
   [[nodiscard]] bool is_suspected() const { return findings_ == 1; }
+  /// The padding that goes past a sure finding: by little at first, since players share the drops.
+  [[nodiscard]] double padding_to_pass() const;
   void follow_probe(const Evidence& evidence);
   void conclude_probe(double carried);
 
@@ -67,6 +69,7 @@ class Allowance {
   std::array<Duration, 5> queueing_{};
   double found_ = 0;
   int findings_ = 0;
+  int passes_ = 0;  ///< Probes in a row that went past a sure finding.
   double first_top_ = 0;
   double players_probed_ = 0;
   double players_proven_ = 0;

@@ -1,5 +1,6 @@
 // Relays that are allowed only so many datagrams a second, as on clouds.
 #include "lab/sim/lines.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -95,6 +96,16 @@ TEST(Allowance, SoDoesOneThatFindsItByAQueue) {
 
 TEST(Allowance, SoDoesOneThatFindsItByItsDrops) {
   take_what_fits(Limit::kDrops);
+}
+
+TEST(Allowance, ProbesOfOneThatDropsCostFewFramesOnEverySeed) {
+  double fewest = 120;
+  for (std::uint64_t seed = 2; seed <= 24 && fewest > 118; ++seed) {
+    Cloud cloud(Limit::kDrops, 13'000, seed);
+    cloud.offer(60, 5s);
+    fewest = cloud.watch(6s).frames_per_s;
+  }
+  KNOWN_BUG("F321") EXPECT_GT(fewest, 118);
 }
 
 TEST(Allowance, OneThatWasFoundIsForgottenOnceItIsLifted) {
