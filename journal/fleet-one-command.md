@@ -69,3 +69,10 @@ The longest wait was 683 ms, as all matches ended together. But 1.16% of ticks w
 | Restarted relays reported a peak of 4.5 GB, where others had 0.5 (F346) | `ru_maxrss` survives an exec, so it was the launcher's memory | `memory_peak_bytes` reads `VmHWM` |
 
 Refused requests are repeated every half second, as in any trial. That was 900 a second at a shut machine, and 60% of a core in its relays' APIs.
+
+### Real time on AF_XDP
+
+[full-house.md](full-house.md) left those shards out, for fear of starving the kernel's thread that receives on the same core. That thread is tied to a shard's core only if somebody pinned both.
+So shards without `cpus` now run in real time on either path. In a rehearsal of 400 matches on four machines through a kill, one run each, that alone took `own_late_pct` from 0.095 to 0.001.
+
+The first question still stands, and one machine still cannot answer it. So the same 20 machines are needed once more, with those three changes.
