@@ -196,6 +196,14 @@ bool HostedStates::step_in_place() {
   return make_planned(true);
 }
 
+void HostedStates::queue_in_place() {
+  if (is_busy()) return;
+  JobWriter job = begin_job(made_);
+  write_steps(job, true, nullptr);
+  queue(job, true);
+  was_left_asking_ = true;
+}
+
 std::optional<ByteView> HostedStates::view(std::size_t at, Viewer viewer, Wait wait) {
   const auto write = [&](JobWriter& job) {
     job.add(call::View{number(at), viewer}, game().table().view_bytes);

@@ -64,6 +64,8 @@ class HostedStates final : GameHost::Receiver {
   /// Of the states before the newest, only the hashes and events are left. Forget them before the next job.
   /// Its caller cannot try again, so it waits even for a process to start. Ask is_ready() first.
   [[nodiscard]] bool step_in_place();
+  /// Puts that job in the host's next batch. step_in_place() must follow.
+  void queue_in_place();
   /// For the host's next batch. Steps that it loses, or finds no time for, are dropped.
   void queue_steps(Questions questions);
   /// That job has had no reply yet.

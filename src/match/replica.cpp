@@ -20,90 +20,73 @@ OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
   return history;
 }
 
-/// Ticks that a replica's ledger has sealed, and that its game has yet to step.
-class UnsteppedTicks {
- public:
-  explicit UnsteppedTicks(Replica& replica) : replica_(replica) {}
-
-  /// Seals the next tick of the record that the ledger has just read.
-  void add(const Summary& summary) {
-    Ledger& ledger = replica_.ledger;
-    if (replica_.fit) replica_.state.plan(ledger.tick(ledger.sealed() + 1));
-    Sealed& sealed = ticks_[count_++];
-    sealed = {.presence = ledger.seal_next_without_events()};
-    if (ledger.sealed() < summary.sealed) return;
-    sealed.hash = summary.state_hash;
-    sealed.passed = ledger.passed();
-  }
-
-  [[nodiscard]] bool is_full() const { return count_ == ticks_.size(); }
-
-  /// False if the host cannot run the game.
-  [[nodiscard]] bool step(const std::function<void()>& stepped) {
-    auto& [ledger, state, fit] = replica_;
-    if (ledger.diverged()) state.keep_every_state();
-    if (!state.step_in_place() && state.failure()->kind == HostedStates::Failure::Kind::kUnavailable)
-      return false;
-    for (std::size_t at = 1; at <= count_; ++at) {
-      const Sealed& sealed = ticks_[at - 1];
-      fit = fit && at <= state.newest();
-      ledger.add_events(ledger.sealed() - static_cast<std::int64_t>(count_ - at), sealed.presence,
-                        fit ? state.emitted(at) : std::span<const tw_game_event>{});
-      if (stepped && fit) stepped();
-      fit = fit && agrees(sealed, state.hash(at));
-    }
-    state.forget(state.newest());
-    count_ = 0;
-    return true;
-  }
-
- private:
-  struct Sealed {
-    std::vector<tw_presence> presence;
-    std::optional<std::uint32_t> hash{};  ///< If it is its record's last.
-    std::optional<entry::Passed> passed{};
-  };
-
-  bool agrees(const Sealed& sealed, std::uint32_t hash) {
-    if (!sealed.hash) {
-      passed_.add(hash);
-      return true;
-    }
-    const entry::Passed passed = std::exchange(passed_, {});
-    return sealed.hash == hash && sealed.passed.value_or(passed).hash == passed.hash;
-  }
-
-  Replica& replica_;
-  std::array<Sealed, 32> ticks_;
-  std::size_t count_ = 0;
-  entry::Passed passed_;
-};
-
 }  // namespace
 
 std::optional<std::int64_t> Replica::replay(const HostedGame& game, ByteView payload,
                                             const std::function<void()>& stepped) {
-  return replay(game, std::span(&payload, 1), stepped);
+  RecordBatch batch(*this, game);
+  return batch.read(payload, stepped) && batch.finish() ? std::optional(batch.steps()) : std::nullopt;
 }
 
-std::optional<std::int64_t> Replica::replay(const HostedGame& game, std::span<const ByteView> payloads,
-                                            const std::function<void()>& stepped) {
-  state.run_in(game);
-  const Tick first = ledger.sealed();
-  UnsteppedTicks ticks(*this);
-  for (const ByteView payload : payloads) {
-    Reader reader(payload);
-    const auto summary = reader.read<Summary>();
-    if (!ledger.read(reader) || summary.sealed < ledger.sealed() ||
-        summary.head - ledger.sealed() > Ledger::kOpenTicksMax)
-      return std::nullopt;
-    ledger.reach(summary.head);
-    while (ledger.sealed() < summary.sealed) {
-      ticks.add(summary);
-      if ((stepped || ticks.is_full()) && !ticks.step(stepped)) return std::nullopt;
-    }
+RecordBatch::RecordBatch(Replica& replica, const HostedGame& game)
+    : replica_(replica), first_(replica.ledger.sealed()) {
+  replica.state.run_in(game);
+}
+
+bool RecordBatch::read(ByteView payload, const std::function<void()>& stepped) {
+  Ledger& ledger = replica_.ledger;
+  Reader reader(payload);
+  const auto summary = reader.read<Summary>();
+  if (!ledger.read(reader) || summary.sealed < ledger.sealed() ||
+      summary.head - ledger.sealed() > Ledger::kOpenTicksMax)
+    return false;
+  ledger.reach(summary.head);
+  while (ledger.sealed() < summary.sealed) {
+    seal_next(summary);
+    if ((stepped || count_ == unstepped_.size()) && !step(stepped)) return false;
   }
-  return ticks.step(stepped) ? std::optional(ledger.sealed() - first) : std::nullopt;
+  return true;
+}
+
+void RecordBatch::seal_next(const Summary& summary) {
+  Ledger& ledger = replica_.ledger;
+  if (replica_.fit) replica_.state.plan(ledger.tick(ledger.sealed() + 1));
+  Sealed& sealed = unstepped_[count_++];
+  sealed = {.presence = ledger.seal_next_without_events()};
+  if (ledger.sealed() < summary.sealed) return;
+  sealed.hash = summary.state_hash;
+  sealed.passed = ledger.passed();
+}
+
+void RecordBatch::queue() {
+  if (count_ > 0 && replica_.fit && !replica_.ledger.diverged()) replica_.state.queue_in_place();
+}
+
+bool RecordBatch::step(const std::function<void()>& stepped) {
+  auto& [ledger, state, fit] = replica_;
+  if (ledger.diverged()) state.keep_every_state();
+  if (!state.step_in_place() && state.failure()->kind == HostedStates::Failure::Kind::kUnavailable)
+    return false;
+  for (std::size_t at = 1; at <= count_; ++at) {
+    const Sealed& sealed = unstepped_[at - 1];
+    fit = fit && at <= state.newest();
+    ledger.add_events(ledger.sealed() - static_cast<std::int64_t>(count_ - at), sealed.presence,
+                      fit ? state.emitted(at) : std::span<const tw_game_event>{});
+    if (stepped && fit) stepped();
+    fit = fit && agrees(sealed, state.hash(at));
+  }
+  state.forget(state.newest());
+  count_ = 0;
+  return true;
+}
+
+bool RecordBatch::agrees(const Sealed& sealed, std::uint32_t hash) {
+  if (!sealed.hash) {
+    passed_.add(hash);
+    return true;
+  }
+  const entry::Passed passed = std::exchange(passed_, {});
+  return sealed.hash == hash && sealed.passed.value_or(passed).hash == passed.hash;
 }
 
 std::uint64_t hash_of_outcome(const std::string& outcome) {

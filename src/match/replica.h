@@ -1,6 +1,7 @@
 // A match as of one record: its ledger, and the game's state at the seal.
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "match/hosted_states.h"
@@ -20,9 +21,6 @@ struct Replica {
   /// `stepped` is called after each, before the record's hash has been compared.
   [[nodiscard]] std::optional<std::int64_t> replay(const HostedGame& game, ByteView payload,
                                                    const std::function<void()>& stepped = {});
-  /// The same for several, whose steps share a job unless there is a `stepped`.
-  [[nodiscard]] std::optional<std::int64_t> replay(const HostedGame& game, std::span<const ByteView> payloads,
-                                                   const std::function<void()>& stepped = {});
 
   void fields(auto& io) {
     const ByteView bytes = state.state().value_or(ByteView{});
@@ -30,6 +28,36 @@ struct Replica {
     io(ledger, plain, fit);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) state = std::move(plain);
   }
+};
+
+/// Replica::replay() for several records, whose steps share a job. Until it is finished, the replica's ledger
+/// is ahead of its state, and nothing else may use either.
+class RecordBatch {
+ public:
+  RecordBatch(Replica& replica, const HostedGame& game);
+
+  [[nodiscard]] bool read(ByteView payload, const std::function<void()>& stepped = {});
+  /// After the last record, puts the steps in the host's next batch. It need not be called.
+  void queue();
+  [[nodiscard]] bool finish() { return step({}); }
+  [[nodiscard]] std::int64_t steps() const { return replica_.ledger.sealed() - first_; }
+
+ private:
+  struct Sealed {
+    std::vector<tw_presence> presence;
+    std::optional<std::uint32_t> hash{};  ///< If it is its record's last.
+    std::optional<entry::Passed> passed{};
+  };
+
+  void seal_next(const Summary& summary);
+  bool step(const std::function<void()>& stepped);
+  bool agrees(const Sealed& sealed, std::uint32_t hash);
+
+  Replica& replica_;
+  Tick first_;
+  std::array<Sealed, 32> unstepped_;
+  std::size_t count_ = 0;
+  entry::Passed passed_;
 };
 
 [[nodiscard]] std::uint64_t hash_of_outcome(const std::string& outcome);

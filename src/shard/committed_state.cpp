@@ -9,6 +9,8 @@ namespace {
 
 /// Replaying several records at once pays for one trip to memory instead of several.
 constexpr std::int64_t kRecordsPerBatch = 16;
+/// A batch may be this much shorter, so as to go with another seat's. The two then stay in step.
+constexpr std::int64_t kRecordsEarlyMax = 3;
 /// A warm standby looks this often whether it should ask for a checkpoint.
 constexpr std::int64_t kRecordsPerLook = 3;
 constexpr std::int64_t kBacklogMax = 1024;
@@ -17,7 +19,6 @@ constexpr std::int64_t kRecordsKept = 96;
 constexpr std::int64_t kRecordsPerCopy = 64;
 /// A word of what it has checked is not acknowledged, so it is said after so many batches.
 constexpr int kTestimonyRepeats = 3;
-constexpr std::size_t kRecordsPerJobMax = 32;
 /// A standby replays about so much at a time, so that its shard can turn to others in between.
 constexpr Duration kJobTime = call::Yield::kAfter / 4;
 /// With such steps it does not wait for a batch of records to fill.
@@ -126,6 +127,32 @@ bool CommittedState::is_behind() const {
   return seeded_ && !broken_ && log().committed() >= next_turn_;
 }
 
+bool CommittedState::is_nearly_behind() const {
+  return seeded_ && !broken_ && log().committed() + kRecordsEarlyMax >= next_turn_;
+}
+
+std::optional<Duration> CommittedState::short_replay_time() const {
+  const std::int64_t records = log().committed() - index_;
+  const bool is_short = 0 < records && records < 2 * kRecordsPerBatch && records * step_time_ <= kJobTime;
+  return is_short && !fetch_ && is_nearly_behind() && may_replay() ? std::optional(records * step_time_) : std::nullopt;
+}
+
+std::optional<CommittedState::Reading> CommittedState::queue_replay() {
+  if (!can_step(replica_, GameHost::Patience::kNone)) return std::nullopt;
+  std::optional<Reading> reading = read(replica_, log().committed());
+  if (!broken_) reading->batch.queue();
+  return reading;
+}
+
+void CommittedState::finish_replay(Reading& reading, Instant now) {
+  if (reading.batch.steps() > 0) reading.took += replica_.state.last_job_took();
+  advance(reading, now);
+}
+
+bool CommittedState::may_replay() const {
+  return context_.replay_budget.allows(*charter_.game, {group_.is_first_heir(), lot_of(group_.self().token)});
+}
+
 /// All that was written while a snapshot travelled comes at once behind it.
 bool CommittedState::is_overwhelmed(Instant now) const {
   return log().committed() - index_ > kBacklogMax && now > adopted_at_ + timing::kCatchUpMax;
@@ -175,8 +202,7 @@ bool CommittedState::keep_warm(Instant now) {
   }
   const SeatId self = group_.self();
   if (!fetch_) {
-    if (!fit() || now < hot_until_ || replica_.ledger.diverged() ||
-        context_.replay_budget.allows(*charter_.game, {first_heir, lot_of(self.token)}))
+    if (!fit() || now < hot_until_ || replica_.ledger.diverged() || may_replay())
       return false;
     const Duration age = Duration{1s} * (log().committed() - index_) / charter_.game->table().tick_rate;
     fetch_ = std::make_unique<CheckpointFetch>(now - age);
@@ -218,19 +244,24 @@ bool CommittedState::take_checkpoint() {
 }
 
 void CommittedState::advance_to(LogIndex index, Instant now) {
-  const bool was_fit = replica_.fit;
-  const bool was_verified = is_verified();
+  if (!seeded_ || (index_ < index && !can_step(replica_, GameHost::Patience::kBrief))) return;
+  Reading reading = read(replica_, index);
+  advance(reading, now);
+}
+
+void CommittedState::advance(Reading& reading, Instant now) {
+  const LogIndex index = reading.through;
   // A newcomer can answer only for what follows its snapshot, and we may be gone before the end. Until the
   // authority first copies its state, that snapshot is of tick 0.
   const LogIndex reseated = log().seating().revision;
   if (index_ < reseated && reseated <= index && reseated >= LogIndex{} + kRecordsPerCopy)
     testimonies_owed_ = kTestimonyRepeats;
-  if (!replay(replica_, index_, index)) return;
+  if (!step(reading)) return;
   index_ = index;
   next_turn_ = index_ + (step_time_ > kSlowStep || (final_tick_ && !is_verified()) ? 1 : kRecordsPerBatch);
-  if (testimonies_owed_ > 0 || (is_verified() && !was_verified)) testify();
+  if (testimonies_owed_ > 0 || (is_verified() && !reading.was_verified)) testify();
   testimonies_owed_ = std::max(testimonies_owed_ - 1, 0);
-  if (!was_fit || replica_.fit) return;
+  if (!reading.was_fit || replica_.fit) return;
   hot_until_ = kNever;
   ++context_.counters.divergences;
   context_.host.report(
@@ -243,31 +274,32 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
   // Each state is fetched so that its next slot has no ticks to step again.
   static_cast<void>(replica_.state.state());
   Replica replica = replica_;
-  if (!replay(replica, index_, log().last())) return std::nullopt;
+  if (index_ < log().last() && !can_step(replica, GameHost::Patience::kBrief)) return std::nullopt;
+  if (Reading rest = read(replica, log().last()); !step(rest)) return std::nullopt;
   static_cast<void>(replica.state.state());
   return replica;
 }
 
-bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) {
-  if (after >= through) return !broken_;
-  if (!can_step(replica, GameHost::Patience::kBrief)) return false;
+CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through) {
   const Instant start = context_.host.now();
-  const Tick first = replica.ledger.sealed();
-  for (LogIndex index = after + 1; index <= through && !broken_;) {
-    std::array<ByteView, kRecordsPerJobMax> payloads;
-    std::size_t count = 0;
-    for (; index <= through && count < payloads.size(); ++index) {
-      const Record record = log().record(index);
-      if (record.kind == Record::Kind::kPlay && !record.payload.empty()) payloads[count++] = record.payload;
-      context_.egress.lookahead.sip();
-    }
-    broken_ = !replica.replay(hosted_game(), std::span(payloads).first(count));
+  Reading reading{{replica, hosted_game()}, through, replica.fit, is_verified()};
+  for (LogIndex index = index_ + 1; index <= through && !broken_; ++index) {
+    const Record record = log().record(index);
+    if (record.kind == Record::Kind::kPlay && !record.payload.empty()) broken_ = !reading.batch.read(record.payload);
+    context_.egress.lookahead.sip();
   }
-  const std::int64_t steps = replica.ledger.sealed() - first;
+  reading.took = context_.host.now() - start;
+  return reading;
+}
+
+bool CommittedState::step(Reading& reading) {
+  const Instant start = context_.host.now() - reading.took;
+  broken_ = broken_ || !reading.batch.finish();
+  const std::int64_t steps = reading.batch.steps();
   context_.counters.standby_steps += steps;
-  const Duration took = context_.host.now() - start;
-  context_.replay_budget.charge(*charter_.game, steps, took);
-  if (steps > 0) step_time_ = std::max<Duration>(took / steps, 1ns);
+  reading.took = context_.host.now() - start;
+  context_.replay_budget.charge(*charter_.game, steps, reading.took);
+  if (steps > 0) step_time_ = std::max<Duration>(reading.took / steps, 1ns);
   return !broken_;
 }
 

@@ -20,6 +20,15 @@ class CommittedState {
     checkpoint::Verified said;
   };
 
+  /// Records that have been read, and whose steps are yet to be taken.
+  struct Reading {
+    RecordBatch batch;
+    LogIndex through;
+    bool was_fit = false;
+    bool was_verified = false;
+    Duration took{};
+  };
+
   /// Empty until found() or adopt(). The latter fills in the charter's spec.
   CommittedState(ShardContext& context, Charter& charter, const Group& group)
       : context_(context), charter_(charter), group_(group) {}
@@ -51,6 +60,13 @@ class CommittedState {
   [[nodiscard]] bool is_warm() const { return fetch_ != nullptr; }
   /// It has something to do, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const;
+  /// It is so, or will be within a few records.
+  [[nodiscard]] bool is_nearly_behind() const;
+  /// What catching up would take, if it is a short and ordinary replay. Several seats can then share one run of
+  /// the game host, between the next two calls.
+  [[nodiscard]] std::optional<Duration> short_replay_time() const;
+  [[nodiscard]] std::optional<Reading> queue_replay();
+  void finish_replay(Reading& reading, Instant now);
   /// It cannot keep up with its game, and should ask to be replaced.
   [[nodiscard]] bool is_overwhelmed(Instant now) const;
   /// Replays, or sees to its next checkpoint. Says whether there is more to replay.
@@ -95,14 +111,18 @@ class CommittedState {
   [[nodiscard]] bool can_step(Replica& replica, GameHost::Patience patience);
   [[nodiscard]] bool take_checkpoint();
   void advance_to(LogIndex index, Instant now);
+  void advance(Reading& reading, Instant now);
   void begin_checking_after(Tick tick) { checked_after_ = std::max(checked_after_, tick); }
   void verify(Tick final_tick, Instant now);
   /// Tells the authority how far it agrees.
   void testify();
   void hear(SeatId seat, const checkpoint::Verified& said);
   [[nodiscard]] bool is_verified() const { return final_tick_ == replica_.ledger.sealed(); }
-  /// False if that leaves it broken(), or if the game's process has yet to start.
-  [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
+  /// The records after index().
+  [[nodiscard]] Reading read(Replica& replica, LogIndex through);
+  /// False if it is left broken().
+  [[nodiscard]] bool step(Reading& reading);
+  [[nodiscard]] bool may_replay() const;
 
   ShardContext& context_;
   Charter& charter_;

@@ -26,6 +26,7 @@ struct alignas(kCacheLineBytes) LocalMatch {
   Instant frame_deadline = kNever;     ///< While a due frame waits for spare time.
   Instant chore_deadline = kNever;     ///< While other work does.
   bool stormy = false;                 ///< As its authority last was.
+  bool is_listed = false;              ///< Its seat is among those that can share a replay.
   Instant unsettled_until = kLongAgo;  ///< It has lately been short of a seat.
   Instant links_counted = kLongAgo;
   MatchId match;

@@ -141,9 +141,12 @@ void Scheduler::serve(const Waiter& waiter, LocalMatch& local, Instant until) {
     local.chore_deadline = kNever;
     return pack(local);
   }
-  // A candidate keeps its place until taking office is short work, unless its steps hold up others' frames.
-  if (replay(local, until) && local.seat->is_candidate())
+  if (local.seat->short_replay_time()) {
+    replay_with_others(local, until);
+  } else if (replay(local, until) && local.seat->is_candidate()) {
+    // A candidate keeps its place until taking office is short work, unless its steps hold up others' frames.
     return moment_.now > until + kFrameWait ? waiting_.push_back(waiter) : waiting_.push_front(waiter);
+  }
   local.chore_deadline = kNever;
   begin_turn(local);
 }
@@ -159,6 +162,31 @@ bool Scheduler::replay(LocalMatch& local, Instant until) {
   } while (more && local.seat->state().index() < last && moment_.now < until);
   local.meter.replay += moment_.now - start;
   return more;
+}
+
+/// A hand-over to the game's process costs a light game as much as a whole batch of steps.
+void Scheduler::replay_with_others(LocalMatch& first, Instant until) {
+  Instant end = moment_.now;
+  const auto add = [&](LocalMatch& local) {
+    const std::optional<Duration> time = local.seat->short_replay_time();
+    if (!time) return;
+    end += *time;
+    if (auto reading = local.seat->queue_replay()) replays_.emplace_back(&local, *std::move(reading));
+  };
+  add(first);
+  for (; !nearly_behind_.empty() && end < until; nearly_behind_.pop_front()) {
+    LocalMatch* const other = matches_.find(nearly_behind_.front());
+    if (other != nullptr && std::exchange(other->is_listed, false) && other != &first) add(*other);
+  }
+  context_.host.game_host().run();
+  for (auto& [local, reading] : replays_) {
+    local->seat->finish_replay(reading);
+    local->meter.replay += reading.took;
+    local->chore_deadline = kNever;
+    if (local != &first) tend(*local);
+  }
+  replays_.clear();
+  read_clock();
 }
 
 void Scheduler::pack(LocalMatch& local) {
@@ -255,8 +283,11 @@ void Scheduler::tend(LocalMatch& local) {
   Seat& seat = *local.seat;
   if (seat.finished(moment_.now)) {
     seat.leave(moment_.now);
+    if (std::exchange(local.is_listed, false)) std::erase(nearly_behind_, seat.group().self().token);
     return matches_.remove_seat(local);
   }
+  if (seat.authority() == nullptr && seat.state().is_nearly_behind() && !std::exchange(local.is_listed, true))
+    nearly_behind_.push_back(seat.group().self().token);
   local.trace(context_.egress.links);
   local.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
   if (seat.authority() != nullptr ? seat.authority()->wants_packing(moment_.now) : seat.is_behind())

@@ -57,6 +57,7 @@ class Scheduler {
   void run_waiting(Duration fair_share);
   void serve(const Waiter& waiter, LocalMatch& local, Instant until);
   bool replay(LocalMatch& local, Instant until);
+  void replay_with_others(LocalMatch& first, Instant until);
   void pack(LocalMatch& local);
   void look_ahead(const auto& line);
   /// The same for the turn at that place in the batch, which has gone cold while that was stepped.
@@ -95,6 +96,8 @@ class Scheduler {
   std::vector<Waiting> lingering_;
   std::vector<Appointment> yielding_;  ///< Of the beat that is being served.
   std::deque<Waiter> waiting_;         ///< For spare time, by deadline.
+  std::deque<SeatToken> nearly_behind_;  ///< Standbys, in the order in which they became so.
+  std::vector<std::pair<LocalMatch*, CommittedState::Reading>> replays_;
   std::vector<Begun> batch_;
   Duration batch_cost_{};  ///< What finishing those turns is likely to take.
   RecentPeak lag_;

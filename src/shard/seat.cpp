@@ -219,6 +219,12 @@ bool Seat::catch_up(std::int64_t records_max) {
   return more;
 }
 
+void Seat::finish_replay(CommittedState::Reading& reading) {
+  state_.finish_replay(reading, now_);
+  note_condition();
+  trim_log();
+}
+
 double Seat::playing_share(Instant now) const {
   const std::span<const Ledger::Player> players = ledger().players();
   if (players.empty()) return 0;

@@ -43,6 +43,12 @@ class Seat {
   [[nodiscard]] bool is_behind() const { return standby() != nullptr && state_.is_behind(); }
   /// Says whether there is more to replay.
   bool catch_up(std::int64_t records_max);
+  /// See CommittedState for these three.
+  [[nodiscard]] std::optional<Duration> short_replay_time() const {
+    return standby() != nullptr && !is_candidate() ? state_.short_replay_time() : std::nullopt;
+  }
+  [[nodiscard]] std::optional<CommittedState::Reading> queue_replay() { return state_.queue_replay(); }
+  void finish_replay(CommittedState::Reading& reading);
 
   /// The last call.
   void leave(Instant now);
