@@ -30,34 +30,41 @@ using Word = std::uint64_t;
 static_assert(header_bytes<tw_input>() == sizeof(Word) && TW_INPUT_BYTES_MAX % sizeof(Word) == 0);
 
 void write_items(Writer& writer, const tw_input* inputs, std::uint32_t count) {
+  const auto write_word = [&](const void* word) {
+    writer.raw({static_cast<const std::uint8_t*>(word), sizeof(Word)});
+  };
   writer(count);
   for (const tw_input& input : std::span(inputs, count)) {
-    Word word = 0;
-    std::memcpy(&word, &input, sizeof word);
-    writer(Fixed<8>(word));
-    for (std::size_t at = 0; at < input.size; at += sizeof word) {
+    write_word(&input);
+    for (std::size_t at = 0, size = input.size; at < size; at += sizeof(Word)) {
+      Word word = 0;
       std::memcpy(&word, &input.bytes[at], sizeof word);
-      word &= ~Word{0} >> 8 * (sizeof word - std::min(sizeof word, input.size - at));
-      writer(Fixed<8>(word));
+      word &= ~Word{0} >> 8 * (sizeof word - std::min(sizeof word, size - at));
+      write_word(&word);
     }
   }
 }
 
 void read_items(Reader& reader, HiddenVector<tw_input>& inputs, const tw_input*& first,
                 std::uint32_t& count) {
-  const auto read_word = [&](void* to) {
-    Word word = 0;
-    reader(Fixed<8>(word));
-    std::memcpy(to, &word, sizeof word);
-  };
-  inputs.clear();
-  for (reader(count); reader.ok() && inputs.size() < count;) {
-    tw_input& input = inputs.emplace_back();
-    read_word(&input);
-    reader.require(input.size <= sizeof input.bytes);
-    for (std::size_t at = 0; reader.ok() && at < input.size; at += sizeof(Word)) read_word(&input.bytes[at]);
-  }
+  reader(count);
+  ByteView rest = reader.rest();
+  if (count > rest.size() / sizeof(Word)) return reader.require(false);
+  if (inputs.size() < count) inputs.resize(count);
   first = inputs.data();
+  const auto read_word = [&](void* to) {
+    std::memcpy(to, rest.data(), sizeof(Word));
+    rest = rest.subspan(sizeof(Word));
+  };
+  for (tw_input& input : std::span(inputs).first(count)) {
+    if (rest.size() < sizeof(Word)) return reader.require(false);
+    const std::size_t words = (rest[offsetof(tw_input, size)] + sizeof(Word) - 1) / sizeof(Word);
+    input = {};
+    read_word(&input);
+    if (words * sizeof(Word) > std::min(rest.size(), sizeof input.bytes)) return reader.require(false);
+    for (std::size_t word = 0; word < words; ++word) read_word(&input.bytes[word * sizeof(Word)]);
+  }
+  reader.raw(reader.rest().size() - rest.size());
 }
 
 template <class Item>

@@ -75,7 +75,7 @@ class Executor::Calls {
     if (load.state.size() != game_.table().state_bytes) return Result::kDamaged;
     run_.reset();
     only_.resize(load.state.size());
-    std::ranges::copy(load.state, only_.data());
+    copy_bytes(load.state, only_.data());
     only_hash_ = {};
     trusts_marks_ = game_.marks_writes() && job_->trusts_marks && !load.doubts_marks;
     oldest_ = newest_ = load.number;
@@ -166,7 +166,7 @@ class Executor::Calls {
 
   Result give(ByteView start, ByteView rest) {
     if (answered_ + start.size() + rest.size() > job_->answers.size()) return Result::kDamaged;
-    std::ranges::copy(rest, std::ranges::copy(start, job_->answers.data() + answered_).out);
+    copy_bytes(rest, copy_bytes(start, job_->answers.data() + answered_));
     answered_ += static_cast<std::uint32_t>(start.size() + rest.size());
     job_->answered.store(answered_, std::memory_order_release);
     return Result::kDone;

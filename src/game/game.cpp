@@ -41,10 +41,10 @@ bool blame_overrun(const char* name, const char* what) {
 /// Makes `call` on a fenced copy of `own`, and copies that back. It is given the address.
 bool on_copy(const char* name, const char* what, Fenced& room, ByteSpan own, const auto& call) {
   const ByteSpan copy = room.resize(own.size());
-  std::ranges::copy(own, copy.begin());
+  copy_bytes(own, copy.data());
   if (!call(copy.data())) return false;
   if (room.was_overrun()) return blame_overrun(name, what);
-  std::ranges::copy(copy, own.begin());
+  copy_bytes(copy, own.data());
   return true;
 }
 
