@@ -34,8 +34,12 @@ what `final_tick` means. So T waits, and the question is where. I built three an
 I had guessed that a tick's delay at the relay would be free, since an ordinary frame confirms an earlier frame's head for no bytes. That holds only while every frame is sent and arrives.
 Falling back on the acknowledged frame mended the narrowed link, and neither of the others.
 
-**Chosen.** The client holds a confirmed state until a later tick is confirmed, one of its own later inputs is accepted, or the end is known. No byte on the wire changes, and no frame, verdict or event is later.
-`CONFIRMED` comes up to one frame later, and no later than before while another player's missing input holds the seal back.
+**Chosen.** The client holds a confirmed state until a later tick is confirmed, one of its own later inputs is accepted, or the end is known. No byte on the wire changes.
+`CONFIRMED` comes up to one frame later.
+
+That alone was not enough. With every link a third short, a player whose own inputs were lost had no verdict to go by, and its longest wait rose from 864 ms to 1,034. The relay knew that play had gone on, but a frame has no spare
+bit, and an empty batch of events cannot say so when there are real ones. So the distance says it. The gate publishes no head over `ticks_past_last_max`, 7 at 60 Hz, past a committed head that is sealed. A tick that has waited out its
+window is further behind than that, so it is never held. Where commits take that long the referee leaves its head unsealed, and the gate's bound does not bite.
 
 **Left.** Libraries of 0.5.0 and earlier go on as 0.5.0's header says: they have the state and its tick, perhaps without the flag. Only the first two designs reach them.
 

@@ -65,7 +65,10 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   const Views::Label last = views_.label(views_.newest());
   events_.make_way_for(body, views_);
   const Views::Added added = events_.is_full() ? Views::Added::kNo : views_.add(body, arrived);
-  if (added != Views::Added::kNo) note_played(body.confirmed, arrived);
+  if (added != Views::Added::kNo)
+    note_played(
+        body.confirmed + (body.head - body.confirmed > ticks_past_last_max(rate_.per_second()) ? 1 : 0),
+        arrived);
   if (added == Views::Added::kOvertaken) take_confirmed(body, arrived);
   if (added != Views::Added::kNewest)
     return {.decoded = added == Views::Added::kOvertaken || events_.is_full()};

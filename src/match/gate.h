@@ -26,8 +26,9 @@ class Gate {
     std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};  ///< Inputs before these are decided and simulated.
   };
 
-  Gate(Tick least_head, const Ledger& inherited)
+  Gate(Tick least_head, const Ledger& inherited, std::uint32_t tick_rate)
       : least_head_(least_head),
+        past_last_max_(ticks_past_last_max(tick_rate)),
         inherited_the_end_(inherited.awaits_result()),
         to_confirm_(inherited.sealed(), inherited.next_event()) {}
 
@@ -37,6 +38,8 @@ class Gate {
     Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), to_confirm_.first,
                                             to_confirm_.second, ledger.ending().has_value(),
                                             ledger.outcome().has_value(), seated});
+    // The match ends at that tick if the next step fails.
+    if (mark.sealed == mark.head) mark.horizon = std::min(mark.horizon, mark.head + past_last_max_);
     std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_stepped_seq);
   }
 
@@ -56,6 +59,11 @@ class Gate {
     return head < least_head_ ? Tick{} : head;
   }
 
+  /// Commits are so slow that sealing this head would hold later frames back.
+  [[nodiscard]] bool wants_open(Tick head) const {
+    return open() && head - committed_.head >= past_last_max_;
+  }
+
   /// An earlier authority may have published this head, and no frame goes back behind it.
   [[nodiscard]] Tick least_head() const { return least_head_; }
   /// Nothing may be said until a record of this authority's own is committed.
@@ -65,6 +73,7 @@ class Gate {
 
  private:
   Tick least_head_;
+  std::int64_t past_last_max_;
   /// It has no earlier tick to confirm than the final one, so every frame waits for the result.
   bool inherited_the_end_;
   std::pair<Tick, EventNumber> to_confirm_;

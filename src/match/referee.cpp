@@ -58,7 +58,7 @@ Referee::Referee(const HostedGame& hosted, Replica replica, Succession successio
       ledger_(std::move(replica.ledger)),
       rollback_(hosted, ledger_.sealed(), replica.state),
       deferral_(game_.table().tick_rate),
-      gate_(least_head_after(ledger_, succession.published_max), ledger_),
+      gate_(least_head_after(ledger_, succession.published_max), ledger_, game_.table().tick_rate),
       fit_(replica.fit && has_state_to_show(ledger_)),
       knows_the_events_(replica.fit &&
                         (!ledger_.outcome() || ledger_.settlement().event_count == ledger_.next_event())),
@@ -263,7 +263,8 @@ void Referee::simulate(const std::function<bool()>& has_time) {
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
-  const Tick seal_max = ledger_.sealed() + (head - old_head) + seal_gain_max_;
+  Tick seal_max = ledger_.sealed() + (head - old_head) + seal_gain_max_;
+  if (gate_.wants_open(head) && !ledger_.ending()) seal_max = std::min(seal_max, head - 1);
   const Tick seal =
       stands_still_ ? ledger_.sealed() : std::min(deferral_.complete_through(closed_), seal_max);
   if (seal <= ledger_.sealed() && !ledger_.ending()) {

@@ -35,6 +35,12 @@ constexpr std::uint32_t window_ticks(std::uint32_t tick_rate) {
   return static_cast<std::uint32_t>((to_ms(kRewindWindow) * tick_rate + 999) / 1000);
 }
 
+/// A frame's head is no further past a confirmed tick that may yet prove to be the last. It is less than a
+/// tick that has waited out its window is behind, and no less than the 100 ms that commits may always take.
+constexpr std::int64_t ticks_past_last_max(std::uint32_t tick_rate) {
+  return std::max<std::int64_t>(std::int64_t{window_ticks(tick_rate)} - 2, (tick_rate + 9) / 10);
+}
+
 /// How far beyond the tick that is due an input may be stamped.
 constexpr std::uint32_t ahead_ticks_max(std::uint32_t tick_rate) {
   return 2 * window_ticks(tick_rate);

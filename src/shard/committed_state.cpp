@@ -134,7 +134,8 @@ bool CommittedState::is_nearly_behind() const {
 std::optional<Duration> CommittedState::short_replay_time() const {
   const std::int64_t records = log().committed() - index_;
   const bool is_short = 0 < records && records < 2 * kRecordsPerBatch && records * step_time_ <= kJobTime;
-  return is_short && !fetch_ && is_nearly_behind() && may_replay() ? std::optional(records * step_time_) : std::nullopt;
+  return is_short && !fetch_ && is_nearly_behind() && may_replay() ? std::optional(records * step_time_)
+                                                                   : std::nullopt;
 }
 
 std::optional<CommittedState::Reading> CommittedState::queue_replay() {
@@ -202,8 +203,7 @@ bool CommittedState::keep_warm(Instant now) {
   }
   const SeatId self = group_.self();
   if (!fetch_) {
-    if (!fit() || now < hot_until_ || replica_.ledger.diverged() || may_replay())
-      return false;
+    if (!fit() || now < hot_until_ || replica_.ledger.diverged() || may_replay()) return false;
     const Duration age = Duration{1s} * (log().committed() - index_) / charter_.game->table().tick_rate;
     fetch_ = std::make_unique<CheckpointFetch>(now - age);
     step_time_ = std::max(step_time_, kJobTime);  // It will be out of date, so one record measures it again.
@@ -285,7 +285,8 @@ CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through)
   Reading reading{{replica, hosted_game()}, through, replica.fit, is_verified()};
   for (LogIndex index = index_ + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
-    if (record.kind == Record::Kind::kPlay && !record.payload.empty()) broken_ = !reading.batch.read(record.payload);
+    if (record.kind == Record::Kind::kPlay && !record.payload.empty())
+      broken_ = !reading.batch.read(record.payload);
     context_.egress.lookahead.sip();
   }
   reading.took = context_.host.now() - start;

@@ -62,8 +62,8 @@ class CommittedState {
   [[nodiscard]] bool is_behind() const;
   /// It is so, or will be within a few records.
   [[nodiscard]] bool is_nearly_behind() const;
-  /// What catching up would take, if it is a short and ordinary replay. Several seats can then share one run of
-  /// the game host, between the next two calls.
+  /// What catching up would take, if it is a short and ordinary replay. Several seats can then share one run
+  /// of the game host, between the next two calls.
   [[nodiscard]] std::optional<Duration> short_replay_time() const;
   [[nodiscard]] std::optional<Reading> queue_replay();
   void finish_replay(Reading& reading, Instant now);

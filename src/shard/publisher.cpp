@@ -31,8 +31,8 @@ void Publisher::publish(Tick due, bool again) {
 void Publisher::serve_latecomers(Tick due) {
   const Tick head = sessions_.published();
   const bool is_busy = pace_.stride > 1 || context_.one_path || context_.egress.congested;
-  if (head == Tick{} || head != referee_.ledger().head() || !referee_.may_publish() || is_busy ||
-      context_.host.now() + kOvertaking > referee_.clock().due(due + 1))
+  if (head == Tick{} || head != referee_.ledger().head() || referee_.gate().publishable(head) != head ||
+      !referee_.may_publish() || is_busy || context_.host.now() + kOvertaking > referee_.clock().due(due + 1))
     return;
   send_frames(due, head, Sessions::To::kLatecomers);
 }

@@ -94,8 +94,8 @@ class Scheduler {
     Instant flushed;
   };
   std::vector<Waiting> lingering_;
-  std::vector<Appointment> yielding_;  ///< Of the beat that is being served.
-  std::deque<Waiter> waiting_;         ///< For spare time, by deadline.
+  std::vector<Appointment> yielding_;    ///< Of the beat that is being served.
+  std::deque<Waiter> waiting_;           ///< For spare time, by deadline.
   std::deque<SeatToken> nearly_behind_;  ///< Standbys, in the order in which they became so.
   std::vector<std::pair<LocalMatch*, CommittedState::Reading>> replays_;
   std::vector<Begun> batch_;

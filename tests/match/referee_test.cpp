@@ -52,6 +52,23 @@ class RefereeTest : public testing::Test {
   LogIndex index;
 };
 
+TEST_F(RefereeTest, NoFrameIsFarPastAConfirmedTickThatMayBeTheLast) {
+  const Gate& gate = referee->gate();
+  for (std::uint32_t tick = 1; tick < 200; ++tick) {
+    for (const PlayerIndex player : {PlayerIndex{0}, PlayerIndex{1}}) send(player, tick, -5ms);
+    frame(tick, false);
+    // Slow commits lengthen the reach, which quick ones then find.
+    const std::int64_t lag = tick / 30 % 2 == 1 ? kWindow - 1 : 0;
+    referee->commit_through(index - lag);
+    const Gate::Mark& mark = gate.committed();
+    EXPECT_TRUE(mark.sealed < mark.head ||
+                gate.publishable(Tick{999}) - mark.sealed <= ticks_past_last_max(60))
+        << tick;
+    EXPECT_TRUE(tick % 30 < 20 || gate.publishable(Tick{tick}) == Tick{tick})
+        << "Slow commits hold back " << tick;
+  }
+}
+
 TEST_F(RefereeTest, TheWindowClosesAtExactly150Milliseconds) {
   frames_through(28);
   EXPECT_EQ(send(0, 20, 150ms - 1us), (Verdict{Fate::kApplied, 9}));
