@@ -209,6 +209,7 @@ paths:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/drain:
@@ -236,6 +237,7 @@ paths:
         "200": {description: In its own words., content: {application/json: {schema: {$ref: "#/components/schemas/Inspection"}}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -261,6 +263,7 @@ paths:
       responses:
         "200": {description: The text format., content: {text/plain: {}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /healthz:

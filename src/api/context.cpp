@@ -45,7 +45,7 @@ void Context::take_shared_settings(ByteView settings) {
 
 Keyring::Keyring(const MeshFile& file) : keys_{{digest_of(file.token), {"", Scope::kOperate}}} {
   for (const ScopedToken& token : file.tokens)
-    keys_.push_back({digest_of(token.token), {token.name, token.scope}});
+    keys_.push_back({digest_of(token.token), {token.name, token.scope, token.games}});
 }
 
 std::optional<Scope> Keyring::scope_of(std::string_view authorization) const {

@@ -19,9 +19,14 @@ namespace tw::api {
 struct Bearer {
   std::string name;  ///< Empty for the mesh file's own `token`.
   Scope scope = Scope::kRead;
+  std::vector<std::string> games{};  ///< As in ScopedToken.
+
+  [[nodiscard]] bool may_see(std::string_view game) const {
+    return games.empty() || std::ranges::count(games, game) != 0;
+  }
 
   void fields(auto& io) {
-    io(name, scope);
+    io(name, scope, games);
     io.require(scope <= Scope::kOperate);
   }
 };
@@ -81,6 +86,8 @@ struct Context {
   std::function<std::shared_ptr<const MeshView>()> view{};
   std::function<gateway::Figures()> gateway = [] { return gateway::Figures{}; };
   std::shared_ptr<const Certificate> gateway_certificate{};
+  /// From any of the API's threads. It must not block.
+  std::function<void(std::string_view line)> log = [](std::string_view /*line*/) {};
 
   /// For Mesh::api_settings: the digests of the tokens, the places and the fingerprint.
   [[nodiscard]] Bytes shared_settings() const;

@@ -63,13 +63,16 @@ std::vector<std::string> nearest_first(const std::map<std::string, std::uint16_t
   return sites;
 }
 
-std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList& games) {
+std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList& games,
+                                        const Bearer& bearer) {
   const std::string wanted = match.text("game", kNameBytesMax);
   std::set<std::string_view> names;
   for (const auto& game : games) {
+    if (!bearer.may_see(game->table().name)) continue;
     if (wanted.empty() || wanted == game->table().name || wanted == to_hex(game->version())) return game;
     names.insert(game->table().name);
   }
+  if (names.empty()) match.fail("game", "must be one of the token's games, and none of those is hosted here");
   match.fail("game", fmt::format("\"{}\" is not hosted here; the games are {}", excerpt(wanted),
                                  fmt::join(names, ", ")));
 }
@@ -106,7 +109,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   const JsonObject match(document, "",
                          {"creation_id", "reference", "game", "seed", "setup", "setup_base64", "players",
                           "sites", "pin", "prefer", "record"});
-  Creation creation{.game = choose_game(match, context.games)};
+  Creation creation{.game = choose_game(match, context.games, bearer)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
   request.game = to_hex(creation.game->version());

@@ -30,12 +30,16 @@ FeedCursor read_cursor(const std::string& text) {
   return read->cursor;
 }
 
-Json ending_json(const MatchEnding& ending) {
-  if (ending.presumed_lost) return {{"match", to_string(ending.match)}, {"reason", "presumed_lost"}};
+Json bare_ending_json(const MatchEnding& ending) {
   return {{"match", to_string(ending.match)},
-          {"reason", name_of(ending.reason)},
-          {"reference", ending.reference},
-          {"final_tick", ending.final_tick.value}};
+          {"reason", ending.presumed_lost ? "presumed_lost" : name_of(ending.reason)}};
+}
+
+Json ending_json(const MatchEnding& ending) {
+  Json json = bare_ending_json(ending);
+  if (!ending.presumed_lost)
+    json.update({{"reference", ending.reference}, {"final_tick", ending.final_tick.value}});
+  return json;
 }
 
 }  // namespace
@@ -49,9 +53,16 @@ Outcome read_endings(const Call& call) {
     wanted.from_now = given->second == "now";
     if (!wanted.from_now) wanted.cursor = read_cursor(given->second);
   }
-  return ask(std::move(wanted), [](const reply::Endings& page, const Context&) {
+  return ask(std::move(wanted), [bearer = call.bearer()](const reply::Endings& page, const Context&) {
     Json endings = Json::array();
-    for (const MatchEnding& ending : page.endings) endings.push_back(ending_json(ending));
+    for (const MatchEnding& ending : page.endings) {
+      if (bearer.may_see(ending.game_name)) {
+        endings.push_back(ending_json(ending));
+      } else if (ending.game_name.empty()) {
+        // It may be the bearer's, who must not miss it.
+        endings.push_back(bare_ending_json(ending));
+      }
+    }
     return json_response(200, {{"endings", std::move(endings)},
                                {"next_cursor", to_text(page.next)},
                                {"more", page.more},

@@ -26,11 +26,6 @@ HttpResponse refusal(const Reply& reply) {
   return come_back(kUnavailable, missing->detail, 1s);
 }
 
-/// Asks one more question before it answers.
-HttpResponse defer_to(Question question) {
-  return {.status = HttpResponse::kUndecided, .sequel = std::make_shared<Question>(std::move(question))};
-}
-
 Question read_on(recording::Cursor cursor, Result result) {
   const bool first = cursor.next == 0;
   const auto render = [first, result = std::move(result)](const Reply& reply, const Context& /*context*/) {

@@ -9,6 +9,7 @@
 
 #include "api/endings_route.h"
 #include "api/entries.h"
+#include "api/game_limits.h"
 #include "api/json_reader.h"
 #include "api/match_json.h"
 #include "api/metrics.h"
@@ -124,10 +125,11 @@ Outcome ping_ticket(const Call& call) {
 }
 
 Outcome status(const Call& call) {
-  const Scope scope = call.bearer().scope;
-  return ask(request::Status{}, [scope](const reply::Status& state, const Context& context) {
+  return ask(request::Status{}, [bearer = call.bearer()](const reply::Status& state, const Context& context) {
     Json body = status_json(state, context);
-    body["token_scope"] = to_string(scope);
+    body["token_scope"] = to_string(bearer.scope);
+    std::erase_if(body["games"].get_ref<Json::array_t&>(),
+                  [&](const Json& game) { return !bearer.may_see(game["name"].get<std::string>()); });
     return json_response(200, body);
   });
 }
@@ -232,6 +234,33 @@ bool takes_method(const Route& route, std::string_view method) {
          (method == "OPTIONS" && (route.handle == health || route.handle == readiness));
 }
 
+/// The others show the matches of every game.
+bool serves_limited_tokens(const Route& route) {
+  return route.path.starts_with(kMatchesPrefix) || route.handle == create || route.handle == read_endings ||
+         route.handle == ping_ticket || route.handle == status;
+}
+
+bool is_order(const Route& route) {
+  return route.method == "POST" && route.handle != create && route.handle != ping_ticket &&
+         route.handle != spectator_tickets;
+}
+
+/// Holds the question to its token's games, and logs it if it is an order.
+Question guarded(const Route& route, const Call& call, Question question) {
+  const Bearer& bearer = call.bearer();
+  // The handler has found the path well formed.
+  const std::string fields = is_order(route) ? fmt::format("path={} token={}", call.http.path,
+                                                           bearer.name.empty() ? "-" : bearer.name)
+                                             : "";
+  const auto note = [fields](bool allowed, const Context& context) {
+    if (!fields.empty()) context.log((allowed ? "order_given " : "order_forbidden ") + fields);
+  };
+  if (!bearer.games.empty() && route.path.starts_with(kMatchesPrefix))
+    return within_games(bearer, match_of(call), std::move(question), note);
+  note(true, call.context);
+  return question;
+}
+
 const Route* find_route(const std::string& path) {
   if (find_page(console_files(), path) != nullptr) return &kConsoleRoute;
   std::string pattern = path;
@@ -269,10 +298,10 @@ std::span<const Route> routes() {
 
 std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context) {
   const Route* route = find_route(request.path);
-  const std::optional<Scope> scope = context.keyring.scope_of(request.authorization);
+  const Bearer* const bearer = context.keyring.bearer_of(request.authorization);
   if (route == nullptr)
     return error_response(kNotFound, fmt::format("there is no path {}", excerpt(request.path)));
-  if (route->scope && !scope) {
+  if (route->scope && bearer == nullptr) {
     const char* why = request.authorization.empty() ? "send the header Authorization: Bearer TOKEN"
                                                     : "the bearer token is not one of the mesh file's";
     return with_header(error_response(kUnauthorized, why), "WWW-Authenticate", "Bearer");
@@ -282,7 +311,10 @@ std::optional<HttpResponse> screen(const HttpRequest& request, const Context& co
         error_response(kMethodNotAllowed, fmt::format("{} takes {}", route->path, route->method)), "Allow",
         std::string(route->method));
   }
-  if (route->scope && scope < route->scope) return forbidden(route->path, *route->scope);
+  if (route->scope && bearer->scope < route->scope) return forbidden(route->path, *route->scope);
+  if (route->scope && !bearer->games.empty() && !serves_limited_tokens(*route))
+    return error_response(kForbidden,
+                          fmt::format("{} needs a token that is not limited to games", route->path));
   for (const auto& [name, value] : request.query) {
     if (std::ranges::find(route->parameters, name) == route->parameters.end()) {
       return error_response(kInvalidRequest,
@@ -296,7 +328,12 @@ std::variant<HttpResponse, Question> route(const HttpRequest& request, const Con
                                            std::uint64_t entropy) {
   if (std::optional<HttpResponse> refusal = screen(request, context)) return std::move(*refusal);
   try {
-    return find_route(request.path)->handle({request, context, entropy});
+    const Route& found = *find_route(request.path);
+    const Call call{request, context, entropy};
+    Outcome outcome = found.handle(call);
+    auto* const question = std::get_if<Question>(&outcome);
+    if (question != nullptr && found.scope) *question = guarded(found, call, std::move(*question));
+    return outcome;
   } catch (const BadRequest& error) {
     return error_response(kInvalidRequest, error.what());
   }

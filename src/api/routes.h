@@ -19,6 +19,11 @@ struct Question {
   Render render;
 };
 
+/// Asks one more question before it answers.
+inline HttpResponse defer_to(Question question) {
+  return {.status = HttpResponse::kUndecided, .sequel = std::make_shared<Question>(std::move(question))};
+}
+
 /// The refusal that a request earns by its method, path and token alone, so that its body need not be kept.
 std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context);
 

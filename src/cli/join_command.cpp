@@ -95,7 +95,8 @@ class JoinedRelay {
         context_{.run = to_hex(fresh_secret()).substr(0, 16),
                  .certificate = read_certificate(),
                  .network = [this] { return network_of(relay_.io()); },
-                 .view = [this] { return relay_.view(); }},
+                 .view = [this] { return relay_.view(); },
+                 .log = log_for_api},
         relay_(settings_of(self_, watcher), std::make_shared<const Mesh>(mesh), {}) {
     relay_.set_join_addresses(addresses_.listed());
   }

@@ -102,7 +102,8 @@ class RunningRelay {
                          .network = [this] { return network_of(relay_.io()); },
                          .places = file.places,
                          .mesh_file = file.fingerprint(),
-                         .view = [this] { return relay_.view(); }};
+                         .view = [this] { return relay_.view(); },
+                         .log = log_for_api};
     if (const std::optional<GatewayEntry>& gateway = file.find(name_)->gateway) {
       context.gateway = [this] { return gateway_->figures(); };
       if (gateway->tls) context.gateway_certificate = certificate_of(*gateway);

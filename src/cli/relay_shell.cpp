@@ -65,6 +65,10 @@ RelayProcess::Settings settings_of(const RelayEntry& relay, Watcher& watcher) {
           .watcher = &watcher};
 }
 
+void log_for_api(std::string_view line) {
+  spdlog::info("{}", line);
+}
+
 api::Network network_of(const RelayProcess::Io& io) {
   api::Network network{.back_end = io.back_end, .refusal = io.refusal};
   for (const net::PortCounters& port : io.shards) network.counters += port;

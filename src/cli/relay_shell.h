@@ -70,6 +70,7 @@ void allow_many_connections();
 void tell_systemd_ready();
 
 RelayProcess::Settings settings_of(const RelayEntry& relay, Watcher& watcher);
+void log_for_api(std::string_view line);
 api::Network network_of(const RelayProcess::Io& io);
 /// Logs them, and says whether there were any.
 bool take_changes(Resolver& resolver);

@@ -70,8 +70,10 @@ Mesh MeshFile::mesh() const {
 std::string MeshFile::fingerprint() const {
   const Mesh shared = mesh();
   Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s, expired_through);
-  for (const ScopedToken& entry : tokens)
+  for (const ScopedToken& entry : tokens) {
     chain = derive(chain, "token", bytes_of(to_string(entry.scope)), entry.token);
+    if (!entry.games.empty()) chain = derive(chain, "its games", entry.games);
+  }
   for (const GameEntry& game : games)
     chain = derive(chain, "game", game.path.filename().string(), game.options);
   for (const Relay& relay : shared.relays) {

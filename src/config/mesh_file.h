@@ -26,7 +26,8 @@ struct ScopedToken {
   std::string name;
   Scope scope = Scope::kRead;
   std::string token;
-  std::filesystem::path file{};  ///< Where it was read from, if not from the mesh file.
+  std::filesystem::path file{};      ///< Where it was read from, if not from the mesh file.
+  std::vector<std::string> games{};  ///< By name. If not empty, it sees no other game's matches.
 
   bool operator==(const ScopedToken&) const = default;
 };

@@ -96,10 +96,17 @@ void read_tokens(const TomlTable& top, MeshFile& file) {
   };
   read(top, file.token, file.token_file);
   for (const TomlTable& table : tables_up_to(top, "tokens", kTokensMax)) {
-    table.allow_only({"name", "scope", "token", "token_file"});
+    table.allow_only({"name", "scope", "token", "token_file", "games"});
     ScopedToken& entry = file.tokens.emplace_back();
     entry.name = read_name(table, "name");
     entry.scope = static_cast<Scope>(table.choice("scope", {"read", "matchmake", "operate"}));
+    if (table.has("games")) {
+      entry.games = table.texts("games");
+      if (entry.games.empty() || std::ranges::count(entry.games, "") != 0)
+        table.fail("games", "must name one or more games");
+      if (entry.scope == Scope::kOperate)
+        table.fail("games", "cannot limit the scope \"operate\", which drains every game's relays");
+    }
     names.claim(entry.name, table, "name");
     read(table, entry.token, entry.file);
   }

@@ -26,6 +26,12 @@ class TomlText {
     out_ << key << " = " << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings) << '\n';
   }
 
+  void put_list(std::string_view key, const std::vector<std::string>& values) {
+    toml::array list;
+    list.insert(list.cend(), values.begin(), values.end());
+    out_ << key << " = " << toml::toml_formatter(list, toml::format_flags::allow_unicode_strings) << '\n';
+  }
+
   /// One that came from a file of its own stays there.
   void put_secret(std::string_view key, const std::string& value, const std::filesystem::path& file) {
     if (file.empty()) return put(key, value);
@@ -98,6 +104,7 @@ std::string to_toml(const MeshFile& file) {
     out.begin("tokens");
     out.put("name", token.name);
     out.put("scope", std::string(to_string(token.scope)));
+    if (!token.games.empty()) out.put_list("games", token.games);
     out.put_secret("token", token.token, token.file);
   }
   for (const GameEntry& game : file.games) {

@@ -208,8 +208,9 @@ struct Details {
     Tick confirmed;
     std::vector<Player> players;
     std::vector<std::string> allowed_sites{};  ///< As in its MatchSpec.
+    std::string game_name{};
 
-    void fields(auto& io) { io(whereabouts, reference, confirmed, players, allowed_sites); }
+    void fields(auto& io) { io(whereabouts, reference, confirmed, players, allowed_sites, game_name); }
   };
   std::optional<Live> live;  ///< Nothing unless the shard leads the match, and holds its lease.
 };

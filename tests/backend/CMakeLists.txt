@@ -5,7 +5,7 @@ add_executable(list_routes list_routes.cpp)
 target_link_libraries(list_routes PRIVATE tw_api)
 
 set(suites openapi_test.OpenApi faults_test.Orders faults_test.Endings faults_test.TwoSites faults_test.Retention
-           faults_test.Creations deploy_test.Unit)
+           faults_test.Creations faults_test.LimitedTokens deploy_test.Unit)
 if(NOT TIDEWATER_SANITIZE)
   list(APPEND suites commands_test.Commands renaming_test.Renaming dns_test.Dns deploy_test.Autoscaler)
 endif()

@@ -1,6 +1,7 @@
 """Orders, the feed and retention, while real relays are killed, stopped and emptied."""
 
 import json
+import secrets
 import signal
 
 from mesh import MeshTest, eventually
@@ -31,6 +32,36 @@ class Creations(MeshTest):
         self.assertEqual(self.refusal("POST", "/v1/matches", request | {"record": True}), "creation_id_reused")
         others = eventually(lambda: self.call("paris", "POST", "/v1/matches", request, "matchmake")[1].get("match"))
         self.assertNotEqual(others, first["match"])
+
+
+class LimitedTokens(MeshTest):
+    sites = ("london", "paris", "oslo")
+
+    def answer(self, token, method, target, request=None):
+        def attempt():
+            status, reply = self.call(secrets.choice([*self.relays]), method, target, request, token)
+            return None if status in (0, 401, 409, 503, 504) else (status, reply)
+
+        return eventually(attempt)
+
+    def test_only_its_own_games_token_steers_a_match_through_a_failover(self):
+        for name, game in ("ours", "skyline-brawl"), ("theirs", "chess"):
+            self.tokens[name] = secrets.token_hex()
+            entry = f'name = "{name}"\nscope = "matchmake"\ngames = ["{game}"]\ntoken = "{self.tokens[name]}"\n'
+            self.file.write_text(self.file.read_text() + "[[tokens]]\n" + entry)
+        self.signal_all()
+        lobby = {"players": [{"rtt_ms": {"london": 5}}]}
+        self.assertEqual(self.answer("theirs", "POST", "/v1/matches", lobby)[0], 400)
+        match = "/v1/matches/" + self.answer("ours", "POST", "/v1/matches", lobby)[1]["match"]
+        self.kill(self.authority(match))
+        self.assertEqual(self.answer("theirs", "POST", match + "/end")[0], 404)
+        self.assertEqual(self.answer("ours", "POST", match + "/reissue", {"order_id": "a", "player": 0})[0], 200)
+        self.assertLess(self.answer("ours", "POST", match + "/end")[0], 300)
+        self.assertEqual(self.answer("ours", "GET", match + "/result")[0], 200)
+        self.assertEqual(self.answer("theirs", "GET", match + "/result")[0], 404)
+        eventually(lambda: any("reference" in ending for ending in self.answer("ours", "GET", "/v1/endings")[1]["endings"]))
+        fed = self.answer("theirs", "GET", "/v1/endings")[1]["endings"]
+        self.assertEqual([ending for ending in fed if ending["reason"] != "presumed_lost"], [])
 
 
 class Orders(MeshTest):

@@ -193,7 +193,8 @@ TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
   file.seats = 5;
   file.places = {{"london", {51.5, -0.1}}, {"paris", {49, 2}}};
   file.other_secret = fresh_secret();
-  file.tokens = {{"dashboards", Scope::kRead, to_hex(fresh_secret())}};
+  file.tokens = {{"dashboards", Scope::kRead, to_hex(fresh_secret())},
+                 {"studio", Scope::kMatchmake, to_hex(fresh_secret()), {}, {"lantern", "a \"b\""}}};
   file.games = {{"/games/a \"b\"\\c.so", "first line\nid = 'ü'"}};
   RelayEntry& relay = file.relays[0];
   relay.cpus = {4, 5};
@@ -206,6 +207,19 @@ TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
   file.relays[1].proves_xdp = true;
   file.relays[1].api_plain_http = true;
   EXPECT_EQ(parse(to_toml(file)), file);
+}
+
+TEST(MeshFile, LimitsATokenToSomeGamesOrRefusesTo) {
+  const auto with = [](const std::string& scope, const std::string& games) {
+    return good_file() + fmt::format("[[tokens]]\nname = 'a'\nscope = '{}'\ngames = {}\ntoken = '{}'\n",
+                                     scope, games, to_hex(derive({}, "token")));
+  };
+  EXPECT_THAT(complaint_about(with("read", "[]")), testing::HasSubstr("tokens.games must name"));
+  EXPECT_THAT(complaint_about(with("operate", "['x']")), testing::HasSubstr("tokens.games cannot limit"));
+  const MeshFile limited = parse(with("read", "['x']"));
+  MeshFile unlimited = limited;
+  unlimited.tokens.back().games.clear();
+  EXPECT_NE(limited.fingerprint(), unlimited.fingerprint());
 }
 
 TEST(MeshFile, IsWrittenPrivatelyAndNeverOverAnother) {

@@ -142,6 +142,73 @@ TEST(KeyedCreation, ABindingThatReachedOneDiskLosesThoughRepairSpreadsIt) {
   }
 }
 
+TEST(KeyedCreation, TheWordOfAHomeThatHasSinceLostItsDiskDoesNotCount) {
+  Keyed world(cities(0, 8));
+  const std::vector<RelayId>& homes = world.homes;
+  std::vector<RelayId> others = world.running();
+  std::erase_if(others, [&](RelayId id) { return std::ranges::count(homes, id) != 0; });
+  const RelayId asker = others[0];
+  world.machine(asker).out_of_reach = {homes[1], homes[2], homes[3], homes[4]};
+  world.ask(asker, lab::with_key(world.lobby_in(world.site_of(asker)), 1), [](const Reply&) {});
+  world.run_for(60ms);
+  ASSERT_EQ(world.machine(homes[0]).disk.copies().size(), 1U);
+  world.machine(asker).out_of_reach.insert(homes[0]);
+  world.restart(homes[0], {});
+  world.run_for(250ms);
+  world.machine(asker).out_of_reach = {homes[0], homes[3], homes[4]};
+  world.run_for(500ms);
+  ASSERT_EQ(world.machine(homes[1]).disk.copies().size(), 1U);
+  EXPECT_THAT(world.shards().matches(), testing::IsEmpty());
+}
+
+/// Rivals race for fresh keys over cut links and slow disks, while one disk after another is lost.
+class Contest : public Keyed {
+ public:
+  explicit Contest(std::uint64_t seed) : Keyed(cities(0, seed % 2 == 0 ? 3 : 5), seed), dice_(seed) {}
+
+  void step() {
+    const std::vector<RelayId> relays = running();
+    const auto some_relay = [&] { return relays[dice_.below(relays.size())]; };
+    if (dice_.chance(0.3)) machine(some_relay()).disk_delay = dice_.chance(0.3) ? 400ms : 2ms;
+    if (dice_.chance(0.1)) machine(some_relay()).out_of_reach = {some_relay(), some_relay()};
+    if (dice_.chance(0.3)) machine(some_relay()).out_of_reach.clear();
+    if (dice_.chance(0.1)) machine(some_relay()).cut_off = dice_.chance(0.3);
+    if (dice_.chance(0.05)) loss = dice_.chance(0.5) ? 0.2 : 0;
+    const auto is_refilled = [&](RelayId id) { return !machine(id).disk.lineage.refilling; };
+    if (dice_.chance(0.3) && std::ranges::all_of(relays, is_refilled)) restart(some_relay(), {});
+    bound_.resize(bound_.size() + 2);
+    for (int nth = 0; nth < 8; ++nth) {
+      const std::size_t key =
+          bound_.size() - 1 - dice_.below(std::min<std::size_t>(bound_.size(), nth < 6 ? 4 : 60));
+      ask(some_relay(), lab::with_key(request, key), [this, key](const Reply& reply) {
+        if (!is<reply::Created>(reply)) return;
+        const MatchId match = std::get<reply::Created>(reply).match;
+        if (const std::optional<MatchId> earlier = std::exchange(bound_[key], match))
+          ++(*earlier == match ? same : second);
+      });
+    }
+    run_for(dice_.between(10ms, 300ms));
+  }
+
+  std::size_t same = 0;
+  std::size_t second = 0;
+
+ private:
+  lab::Dice dice_;
+  std::vector<std::optional<MatchId>> bound_;
+};
+
+TEST(KeyedCreation, NoKeyGetsASecondMatchAmidLostDisksAndCutLinks) {
+  std::size_t same = 0;
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    Contest world(seed);
+    for (int nth = 0; nth < 150; ++nth) world.step();
+    EXPECT_EQ(world.second, 0U) << "seed " << seed;
+    same += world.same;
+  }
+  EXPECT_GT(same, 3000U);
+}
+
 TEST(KeyedCreation, OutlivesNewHomesAndTheEndButNotTheRetention) {
   Keyed world(cities(0, 3));
   const MatchId match = world.match_at(world.any()).value();

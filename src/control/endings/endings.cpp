@@ -13,7 +13,12 @@ std::uint64_t chain_after(std::uint64_t chain, ByteView ending) {
 std::optional<MatchEnding> ending_of(ByteView packed_result) {
   std::optional<MatchResult> result = control::unpack_result(packed_result);
   if (!result) return std::nullopt;
-  return MatchEnding{result->match, false, result->reason, result->final_tick, std::move(result->reference)};
+  return MatchEnding{result->match,
+                     false,
+                     result->reason,
+                     result->final_tick,
+                     std::move(result->reference),
+                     std::move(result->game_name)};
 }
 
 MatchDate end_date_of(ByteView packed_result) {

@@ -20,9 +20,22 @@ struct MatchEnding {
   EndReason reason = EndReason::kFinished;
   Tick final_tick;
   std::string reference;
+  std::string game_name{};  ///< Empty if 0.5 or earlier logged it.
 
   bool operator==(const MatchEnding&) const = default;
-  void fields(auto& io) { io(match, presumed_lost, reason, final_tick, reference); }
+  /// Stored logs fix these bytes.
+  void fields(auto& io) {
+    constexpr unsigned kLost = 1;
+    constexpr unsigned kNamed = 2;
+    auto flags = static_cast<std::uint8_t>((presumed_lost ? kLost : 0) | (game_name.empty() ? 0 : kNamed));
+    io(match, flags, reason, final_tick, reference);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      presumed_lost = (flags & kLost) != 0;
+      game_name.clear();
+    }
+    if ((flags & kNamed) != 0) io(game_name);
+    io.require(flags <= (kLost | kNamed) && game_name.empty() == ((flags & kNamed) == 0));
+  }
 };
 
 /// Says "I have all of this relay's log up to here". The chain is a hash of all that, so a mark fits no log
