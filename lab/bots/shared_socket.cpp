@@ -8,7 +8,7 @@
 namespace tw::lab {
 namespace {
 
-net::Descriptor open_socket() {
+net::Descriptor open_socket(std::uint16_t port) {
   constexpr int kBufferBytes = 16 << 20;  // The kernel caps it, unless we have the right to force it.
   const std::string what = "cannot open a socket for bots";
   net::Descriptor fd(net::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
@@ -20,11 +20,11 @@ net::Descriptor open_socket() {
   set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set(SOL_SOCKET, SO_RCVBUF, kBufferBytes);
   set(SOL_SOCKET, SO_SNDBUF, kBufferBytes);
-  setsockopt(fd.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kBufferBytes, sizeof kBufferBytes);
+  for (const int forced : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) setsockopt(fd.get(), SOL_SOCKET, forced, &kBufferBytes, sizeof kBufferBytes);
   // Likewise with the right: this spares a look-up, for each datagram, of whether its source is local.
   constexpr int kOn = 1;
   setsockopt(fd.get(), IPPROTO_IP, IP_TRANSPARENT, &kOn, sizeof kOn);
-  const auto any = net::SocketAddress::of(Address::from_v4({}, 0));
+  const auto any = net::SocketAddress::of(Address::from_v4({}, port));
   net::checked(bind(fd.get(), &any.any, any.size()), what);
   return fd;
 }
@@ -41,8 +41,8 @@ msghdr SharedSocket::Slot::header(std::size_t size, std::size_t notes_size) {
           .msg_controllen = notes_size};
 }
 
-SharedSocket::SharedSocket(const Address& prefix)
-    : socket_(open_socket()),
+SharedSocket::SharedSocket(const Address& prefix, std::uint16_t port)
+    : socket_(open_socket(port)),
       prefix_(ntohl(net::SocketAddress::of(prefix).v4.sin_addr.s_addr)),
       clock_(net::ArrivalClock::read()) {
   for (std::size_t index = 0; index < kBatch; ++index) {

@@ -17,7 +17,7 @@ namespace tw::lab {
 /// as there are bots, while the lab needs few descriptors and moves datagrams in batches.
 class SharedSocket final : public BotSockets {
  public:
-  explicit SharedSocket(const Address& prefix);
+  explicit SharedSocket(const Address& prefix, std::uint16_t port = 0);
 
   void send(HostNumber from, const Address& to, ByteView bytes) override;
   void flush() override;

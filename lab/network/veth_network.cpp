@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -98,12 +97,9 @@ VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_ste
     echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad
   )");
   for (const unsigned count : queues) add_host(count);
-  // They stand in for interrupts, which wait for no thread.
-  for (const pid_t thread : polling_threads(stem_))
-    setpriority(PRIO_PROCESS, static_cast<id_t>(thread), PRIO_MIN);
-  // And a wire is never full because a player is busy. A veth's ring is, within two milliseconds.
-  const sched_param lowest{.sched_priority = 1};
-  for (const pid_t thread : players_receive_threads()) sched_setscheduler(thread, SCHED_FIFO, &lowest);
+  // They stand in for interrupts, which wait for no thread. This is the kernel's own priority for those.
+  const sched_param like_an_interrupt{.sched_priority = 50};
+  for (const pid_t thread : polling_threads(stem_)) sched_setscheduler(thread, SCHED_FIFO, &like_an_interrupt);
   players_.enter();
 }
 
@@ -144,6 +140,7 @@ void VethNetwork::add_host(unsigned queues) {
 Venue VethNetwork::venue() const {
   Venue venue{.lab_ip = lab_ipv4(), .bots_prefix = bots_prefix()};
   for (const Host& host : hosts_) {
+    venue.bots_ends.push_back(host.players_interface);
     venue.hosts.push_back({.ip = host.ipv4,
                            .netns_fd = host.space.descriptor(),
                            .xdp_interface = host.interface,

@@ -13,6 +13,7 @@
 #include "lab/trial/monitor.h"
 #include "lab/trial/read_back.h"
 #include "lab/trial/usher.h"
+#include "lab/wire/bots_end.h"
 #include "net/clock.h"
 
 namespace tw::lab {
@@ -48,8 +49,9 @@ class Trial {
         log_(*options.log),
         game_(scenario, options.venue),
         rig_(scenario, options.venue, options.out),
+        bots_end_(options.venue.bots_ends.empty() ? nullptr : std::make_unique<BotsEnd>(options.venue.bots_ends)),
         swarm_({scenario, rig_.mesh.file(), rig_.weather, game_.game->table(),
-                std::bind_front(open_bot_sockets, options.venue.bots_prefix)},
+                std::bind_front(&Trial::open_sockets, this)},
                most_matches(scenario) * game_.players),
         around_{scenario, timed_from(net::now() + scenario.warmup)},
         totals_{.tick_rate = game_.game->table().tick_rate},
@@ -90,6 +92,11 @@ class Trial {
   }
 
  private:
+  std::unique_ptr<BotSockets> open_sockets(bool crowded) {
+    const Address& prefix = options_.venue.bots_prefix;
+    return bots_end_ ? bots_end_->open_socket(prefix, crowded) : open_bot_sockets(prefix, crowded);
+  }
+
   [[nodiscard]] Interval timed_from(Instant start) const { return {start, start + scenario_.duration}; }
 
   void play() {
@@ -167,6 +174,7 @@ class Trial {
   std::ostream& log_;
   LabGame game_;
   Rig rig_;
+  std::unique_ptr<BotsEnd> bots_end_;
   Swarm swarm_;
   Circumstances around_;
   TrialTotals totals_;

@@ -1,5 +1,5 @@
 // Runs on the bots' end of the wire. Each of their sockets has a UDP port, and this copies a datagram into
-// the ring of the one that it is for. Nothing goes on to the kernel.
+// the ring of the one that it is for. All else goes on to the kernel.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/in.h>
@@ -27,11 +27,12 @@ int bots_end(struct xdp_md* packet) {
   const struct udphdr* udp = (const void*)(ip + 1);
   if ((const void*)(udp + 1) > (void*)(long)packet->data_end || ethernet->h_proto != bpf_htons(ETH_P_IP) ||
       ip->protocol != IPPROTO_UDP)
-    return XDP_DROP;
+    return XDP_PASS;
 
   const __u32 socket = bpf_ntohs(udp->dest) - first_port;
   void* ring = bpf_map_lookup_elem(&rings, &socket);
-  if (!ring || record(packet, bpf_xdp_get_buff_len(packet), ring, BPF_RB_NO_WAKEUP, 0) != 0) return XDP_DROP;
+  if (!ring) return XDP_PASS;
+  if (record(packet, bpf_xdp_get_buff_len(packet), ring, BPF_RB_NO_WAKEUP, 0) != 0) return XDP_DROP;
   __u64* count = bpf_map_lookup_elem(&lost, &socket);
   if (count) __sync_fetch_and_add(count, 1);
   return XDP_DROP;

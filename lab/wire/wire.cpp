@@ -1,22 +1,16 @@
 #include "lab/wire/wire.h"
 
-#include <bpf/bpf.h>
 #include <fmt/format.h>
 #include <net/if.h>
 
-#include "lab/bots/ring_socket.h"
 #include "lab/network/namespace.h"
 #include "net/xdp/packet.h"
-#include "net/xdp/receive_ring.h"
 #include "net/xdp/send_queue.h"
-
-TW_EMBED_BPF(bots_end_object)
 
 namespace tw::lab {
 namespace {
 
 constexpr net::Mac kBotsMac{2, 0, 0, 0, 0, 1};
-constexpr std::uint16_t kFirstPort = 20000;
 
 net::Interface find_bots_end(const char* name) {
   const unsigned index = if_nametoindex(name);
@@ -26,15 +20,10 @@ net::Interface find_bots_end(const char* name) {
 
 }  // namespace
 
-/// Sends through a queue of its own, and reads what is sent to its port from a ring.
-class Wire::Socket final : public BotSockets {
+/// Sends through a queue of its own.
+class Wire::Socket final : public BotsEnd::Socket {
  public:
-  Socket(const Wire& wire, std::uint32_t number)
-      : wire_(wire), number_(number), queue_(wire.bots_end_, number, false) {
-    const int ring = ring_.descriptor();
-    net::checked(bpf_map_update_elem(wire.map("rings"), &number, &ring, BPF_ANY),
-                 "cannot give the bots' end of the wire a ring");
-  }
+  explicit Socket(Wire& wire) : BotsEnd::Socket(wire.program_), wire_(wire), queue_(wire.bots_end_, number(), false) {}
 
   void send(HostNumber from, const Address& to, ByteView bytes) override {
     const ByteSpan packet = queue_.add(net::kIpv4HeadersBytes + bytes.size(), kNever);
@@ -42,42 +31,22 @@ class Wire::Socket final : public BotSockets {
     const Address source =
         Address::from_v4({wire_.kind_.network[0], wire_.kind_.network[1],
                           static_cast<std::uint8_t>(from >> 8), static_cast<std::uint8_t>(from)},
-                         static_cast<std::uint16_t>(kFirstPort + number_));
+                         port());
     net::write_headers({kBotsMac, wire_.relays_end_.mac, source, to}, packet);
     copy_bytes(bytes, &packet[net::kIpv4HeadersBytes]);
   }
 
   void flush() override { queue_.flush(); }
 
-  std::span<const Datagram> receive() override {
-    received_.clear();
-    for (const ByteSpan packet : ring_.receive().packets) {
-      net::Datagram datagram;
-      if (!net::read_packet(packet, datagram)) {
-        ++refused_;
-        continue;
-      }
-      const auto to = net::destination_of(packet);
-      received_.push_back(
-          {datagram.bytes, datagram.from, static_cast<HostNumber>(to[14] << 8 | to[15]), datagram.arrival});
-    }
-    return received_;
-  }
-
   [[nodiscard]] std::size_t room() const override { return SIZE_MAX; }
 
   [[nodiscard]] std::uint64_t dropped() const override {
-    std::uint64_t lost = 0;
-    bpf_map_lookup_elem(wire_.map("lost"), &number_, &lost);
-    return refused_ + queue_.counters().unsent + lost;
+    return BotsEnd::Socket::dropped() + refused_ + queue_.counters().unsent;
   }
 
  private:
   const Wire& wire_;
-  std::uint32_t number_;
   net::SendQueue queue_;
-  net::ReceiveRing ring_{RingSocket::kRingBytes};
-  std::vector<Datagram> received_;
   std::uint64_t refused_ = 0;
 };
 
@@ -101,17 +70,10 @@ Wire::Wire(const Kind& kind, const Address& relay)
     : kind_(kind),
       bots_end_(find_bots_end(kind.bots_end)),
       relays_end_(net::Interface::find(kind.relays_end, relay)),
-      program_(net::load_bpf(bots_end_object(), std::as_bytes(std::span(&kFirstPort, 1)))),
-      link_(net::checked(bpf_link_create(bpf_program__fd(bpf_object__next_program(program_.get(), nullptr)),
-                                         static_cast<int>(bots_end_.index), BPF_XDP, nullptr),
-                         "cannot take the bots' end of the wire")) {}
+      program_({kind.bots_end}) {}
 
 std::unique_ptr<BotSockets> Wire::open_socket() {
-  return std::make_unique<Socket>(*this, sockets_++);
-}
-
-int Wire::map(const char* name) const {
-  return bpf_object__find_map_fd_by_name(program_.get(), name);
+  return std::make_unique<Socket>(*this);
 }
 
 }  // namespace tw::lab

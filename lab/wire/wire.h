@@ -2,9 +2,7 @@
 // on theirs, so neither pays for the kernel's UDP stack, which is most of what they cost on loopback.
 #pragma once
 
-#include "lab/bots/bot_sockets.h"
-#include "net/descriptor.h"
-#include "net/xdp/bpf_object.h"
+#include "lab/wire/bots_end.h"
 #include "net/xdp/interface.h"
 
 namespace tw::lab {
@@ -33,14 +31,10 @@ class Wire {
  private:
   class Socket;
 
-  [[nodiscard]] int map(const char* name) const;
-
   Kind kind_;
   net::Interface bots_end_;
   net::Interface relays_end_;
-  net::BpfObject program_;
-  net::Descriptor link_;
-  std::uint32_t sockets_ = 0;
+  BotsEnd program_;
 };
 
 }  // namespace tw::lab

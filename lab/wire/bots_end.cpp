@@ -1,0 +1,84 @@
+#include "lab/wire/bots_end.h"
+
+#include <bpf/bpf.h>
+#include <net/if.h>
+
+#include "lab/bots/ring_socket.h"
+#include "lab/bots/shared_socket.h"
+#include "net/xdp/packet.h"
+
+TW_EMBED_BPF(bots_end_object)
+
+namespace tw::lab {
+namespace {
+
+/// Below those that the kernel gives out.
+constexpr std::uint16_t kFirstPort = 900;
+
+/// A veth with a polling thread needs its queueing discipline, which AF_XDP would go round.
+class KernelSender final : public BotsEnd::Socket {
+ public:
+  KernelSender(BotsEnd& end, const Address& prefix) : Socket(end), socket_(prefix, port()) {}
+
+  void send(HostNumber from, const Address& to, ByteView bytes) override { socket_.send(from, to, bytes); }
+  void flush() override { socket_.flush(); }
+  [[nodiscard]] std::size_t room() const override { return socket_.room(); }
+  [[nodiscard]] std::uint64_t dropped() const override { return Socket::dropped() + socket_.unsent(); }
+
+ private:
+  SharedSocket socket_;
+};
+
+}  // namespace
+
+BotsEnd::Socket::Socket(BotsEnd& end) : end_(end), number_(end.sockets_++), ring_(RingSocket::kRingBytes) {
+  const int ring = ring_.descriptor();
+  net::checked(bpf_map_update_elem(end.map("rings"), &number_, &ring, BPF_ANY),
+               "cannot give the bots' end of the wire a ring");
+}
+
+std::span<const BotSockets::Datagram> BotsEnd::Socket::receive() {
+  received_.clear();
+  for (const ByteSpan packet : ring_.receive().packets) {
+    net::Datagram datagram;
+    if (!net::read_packet(packet, datagram)) {
+      ++malformed_;
+      continue;
+    }
+    const auto to = net::destination_of(packet);
+    received_.push_back(
+        {datagram.bytes, datagram.from, static_cast<HostNumber>(to[14] << 8 | to[15]), datagram.arrival});
+  }
+  return received_;
+}
+
+std::uint64_t BotsEnd::Socket::dropped() const {
+  std::uint64_t lost = 0;
+  bpf_map_lookup_elem(end_.map("lost"), &number_, &lost);
+  return malformed_ + lost;
+}
+
+std::uint16_t BotsEnd::Socket::port() const {
+  return static_cast<std::uint16_t>(kFirstPort + number_);
+}
+
+BotsEnd::BotsEnd(const std::vector<std::string>& interfaces)
+    : program_(net::load_bpf(bots_end_object(), std::as_bytes(std::span(&kFirstPort, 1)))) {
+  const int program = bpf_program__fd(bpf_object__next_program(program_.get(), nullptr));
+  for (const std::string& name : interfaces) {
+    const auto index = static_cast<int>(if_nametoindex(name.c_str()));
+    links_.emplace_back(
+        net::checked(bpf_link_create(program, index, BPF_XDP, nullptr), "cannot take the bots' end of the wire"));
+  }
+}
+
+std::unique_ptr<BotSockets> BotsEnd::open_socket(const Address& prefix, bool crowded) {
+  if (sockets_ == TW_DIVERT_SHARDS_MAX) return open_bot_sockets(prefix, crowded);
+  return std::make_unique<KernelSender>(*this, prefix);
+}
+
+int BotsEnd::map(const char* name) const {
+  return bpf_object__find_map_fd_by_name(program_.get(), name);
+}
+
+}  // namespace tw::lab
