@@ -30,6 +30,17 @@ std::map<int, CoreTimes> read_core_times(std::istream& stat) {
   return cores;
 }
 
+CoreTimes share_of(const std::map<int, CoreTimes>& cores, std::span<const int> cpus, std::int64_t threads) {
+  CoreTimes share{};
+  for (const int cpu : cpus) {
+    const auto core = cores.find(cpu);
+    if (core == cores.end()) continue;
+    share.idle += core->second.idle / threads;
+    share.user += core->second.user / threads;
+  }
+  return share;
+}
+
 Duration user_time_on(clockid_t clock) {
   // The low bits of a CPU clock's id say what it counts. The C library only gives out the one for all time.
   constexpr clockid_t kKindBits = 3;

@@ -19,6 +19,8 @@ struct CoreTimes {
 
 /// By core number, from the text of /proc/stat.
 std::map<int, CoreTimes> read_core_times(std::istream& stat);
+/// What falls to each of so many threads that share those `cpus`.
+CoreTimes share_of(const std::map<int, CoreTimes>& cores, std::span<const int> cpus, std::int64_t threads);
 
 /// A running thread's part of CoreTimes::user, from the same samples.
 Duration user_time_of(pthread_t thread);

@@ -39,7 +39,7 @@ ControlThread::ControlThread(Setup setup)
                            : nullptr),
       layout_(std::move(setup.layout)),
       cpus_(std::move(setup.cpus)),
-      real_time_(setup.real_time),
+      on_xdp_(setup.on_xdp),
       port_counters_(setup.shard_ports.size()),
       games_(setup.games) {
   const std::uint64_t threads = setup.shard_ports.size();
@@ -172,7 +172,7 @@ void ControlThread::turn() {
 
 void ControlThread::hear_shards(Instant now) {
   for (std::size_t index = 0; index < shards_.size(); ++index) {
-    if (real_time_) shards_[index]->precedence().renew(now);
+    shards_[index]->precedence().renew(now);
     shards_[index]->news().receive([&](ShardThread::News news) {
       if (Report* const report = std::get_if<Report>(&news)) {
         if (const auto* const activity = std::get_if<report::Activity>(report)) log_.note(*activity);
@@ -186,10 +186,19 @@ void ControlThread::hear_shards(Instant now) {
 
 /// Here, because on a large machine the reading takes longer than a shard can spare.
 void ControlThread::meter_sleep(Instant now) {
-  if (cpus_.empty() || now < next_metering_) return;
+  // On AF_XDP a third of the work is done where packets are received, so no shard may overlook it.
+  if ((cpus_.empty() && !on_xdp_) || now < next_metering_) return;
   next_metering_ = now + SleepMeter::kPeriod;
   std::ifstream stat("/proc/stat");
   const std::map<int, net::CoreTimes> cores = net::read_core_times(stat);
+  if (cpus_.empty()) {
+    const std::vector<int> before = std::exchange(shared_cpus_, allowed_cpus());
+    for (const auto& shard : shards_) {
+      if (before != shared_cpus_) shard->forget_sleep();
+      shard->meter_sleep(net::share_of(cores, shared_cpus_, std::ssize(shards_)), net::now());
+    }
+    return;
+  }
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     if (const auto core = cores.find(cpus_[index]); core != cores.end())
       shards_[index]->meter_sleep(core->second, net::now());

@@ -80,8 +80,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
       .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};
   ShardPorts shards = open_shard_ports(settings, *self);
   setup.shard_ports = std::move(shards.ports);
-  // With AF_XDP an ordinary thread of the kernel's may be pinned to a shard's core, to receive for it.
-  setup.real_time = shards.back_end == "sockets" || settings.cpus.empty();
+  setup.on_xdp = shards.back_end != "sockets";
   if (settings.trunk_bind) {
     unsigned above = 0;
     for (std::unique_ptr<net::Port>& port : setup.shard_ports) {

@@ -30,8 +30,10 @@ class ShardThread final : private ShardHost {
 
   /// Throws std::system_error if the process may not use that core.
   void pin(int cpu);
-  /// From the control thread, once each SleepMeter::kPeriod, for the core that it is pinned to.
+  /// From the control thread, once each SleepMeter::kPeriod, for its core or its share of several.
   void meter_sleep(const net::CoreTimes& core, Instant now);
+  /// Likewise, when those are other cores than before.
+  void forget_sleep() { meter_ = {}; }
 
   Precedence& precedence() { return precedence_; }
 

@@ -1,4 +1,4 @@
-// How much of a pinned shard's sleep is not spare, because the kernel is receiving its packets on its core.
+// How much of a shard's sleep is not spare, because the kernel is receiving its packets on its core.
 #pragma once
 
 #include <algorithm>

@@ -9,19 +9,20 @@
 #include "relay/control_groups.h"
 
 namespace tw {
-namespace {
 
-double allowed_cpus() {
-  cpu_set_t allowed;
-  // It fails only on a machine with more CPUs than the set can hold.
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+std::vector<int> allowed_cpus() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
 }
 
-}  // namespace
-
 double usable_cores(std::span<const int> pinned, const std::filesystem::path& root) {
-  double cores =
-      pinned.empty() ? allowed_cpus() : static_cast<double>(std::set(pinned.begin(), pinned.end()).size());
+  const std::size_t count = pinned.empty() ? allowed_cpus().size() : std::set(pinned.begin(), pinned.end()).size();
+  auto cores = static_cast<double>(count != 0 ? count : CPU_SETSIZE);
   for (const std::filesystem::path& group : control_groups(root)) {
     std::ifstream limit(group / "cpu.max");
     double quota = 0;  // Or "max".
