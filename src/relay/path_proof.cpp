@@ -11,6 +11,9 @@ constexpr unsigned kAnswersToConvict = 16;
 /// And they must be spread, or one burst of loss or a slower route would do.
 constexpr unsigned kRoundsToConvict = 3;
 constexpr unsigned kPingsInDoubt = 8;
+/// If every relay's fast path breaks at once, none can answer a witness either. By then the control plane, which
+/// is on a socket, would have given up peers that were really gone.
+constexpr unsigned kSilentRoundsMax = 8;
 /// Each fall back costs players a stall, so each makes the next proof this much longer, up to two hours.
 constexpr unsigned kProofGrowth = 8;
 constexpr unsigned kProofRoundsMax = 32'768;
@@ -33,17 +36,22 @@ void PathProof::hear(Way way, const Address& from) {
 }
 
 void PathProof::excuse_round() {
+  silent_rounds_ = 0;
   for (Peer& peer : peers_) peer.heard[kWitness] = 0;
 }
 
 PathProof::Round PathProof::next_round(bool diverted) {
   const Peer* suspect = nullptr;
   bool in_doubt = false;
+  silent_rounds_ = trusted_ && !peers_.empty() ? silent_rounds_ + 1 : 0;
   for (Peer& peer : peers_) {
+    if (std::ranges::max(peer.heard) > 0) silent_rounds_ = 0;
     good_rounds_ += diverted && peer.heard[kAsMessage] > 0 ? 1 : 0;
     if (weigh(peer)) suspect = &peer;
     for (const Doubt& doubt : peer.doubts) in_doubt |= doubt.rounds > 0;
   }
+  if (silent_rounds_ == kSilentRoundsMax) convict(peers_.front());
+  if (good_rounds_ >= 2 * kProofRoundsMax) rounds_needed_ = kFirstProofRounds;
   if (!in_doubt && good_rounds_ >= rounds_needed_) {
     trusted_ = true;
     unreached_.reset();

@@ -10,9 +10,8 @@
 
 namespace tw {
 
-/// In each round one peer is pinged by every way. Silence proves nothing, since the peer or the link may be
-/// down. Only a peer that answers the witness, an ordinary socket, counts against a way that it does not
-/// answer.
+/// In each round one peer is pinged by every way. One peer's silence proves nothing, so it counts against a way
+/// only while it answers the witness, an ordinary socket.
 class PathProof {
  public:
   enum Way : std::uint8_t { kAsMessage, kAsFrame, kWitness, kWays };
@@ -22,7 +21,7 @@ class PathProof {
     unsigned pings = 0;  ///< By each way.
   };
 
-  /// What is known of those that stay is kept.
+  /// Peers that the control plane hears. What is known of those that stay is kept.
   void set_peers(std::span<const Address> addresses);
   void hear(Way way, const Address& from);
   /// Answers that the relay itself had no room for say nothing of the path.
@@ -57,6 +56,7 @@ class PathProof {
   std::vector<Peer> peers_;
   std::size_t next_ = 0;
   unsigned good_rounds_ = 0;
+  unsigned silent_rounds_ = 0;
   unsigned rounds_needed_ = kFirstProofRounds;
   bool trusted_ = false;
   std::optional<Address> unreached_;

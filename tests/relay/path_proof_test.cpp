@@ -76,6 +76,12 @@ TEST_F(ProofOfAPath, OnePeerThatOnlySocketsReachIsEnoughToWithholdTrust) {
   EXPECT_EQ(proof.unreached(), peers.back());
 }
 
+TEST_F(ProofOfAPath, IsLostWhenNoPeerAnswersAtAllThoughTheyAreUp) {
+  ASSERT_LT(rounds_until(true), kLong);
+  answers = [](Way, const Address&) { return false; };
+  EXPECT_LE(rounds_until(false), 9U);
+}
+
 TEST_F(ProofOfAPath, AnswersByAnotherInterfaceProveNothing) {
   diverted = false;
   EXPECT_EQ(rounds_until(true), kLong);
@@ -85,10 +91,15 @@ TEST_F(ProofOfAPath, AnswersByAnotherInterfaceProveNothing) {
 TEST_F(ProofOfAPath, SilenceLossAndOverloadAreNotItsFault) {
   ASSERT_LT(rounds_until(true), kLong);
   std::mt19937 random(1);
-  for (const unsigned lost_percent : {5, 36, 100}) {
+  for (const unsigned lost_percent : {5, 36}) {
     answers = [&](Way, const Address&) { return random() % 100 >= lost_percent; };
     EXPECT_EQ(rounds_until(false, 100'000), 100'000U) << lost_percent;
   }
+  answers = [&](Way, const Address& peer) { return peer == peers.front(); };
+  EXPECT_EQ(rounds_until(false), kLong);
+  proof.set_peers({});
+  EXPECT_EQ(rounds_until(false), kLong);
+  proof.set_peers(peers);
   overflows = true;
   break_way(PathProof::kAsMessage);
   EXPECT_EQ(rounds_until(false), kLong);
