@@ -25,13 +25,22 @@ It takes 16 such answers over three rounds. With 20% loss each way, a lone answe
 Frames may leave by [exchange](frames-by-exchange.md), which a driver can drop unseen, so that way has pings and doubts of its own. It is only
 in use, and so only tested, on a busy thread. That is one reason why each fall back makes the next proof eight times as long.
 
+**A hole in the first version.** A router was made to drop all that three relays sent by AF_XDP, in the middle of a match. None fell back, because each answered
+the others' witnesses by its own broken path. Eight rounds with no answer at all, from peers that the control plane hears, now convict too. One run each:
+
+| Broken in play | Players' longest gap |
+|---|---|
+| One relay's fast path, `auto` | 116 ms, an ordinary takeover. The relay says why it is on sockets |
+| All three, `auto` | 1.8 s, with no takeover |
+| All three, `xdp` | Nothing falls back, and `mesh check` finds no problem |
+
 While a path is not trusted, the XDP program diverts only the pings' answers. Taking the program off instead would reset many cards' links.
 For the same reason `auto` never asks for zero-copy, which gives the card our memory for all that the queue receives.
 
 ## Limits
 
 - It tests paths to three peers, with small datagrams. A fault that strikes only players, or only large packets, is not seen.
-- A firewall that drops replies to the witness still lets a path be proved, but never convicted.
+- A firewall that drops replies to the witness still lets a path be proved, but only total silence then convicts it.
 - The simulator has no ports, so the rule runs in `ProofOfAPath.*` with seeded loss, and the rest in `AutoIo.*`.
 
 ## A real driver, and F341

@@ -20,7 +20,8 @@ net::Descriptor open_socket(std::uint16_t port) {
   set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set(SOL_SOCKET, SO_RCVBUF, kBufferBytes);
   set(SOL_SOCKET, SO_SNDBUF, kBufferBytes);
-  for (const int forced : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) setsockopt(fd.get(), SOL_SOCKET, forced, &kBufferBytes, sizeof kBufferBytes);
+  for (const int forced : {SO_RCVBUFFORCE, SO_SNDBUFFORCE})
+    setsockopt(fd.get(), SOL_SOCKET, forced, &kBufferBytes, sizeof kBufferBytes);
   // Likewise with the right: this spares a look-up, for each datagram, of whether its source is local.
   constexpr int kOn = 1;
   setsockopt(fd.get(), IPPROTO_IP, IP_TRANSPARENT, &kOn, sizeof kOn);

@@ -26,9 +26,9 @@ struct Venue {
   Address lab_ip = Address::from_v4({127, 0, 0, 1}, 0);
   /// A /16 that is local to the lab and that relays can reach. Each bot takes an address in it.
   Address bots_prefix = Address::from_v4({127, 64, 0, 0}, 0);
-  std::vector<int> relays_cores;  ///< If any, relays keep to these, but no thread is pinned.
+  std::vector<int> relays_cores;         ///< If any, relays keep to these, but no thread is pinned.
   std::vector<std::string> bots_ends{};  ///< Of the veth pairs to the hosts, if there are any.
-  std::vector<Host> hosts;        ///< One for each relay, or none.
+  std::vector<Host> hosts;               ///< One for each relay, or none.
 
   [[nodiscard]] Host host(std::size_t relay) const { return hosts.empty() ? Host{} : hosts.at(relay); }
   [[nodiscard]] std::filesystem::path programs_folder() const {

@@ -99,7 +99,8 @@ VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_ste
   for (const unsigned count : queues) add_host(count);
   // They stand in for interrupts, which wait for no thread. This is the kernel's own priority for those.
   const sched_param like_an_interrupt{.sched_priority = 50};
-  for (const pid_t thread : polling_threads(stem_)) sched_setscheduler(thread, SCHED_FIFO, &like_an_interrupt);
+  for (const pid_t thread : polling_threads(stem_))
+    sched_setscheduler(thread, SCHED_FIFO, &like_an_interrupt);
   players_.enter();
 }
 

@@ -49,7 +49,8 @@ class Trial {
         log_(*options.log),
         game_(scenario, options.venue),
         rig_(scenario, options.venue, options.out),
-        bots_end_(options.venue.bots_ends.empty() ? nullptr : std::make_unique<BotsEnd>(options.venue.bots_ends)),
+        bots_end_(options.venue.bots_ends.empty() ? nullptr
+                                                  : std::make_unique<BotsEnd>(options.venue.bots_ends)),
         swarm_({scenario, rig_.mesh.file(), rig_.weather, game_.game->table(),
                 std::bind_front(&Trial::open_sockets, this)},
                most_matches(scenario) * game_.players),

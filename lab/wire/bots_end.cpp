@@ -67,8 +67,8 @@ BotsEnd::BotsEnd(const std::vector<std::string>& interfaces)
   const int program = bpf_program__fd(bpf_object__next_program(program_.get(), nullptr));
   for (const std::string& name : interfaces) {
     const auto index = static_cast<int>(if_nametoindex(name.c_str()));
-    links_.emplace_back(
-        net::checked(bpf_link_create(program, index, BPF_XDP, nullptr), "cannot take the bots' end of the wire"));
+    links_.emplace_back(net::checked(bpf_link_create(program, index, BPF_XDP, nullptr),
+                                     "cannot take the bots' end of the wire"));
   }
 }
 

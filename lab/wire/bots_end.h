@@ -8,7 +8,8 @@
 
 namespace tw::lab {
 
-/// An XDP program on the bots' ends of veth pairs, which takes their datagrams before the kernel's stack does.
+/// An XDP program on the bots' ends of veth pairs, which takes their datagrams before the kernel's stack
+/// does.
 class BotsEnd {
  public:
   /// Reads what is sent to one UDP port. It must not outlive its BotsEnd.

@@ -23,7 +23,8 @@ net::Interface find_bots_end(const char* name) {
 /// Sends through a queue of its own.
 class Wire::Socket final : public BotsEnd::Socket {
  public:
-  explicit Socket(Wire& wire) : BotsEnd::Socket(wire.program_), wire_(wire), queue_(wire.bots_end_, number(), false) {}
+  explicit Socket(Wire& wire)
+      : BotsEnd::Socket(wire.program_), wire_(wire), queue_(wire.bots_end_, number(), false) {}
 
   void send(HostNumber from, const Address& to, ByteView bytes) override {
     const ByteSpan packet = queue_.add(net::kIpv4HeadersBytes + bytes.size(), kNever);

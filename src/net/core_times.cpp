@@ -31,14 +31,14 @@ std::map<int, CoreTimes> read_core_times(std::istream& stat) {
 }
 
 CoreTimes share_of(const std::map<int, CoreTimes>& cores, std::span<const int> cpus, std::int64_t threads) {
-  CoreTimes share{};
+  CoreTimes all{};
   for (const int cpu : cpus) {
     const auto core = cores.find(cpu);
     if (core == cores.end()) continue;
-    share.idle += core->second.idle / threads;
-    share.user += core->second.user / threads;
+    all.idle += core->second.idle;
+    all.user += core->second.user;
   }
-  return share;
+  return {.idle = all.idle / threads, .user = all.user / threads};
 }
 
 Duration user_time_on(clockid_t clock) {

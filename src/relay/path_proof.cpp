@@ -11,8 +11,8 @@ constexpr unsigned kAnswersToConvict = 16;
 /// And they must be spread, or one burst of loss or a slower route would do.
 constexpr unsigned kRoundsToConvict = 3;
 constexpr unsigned kPingsInDoubt = 8;
-/// If every relay's fast path breaks at once, none can answer a witness either. By then the control plane, which
-/// is on a socket, would have given up peers that were really gone.
+/// If every relay's fast path breaks at once, none can answer a witness either. By then the control plane,
+/// which is on a socket, would have given up peers that were really gone.
 constexpr unsigned kSilentRoundsMax = 8;
 /// Each fall back costs players a stall, so each makes the next proof this much longer, up to two hours.
 constexpr unsigned kProofGrowth = 8;

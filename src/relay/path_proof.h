@@ -10,8 +10,8 @@
 
 namespace tw {
 
-/// In each round one peer is pinged by every way. One peer's silence proves nothing, so it counts against a way
-/// only while it answers the witness, an ordinary socket.
+/// In each round one peer is pinged by every way. One peer's silence proves nothing, so it counts against a
+/// way only while it answers the witness, an ordinary socket.
 class PathProof {
  public:
   enum Way : std::uint8_t { kAsMessage, kAsFrame, kWitness, kWays };

@@ -21,7 +21,8 @@ std::vector<int> allowed_cpus() {
 }
 
 double usable_cores(std::span<const int> pinned, const std::filesystem::path& root) {
-  const std::size_t count = pinned.empty() ? allowed_cpus().size() : std::set(pinned.begin(), pinned.end()).size();
+  const std::size_t count =
+      pinned.empty() ? allowed_cpus().size() : std::set(pinned.begin(), pinned.end()).size();
   auto cores = static_cast<double>(count != 0 ? count : CPU_SETSIZE);
   for (const std::filesystem::path& group : control_groups(root)) {
     std::ifstream limit(group / "cpu.max");

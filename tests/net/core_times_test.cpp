@@ -29,7 +29,8 @@ TEST(CoreTimes, ThisKernelGivesThem) {
 }
 
 TEST(CoreTimes, ThreadsThatAreNotPinnedShareThoseOfTheCoresThatTheyMayUse) {
-  const std::map<int, net::CoreTimes> cores{{0, {.idle = 9s, .user = 9s}}, {1, {.idle = 1s, .user = 2s}}, {2, {.idle = 2s, .user = 4s}}};
+  const std::map<int, net::CoreTimes> cores{
+      {0, {.idle = 9s, .user = 9s}}, {1, {.idle = 1s, .user = 2s}}, {2, {.idle = 2s, .user = 4s}}};
   const net::CoreTimes share = net::share_of(cores, std::vector{1, 2, 7}, 3);
   EXPECT_EQ(share.idle, 1s);
   EXPECT_EQ(share.user, 2s);
