@@ -13,9 +13,9 @@ using mailbox::Kind;
 using spawning::Tenancy;
 
 /// It bounds how many matches one fault makes a thread restore.
-constexpr std::size_t kTenantsMax = 64;
+constexpr std::size_t kTenantsMax = 128;
 /// A build whose jobs are this short is quick to restore, and pays more for a cold child than for its steps.
-/// So its children serve several beats each, and have room for twice as many.
+/// So its children serve several beats each.
 constexpr Duration kLightJob = 50us;
 constexpr int kBeatsPerLightChild = 4;
 /// How long one run() waits for one build's children. Those that are not done then go on in the background.
@@ -206,7 +206,7 @@ void ProcessHost::place(Tenant& tenant) {
   if (tenant.child != nullptr) {
     // Each return costs a restoration, so they are spread out.
     if (alone || now_ < next_return_) return;
-    next_return_ = now_ + kProbation / kTenantsMax;
+    next_return_ = now_ + 2 * kProbation / kTenantsMax;
     vacate(tenant);
   }
   if (tenant.match) {
@@ -217,13 +217,14 @@ void ProcessHost::place(Tenant& tenant) {
   }
   tenant.is_suspect &= alone && !family.spawner.starts_slowly;  // Or the spare will do.
   const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
-  const bool is_light = family.job_time < kLightJob;
-  const int beats = is_light ? kBeatsPerLightChild : 1;
+  const int beats = family.job_time < kLightJob ? kBeatsPerLightChild : 1;
+  // A restoration steps a window of ticks again, so that of a full child takes about two holds.
+  const auto room = std::min<std::size_t>(kTenantsMax, kHoldMax / 5 / (family.job_time + 1ns));
   const auto has_room = [&](const Child& child) {
     return !child.is_dismissed && child.tenancy == tenancy &&
            (alone ? child.tenants.empty()
                   : child.group / beats == tenant.group / beats &&
-                        child.tenants.size() < (is_light ? 2 : 1) * kTenantsMax);
+                        child.tenants.size() < room);
   };
   const auto found = std::ranges::find_if(family.children, has_room);
   tenant.child = found != family.children.end() ? &*found : &start_child(family, tenancy, tenant.group);
