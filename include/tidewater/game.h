@@ -179,7 +179,7 @@ typedef struct tw_game {
   /* Optional, on the client: moves `input->player` in a view by one input. */
   void (*predict)(void* view, const tw_input* input);
 
-  /* Optional, in the lab: writes a bot's next input and returns its size. */
+  /* Optional, in the lab and to warm a process up: writes a bot's next input and returns its size. */
   uint32_t (*bot)(const tw_bot_turn* turn, uint8_t* input);
 
   /* Optional, for a game whose views differ: writes what anyone may see into zeroed memory of view_bytes.

@@ -26,7 +26,8 @@ struct Load {
   StateNumber number = 0;
   ByteView state;
   bool doubts_marks = false;  ///< The states that follow are hashed whole, whatever the game marks.
-  void fields(auto& io) { io(number, state, doubts_marks); }
+  ByteView setup{};           ///< The match's, as in Init, if it is known.
+  void fields(auto& io) { io(number, state, doubts_marks, setup); }
 };
 
 /// Comes before any other use of a state that an earlier job made.

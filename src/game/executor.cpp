@@ -3,6 +3,7 @@
 #include "game/calls.h"
 #include "game/state_changes.h"
 #include "game/state_copies.h"
+#include "game/warm_up.h"
 
 namespace tw {
 namespace {
@@ -79,6 +80,8 @@ class Executor::Calls {
     only_hash_ = {};
     trusts_marks_ = game_.marks_writes() && job_->trusts_marks && !load.doubts_marks;
     oldest_ = newest_ = load.number;
+    if (job_->is_first_in_process && !has_stepped_ && !game_.marks_writes())
+      setup_ = decode<GameSetup>(load.setup);
     return Result::kDone;
   }
 
@@ -93,6 +96,8 @@ class Executor::Calls {
     const std::optional<tw_tick> tick = scratch().ticks.read(step.tick);
     if (!tick || (step.in_place && run_) || give(answer::Stepping{}) != Result::kDone)
       return Result::kDamaged;
+    if (!std::exchange(has_stepped_, true) && setup_ && tick->number > 1)
+      warm_up(game_, *setup_, tick->number);
     std::optional<std::uint32_t> hash;
     if (step.in_place) {
       const ByteSpan marks = trusts_marks_ ? only_hash_.marks(game_) : ByteSpan{};
@@ -180,9 +185,11 @@ class Executor::Calls {
   std::uint32_t answered_ = 0;
   std::uint32_t checked_hash_ = 0;  ///< Of the state that the job goes on from.
   bool trusts_marks_ = false;
+  bool has_stepped_ = false;
   Instant yields_at_;
   StateBytes only_;  ///< Until there is a run.
   StateHash only_hash_;
+  std::optional<GameSetup> setup_;
 };
 
 Executor::Executor(const Game& game) : calls_(std::make_unique<Calls>(game)) {}

@@ -31,6 +31,8 @@ class Executor {
     /// Only the blocks that the game marks are hashed and kept. It is the same for all of a game's jobs, or a
     /// write that is not marked would give one state two hashes.
     bool trusts_marks = true;
+    /// No other match has run in this process, and the game may write its globals.
+    bool is_first_in_process = false;
   };
 
   explicit Executor(const Game& game);

@@ -223,8 +223,7 @@ void ProcessHost::place(Tenant& tenant) {
   const auto has_room = [&](const Child& child) {
     return !child.is_dismissed && child.tenancy == tenancy &&
            (alone ? child.tenants.empty()
-                  : child.group / beats == tenant.group / beats &&
-                        child.tenants.size() < room);
+                  : child.group / beats == tenant.group / beats && child.tenants.size() < room);
   };
   const auto found = std::ranges::find_if(family.children, has_room);
   tenant.child = found != family.children.end() ? &*found : &start_child(family, tenancy, tenant.group);

@@ -9,8 +9,9 @@ struct HostedGame {
   /// Outside a relay, a game stands for itself on the caller's thread.
   // NOLINTNEXTLINE(google-explicit-constructor)
   HostedGame(const Game& rules, GameHost& place = DirectHost::of_this_thread(),
-             GameHost::Group among = GameHost::kOffBeat, const MatchId& its_match = {})
-      : game(&rules), host(&place), group(among), match(its_match) {}
+             GameHost::Group among = GameHost::kOffBeat, const MatchId& its_match = {},
+             const GameSetup* its_setup = nullptr)
+      : game(&rules), host(&place), group(among), match(its_match), setup(its_setup) {}
 
   [[nodiscard]] std::unique_ptr<GameHost::Slot> open() const {
     std::unique_ptr<GameHost::Slot> slot = host->open(*game, group);
@@ -23,7 +24,8 @@ struct HostedGame {
   const Game* game;
   GameHost* host;
   GameHost::Group group;
-  MatchId match;  ///< If the calls are a seat's.
+  MatchId match;           ///< If the calls are a seat's.
+  const GameSetup* setup;  ///< Null if it is not known.
 };
 
 }  // namespace tw

@@ -88,7 +88,7 @@ HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
   if (has_every_state()) {
     job.first_step = made_ + 1;
     job.holds_all = false;
-    job.add(call::Load{used, *history_.saved(used), true});
+    job.add(call::Load{used, *history_.saved(used), true, encoded_setup()});
   } else if (is_resident_) {
     job.add(call::ForgetBefore{history_.oldest()});
     job.add(call::Check{used, history_.facts(used).hash});
@@ -100,7 +100,7 @@ HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
 
 void HostedStates::write_restoration(JobWriter& job) const {
   const auto& [first, state] = history_.checkpoint();
-  job.add(call::Load{first, *state});
+  job.add(call::Load{first, *state, false, encoded_setup()});
   Reader ticks(history_.ticks_after(first));
   for (StateNumber next = first + 1; next <= made_; ++next)
     job.add_step(next, next <= history_.oldest(), ticks);

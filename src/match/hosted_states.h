@@ -108,6 +108,9 @@ class HostedStates final : GameHost::Receiver {
   explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}
 
   [[nodiscard]] const Game& game() const { return *hosted_->game; }
+  [[nodiscard]] Bytes encoded_setup() const {
+    return hosted_->setup != nullptr ? encode(*hosted_->setup) : Bytes();
+  }
   [[nodiscard]] StateNumber number(std::size_t at) const {
     return history_.oldest() + static_cast<StateNumber>(at);
   }

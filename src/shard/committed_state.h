@@ -102,7 +102,7 @@ class CommittedState {
  private:
   [[nodiscard]] const Log& log() const { return group_.log(); }
   [[nodiscard]] HostedGame hosted_game() const {
-    return {*charter_.game, context_.host.game_host(), GameHost::kOffBeat, charter_.id};
+    return {*charter_.game, context_.host.game_host(), GameHost::kOffBeat, charter_.id, &charter_.spec.setup};
   }
   /// Whether it does without replay for now.
   bool keep_warm(Instant now);

@@ -35,11 +35,12 @@ class Batch {
   explicit Batch(GameHost& host) : host_(host) {}
 
   Match& add(const Game& game, std::uint64_t seed, std::string_view setup = "") {
-    FirstState first({game, host_}, {seed, {setup.begin(), setup.end()}, {{}}});
+    const GameSetup& whole = setups_.emplace_back(GameSetup{seed, {setup.begin(), setup.end()}, {{}}});
+    FirstState first({game, host_}, whole);
     while (!first.poll()) std::this_thread::sleep_for(100us);
     EXPECT_FALSE(first.refusal);
     Match& match = matches.emplace_back(Match{first.state});
-    match.states.run_in({game, host_, 0});
+    match.states.run_in({game, host_, 0, {}, &whole});
     return match;
   }
 
@@ -87,6 +88,7 @@ class Batch {
   }
 
   GameHost& host_;
+  std::deque<GameSetup> setups_;
 };
 
 std::vector<pid_t> processes_named(std::string_view name, pid_t under = getpid()) {
@@ -317,6 +319,18 @@ TEST(ProcessHost, AMatchCannotTellOneChildFromTheNext) {
   for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
   batch.play_until(10);
   EXPECT_EQ(match.fault, std::nullopt);
+}
+
+TEST(ProcessHost, ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild) {
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& at_once = batch.add(*load_build(VANDAL_MODULE, "1010").game, 1, "lazy 1");
+  const Batch::Match& later = batch.add(*load_build(VANDAL_MODULE, "1010").game, 1, "lazy 100");
+  batch.play_until(300);  // Past a checkpoint.
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  batch.play_until(310);
+  EXPECT_EQ(at_once.fault, std::nullopt);
+  KNOWN_BUG("F355") EXPECT_EQ(later.fault, std::nullopt);
 }
 
 /// Its steps read a clock, so no other child can make its states again.

@@ -86,7 +86,7 @@ void Worker::run_job(const mailbox::Parcel& job) {
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
   Executor& executor = executors_.try_emplace(*slot_, game_).first->second;
-  switch (executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden})) {
+  switch (executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, !is_shared_})) {
     case Executor::Result::kDone:
       return answer(Kind::kDone);
     case Executor::Result::kEmpty:

@@ -32,6 +32,7 @@ static tw_game table;
 static uint64_t global_asset[kWords];
 char scratch[32 << 20];
 static uint64_t* heap_asset;
+static volatile int lazy_table;
 static uint64_t* mapped_asset;
 static _Thread_local uint64_t local_asset = 5;
 static _Thread_local State* last_state;
@@ -107,6 +108,8 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
     if (is(state, "overrun-heap")) memset((char*)block, 0x41, 8000);  // NOLINT(clang-analyzer-*)
   }
   if (is(state, "scratch")) memset(scratch + (tick->number % 32 << 20), 1, 1 << 20);
+  if (is(state, "lazy") && tick->number == state->at) lazy_table = 1;
+  if (is(state, "lazy") && !lazy_table) abort();
   if (is(state, "pid")) state->words[2] += (uint64_t)getpid();
   if (is(state, "clock")) state->words[2] += __builtin_ia32_rdtsc();
   if (is(state, "unmarked")) state->words[2] += ++((uint8_t*)state)[table.state_bytes - 1];

@@ -1,0 +1,25 @@
+# F355: a new process lacks a table that the game fills on first use
+
+**Found** in a full mesh of a Box2D game whose busiest relay was killed: 17 of 114 matches ended as `game_fault` and 4 as `nondeterministic`, where 0.5.0 lost none. Most broke just after the takeover.
+
+**Cause.** Box2D fills a global table of functions when it first creates a contact, and calls through it when it destroys one. In 0.5.0 some earlier match had filled it for the whole relay.
+Now such a game has a fresh process for each copy of a match. One that is given a state with contacts, and destroys one before it creates one, calls a null pointer. The game breaks the rule against globals, but it used to work.
+
+| Option | Result |
+|---|---|
+| Run `init` and one empty tick first | Built. 10 of 111 still broke: I had guessed that bodies touch from the start, and they do not. |
+| Keep one process for all a match's copies on a relay | A recruit, or a standby that only fetches checkpoints, has still stepped nothing. |
+| Rehearse in the spawner, and fork from that | Free for each match, but it has no setup, and the game's calls would run unconfined. |
+| Fork from a child that has played, or use it again | One match's writes would reach another. |
+| **Have the bots play the match's setup first** | Built. None of about 100 broke, in one run. |
+
+Outside a relay, 50 fresh processes each took up a match at tick 200:
+
+| Ticks of bots first | 0 | 1 | 9 | 19 | 29 | 59 |
+|---|---|---|---|---|---|---|
+| Crashed | 31 | 30 | 12 | 1 | 0 | 0 |
+
+The bots play for a second of the game's time, or 5 ms of the processor's, and stop short of the match's own tick. Only a process that a match has to itself does so, and not for a game that marks its writes, whose `init` may fill 4 MiB.
+
+**Left.** It is a likelihood, as it was on a relay of 0.5.0 that had just started. A table that only later play fills is missed, and spectators' copies have no setup. `game check` does not yet find such a table.
+`ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild` has both cases.
