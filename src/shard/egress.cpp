@@ -97,6 +97,14 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
       between::DownItem{path.handle, path.ticket, index, repeats ? ByteView{} : shared, own});
 }
 
+void Egress::send_up(RelayId to, const Link& link, Traffic traffic, ByteView message, RelayId go_between) {
+  if (is_self(to, link.hello.match)) return;
+  const between::Up up{link.hello.match,      link.hello.player, link.ticket,
+                       link.hello.connection, link.handle,       message};
+  if (go_between == kNoRelay) return send(to, up.match, traffic, up);
+  send(go_between, up.match, traffic, between::Bypass{self_.relay, to, self_.port, up});
+}
+
 void Egress::send_down(Peer next, RelayId source, Peer target, between::Down down, Instant not_after) {
   if (not_after == kNever || trunks.admits(next, Traffic::kFrames))
     send_admitted(next, source, target, down, not_after);

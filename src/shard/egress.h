@@ -60,6 +60,9 @@ class Egress final : public Downlink {
   /// The same by way of `hop`, which may be `to` itself, whatever courier that has.
   void send_by(Peer hop, Peer to, Traffic traffic, const between::Message& message);
 
+  /// A message from one of our links, to a seat of its match.
+  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message,
+               RelayId go_between = kNoRelay);
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
   [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {

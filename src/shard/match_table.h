@@ -51,7 +51,7 @@ struct alignas(kCacheLineBytes) LocalMatch {
     Instant heard;
   };
   std::vector<WayIn> ways_in;
-  /// The revision that the authority's own Routes have at least: see Ingress::renewed_route.
+  /// The revision that the authority's own Routes have at least: see Directions::renewed_route.
   struct {
     Epoch epoch;
     std::uint32_t revision = 0;

@@ -1,5 +1,7 @@
 #include "shard/scheduler.h"
 
+#include <bit>
+
 namespace tw {
 namespace {
 
@@ -27,6 +29,21 @@ constexpr Duration kFlushPeriod = 250us;
 /// least afford to.
 constexpr Duration kLingerAfterDue = 3200us;
 constexpr Duration kTrunkFlushPeriod = 1ms;
+constexpr Duration kLinkCountPeriod = 500ms;
+
+/// Tells a standby how many players could follow a handoff to it.
+void count_linked_players(LocalMatch& local, Instant now) {
+  if (now - local.links_counted < kLinkCountPeriod) return;
+  local.links_counted = now;
+  // Clients drop their links to a relay that has lost its seat, and do not say so.
+  const Instant since = std::max(now - kLinkFresh, local.seat->invited_at());
+  std::uint32_t players = 0;
+  for (const Link* const link : local.links) {
+    if (link->proven && link->heard > since && local.seat->pass(link->hello.player).admits(link->ticket))
+      players |= 1U << link->hello.player;
+  }
+  local.seat->set_linked_players(static_cast<std::uint8_t>(std::popcount(players)));
+}
 
 }  // namespace
 
@@ -270,10 +287,10 @@ void Scheduler::finish_turn(LocalMatch& local, Duration spent) {
   if (Authority* const authority = local.seat->authority()) {
     authority->pace.charge(moment_.now - start);
     local.stormy = authority->pace.stormy();
-    if (authority->should_announce_itself()) ingress_.tell_route(local);
+    if (authority->should_announce_itself()) directions_.tell_route(local);
     if (!authority->has_its_seats()) local.unsettled_until = moment_.now + kSettlingTime;
   } else {
-    Ingress::count_linked_players(local, moment_.now);
+    count_linked_players(local, moment_.now);
   }
   tend(local);
   if (moment_.now - flushed_ > kFlushPeriod && !context_.departures.empty()) flush_frames();

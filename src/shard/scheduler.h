@@ -19,8 +19,9 @@ namespace tw {
 class Scheduler {
  public:
   /// It keeps `moment` up to date.
-  Scheduler(ShardContext& context, MatchTable& matches, Ingress& ingress, Moment& moment)
-      : context_(context), matches_(matches), ingress_(ingress), moment_(moment) {}
+  Scheduler(ShardContext& context, MatchTable& matches, Ingress& ingress, Directions& directions,
+            Moment& moment)
+      : context_(context), matches_(matches), ingress_(ingress), directions_(directions), moment_(moment) {}
 
   void read_clock();
 
@@ -85,6 +86,7 @@ class Scheduler {
   ShardContext& context_;
   MatchTable& matches_;
   Ingress& ingress_;
+  Directions& directions_;
   Moment& moment_;
   Agenda agenda_;
   /// Frames that were flushed, and may still be waiting in the outlet. The oldest is first.

@@ -5,6 +5,7 @@
 #include "match/first_state.h"
 #include "shard/brief_forms.h"
 #include "shard/governor.h"
+#include "shard/handshakes.h"
 #include "shard/ingress.h"
 #include "shard/scheduler.h"
 #include "shard/spectators.h"
@@ -67,8 +68,11 @@ class Shard::Parts {
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
         ways_in_(context_, matches_),
-        ingress_(context_, matches_, ways_in_, moment_, Random(derive(settings.seed, "ingress"))()),
-        scheduler_(context_, matches_, ingress_, moment_),
+        handshakes_(context_, matches_, moment_, Random(derive(settings.seed, "ingress"))()),
+        directions_(context_, matches_, ways_in_, moment_),
+        forwarder_(context_, matches_, directions_, moment_),
+        ingress_(context_, matches_, directions_, forwarder_, moment_),
+        scheduler_(context_, matches_, ingress_, directions_, moment_),
         governor_(context_, matches_, {settings.egress_bytes_per_s, settings.datagrams_per_s}, moment_.now),
         spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
         company_{.self = {view->self, settings.port}},
@@ -119,6 +123,9 @@ class Shard::Parts {
   MatchTable matches_;
   Moment moment_;
   WaysIn ways_in_;
+  Handshakes handshakes_;
+  Directions directions_;
+  Forwarder forwarder_;
   Ingress ingress_;
   Scheduler scheduler_;
   Governor governor_;
@@ -158,7 +165,7 @@ void Shard::Parts::obey(Order order) {
                  },
                  [&](const order::Sighting& sighting) {
                    if (Seat* const seat = seat_of(sighting.match)) seat->hear(sighting, moment_.now);
-                   ingress_.relay_sighting(sighting);
+                   directions_.relay_sighting(sighting);
                    spectators_.hear(sighting);
                  },
                  [&](const order::ProbeLink& probe) { governor_.probe_link(probe); },
@@ -237,7 +244,7 @@ void Shard::Parts::receive(std::span<const Received> batch) {
         receive_trunk(datagram.bytes, datagram.arrival);
         break;
       case DatagramType::kHello:
-        ingress_.receive_hello(datagram.bytes, datagram.from, datagram.arrival);
+        handshakes_.receive_hello(datagram.bytes, datagram.from, datagram.arrival);
         break;
       default:
         ++context_.counters.bad_datagrams;
@@ -328,7 +335,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
             local->seat->state().receive(from, message, moment_.now);
             if (local->seat->is_behind()) scheduler_.tend(*local);
           },
-          [&](const between::Down& down) { ingress_.receive_down(from, kNoRelay, down, arrival); },
+          [&](const between::Down& down) { forwarder_.receive_down(from, kNoRelay, down, arrival); },
           [&](const between::Bypass& bypass) { ingress_.receive_bypass(from, bypass, arrival); },
           [&](const between::Way& way) { ways_in_.hear(sender.peer(), way, arrival); },
           [&](const between::Spared& spared) { ways_in_.hear(spared, arrival); },
@@ -424,7 +431,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.set_flooded(governor_.is_flooded());
   scheduler_.run(heard_until, reading);
   if (context_.egress.links.pace(moment_.now)) context_.host.flush();
-  ingress_.sweep(moment_.heard_until);
+  handshakes_.sweep(moment_.heard_until);
   if (context_.draining) ways_in_.review_drain(moment_);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());
   const spectate::Service::Worked spare =
