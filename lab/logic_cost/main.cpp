@@ -110,8 +110,8 @@ class Rig {
     }
   }
 
-  /// Totals so far, by name.
-  [[nodiscard]] std::map<std::string, double> totals() const {
+  /// Totals so far, by name. `check` counts the instructions between its two calls.
+  [[nodiscard, gnu::noinline]] std::map<std::string, double> totals() const {
     std::map<std::string, double> totals;
     const auto add = [&](const char* name, auto value) { totals[name] += static_cast<double>(value); };
     for (const Host& host : hosts_) {
@@ -151,7 +151,7 @@ void measure(const Load& load) {
   rig.run(load.seconds * 1s);
   std::map<std::string, double> after = rig.totals();
   const double ticks = after.extract("ticks").mapped() - before["ticks"];
-  fmt::print("for each match and tick:");
+  fmt::print("{:.0f} ticks of matches, and for each:", ticks);
   for (const auto& [name, total] : after) fmt::print("  {:.2f} {}", (total - before[name]) / ticks, name);
   fmt::print("\n");
 }
