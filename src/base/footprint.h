@@ -4,7 +4,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -18,29 +17,36 @@ class Footprint {
  public:
   /// The processor streams the rest of a longer one by itself.
   static constexpr std::size_t kStretchBytesMax = 2048;
-  struct Stretch {
-    std::uint64_t first_line : 48;
-    std::uint64_t lines : 16;
+  /// One word: where its first line begins, and the bytes from there on.
+  class Stretch {
+   public:
+    Stretch() = default;
+    Stretch(std::uintptr_t address, std::size_t bytes)
+        : word_(std::uint64_t{address - address % kCacheLineBytes} << 16 | (address % kCacheLineBytes + bytes)) {}
 
-    void fetch() const {
-      for (std::uintptr_t line = first_line, end = line + lines; line < end; ++line) {
-        prefetch_line(line * kCacheLineBytes);
-      }
+    /// Returns the bytes of the lines that it asked for.
+    std::size_t fetch() const {  // NOLINT(modernize-use-nodiscard)
+      std::size_t at = 0;
+      do {
+        prefetch_line(static_cast<std::uintptr_t>(word_ >> 16) + at);
+        at += kCacheLineBytes;
+      } while (at < static_cast<std::uint16_t>(word_));
+      return at;
     }
+
+   private:
+    std::uint64_t word_;
   };
 
   void clear() { count_ = 0; }
   void assign(std::span<const Stretch> stretches) {
-    count_ = stretches.size();
-    std::ranges::copy(stretches, stretches_.begin());
+    count_ = static_cast<std::uint32_t>(stretches.size());
+    std::copy_n(stretches.data(), count_, stretches_.data());
   }
 
   void add(const void* start, std::size_t bytes) {
     if (bytes == 0 || count_ == stretches_.size()) return;
-    const auto address = reinterpret_cast<std::uintptr_t>(start);
-    const std::uintptr_t first = address / kCacheLineBytes;
-    const std::uintptr_t last = (address + std::min(bytes, kStretchBytesMax) - 1) / kCacheLineBytes;
-    stretches_[count_++] = std::bit_cast<Stretch>(first | (last + 1 - first) << 48);
+    stretches_[count_++] = {reinterpret_cast<std::uintptr_t>(start), std::min(bytes, kStretchBytesMax)};
   }
   /// Both as one stretch, if little lies between them.
   void add(const std::array<ByteView, 2>& parts) {
@@ -64,7 +70,7 @@ class Footprint {
   [[nodiscard]] std::span<const Stretch> stretches() const { return {stretches_.data(), count_}; }
 
  private:
-  std::size_t count_ = 0;
+  std::uint32_t count_ = 0;  ///< Not the type of a stretch, or each store of one would reload it.
   std::array<Stretch, 127> stretches_{};
 };
 
@@ -80,19 +86,17 @@ class Lookahead {
   }
 
   /// To be called between pieces of work that each take about as long as a miss.
-  void sip() { fetch(kLinesPerSip); }
+  void sip() { fetch(kLinesPerSip * kCacheLineBytes); }
   void finish() { fetch(~std::size_t{0}); }
 
  private:
   static constexpr std::size_t kLinesPerSip = 24;
 
-  void fetch(std::size_t lines) {
+  void fetch(std::size_t bytes) {
     const std::span<const Footprint::Stretch> stretches = target_.stretches();
     std::size_t next = next_;
-    for (std::size_t fetched = 0; fetched < lines && next < stretches.size(); ++next) {
-      stretches[next].fetch();
-      fetched += stretches[next].lines;
-    }
+    for (std::size_t fetched = 0; fetched < bytes && next < stretches.size(); ++next)
+      fetched += stretches[next].fetch();
     next_ = next;
   }
 

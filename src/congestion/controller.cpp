@@ -140,7 +140,7 @@ std::uint32_t Controller::window_for(float rate, Duration span) const {
          static_cast<std::uint32_t>(std::min<double>(rate * to_seconds(span), kBytesMax));
 }
 
-void Controller::time_round_trip(Micros sample) {
+[[gnu::always_inline]] inline void Controller::time_round_trip(Micros sample) {
   if (smoothed_ == Micros{}) smoothed_ = recent_ = last_ = sample;
   const Micros change = sample - std::exchange(last_, sample);
   const bool turned = (change > Micros{}) != (last_change_ > Micros{});

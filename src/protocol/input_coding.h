@@ -23,16 +23,26 @@ inline std::optional<std::uint8_t> changed_prefix(const InputBytes& previous, co
   return 0;
 }
 
+/// Up to eight, with no loop over them.
+inline std::uint64_t first_word(ByteView bytes) {
+  const std::size_t size = bytes.size();
+  const auto at = [&](auto part, std::size_t offset) {
+    std::memcpy(&part, &bytes[offset], sizeof part);
+    return std::uint64_t{part} << 8 * offset;
+  };
+  if (size >= 8) return at(std::uint64_t{}, 0);
+  if (size >= 4) return at(std::uint32_t{}, 0) | at(std::uint32_t{}, size - 4);
+  return size == 0 ? 0 : at(std::uint8_t{}, 0) | at(std::uint8_t{}, size / 2) | at(std::uint8_t{}, size - 1);
+}
+
 inline void read_prefix(Reader& reader, std::size_t count, InputBytes& bytes) {
   reader.require(count <= bytes.size);
   const ByteView ahead = reader.rest();
   const ByteView prefix = reader.raw(count);
-  if (count >= 8 || ahead.size() < 8) return void(std::ranges::copy(prefix, bytes.data.begin()));
+  if (count >= 8) return void(copy_bytes(prefix, bytes.data.data()));
   // The usual few bytes, with no branch on how many.
-  std::uint64_t word = 0;
-  std::memcpy(&word, ahead.data(), sizeof word);
   const std::uint64_t kept = ~std::uint64_t{0} << 8 * count;
-  word = (word & ~kept) | (bytes.word(0) & kept);
+  const std::uint64_t word = (first_word(ahead) & ~kept) | (bytes.word(0) & kept);
   std::memcpy(bytes.data.data(), &word, sizeof word);
 }
 

@@ -85,9 +85,6 @@ std::size_t EventFeed::large_allowance(const Source& source, Instant now) {
 
 std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::size_t body_bytes,
                                                      Instant now) {
-  if (std::exchange(acknowledged_, source.acknowledged) != source.acknowledged || unanswered_since_ == kNever)
-    unanswered_since_ = now;
-  if (next_ >= source.confirmed) return std::nullopt;
   // An empty batch still says that there are more, and which are forgotten.
   if (owes_apart(source.confirmed)) return batch_of(source, next_, source.confirmed, {});
   if (given_up_ && !apart_) return down::EventBatch{source.confirmed, source.confirmed};

@@ -36,6 +36,12 @@ class EventFeed {
   /// only way that a client of 0.4 or earlier can hear of a gap.
   void give_up() { given_up_ = true; }
 
+  /// Once for each frame: whether there are events to ask for_frame() about.
+  [[nodiscard]] bool begin_frame(EventNumber confirmed, FrameNumber acknowledged, Instant now) {
+    if (std::exchange(acknowledged_, acknowledged) != acknowledged || unanswered_since_ == kNever)
+      unanswered_since_ = now;
+    return next_ < confirmed;
+  }
   /// For a frame whose body has so many bytes.
   [[nodiscard]] std::optional<down::EventBatch> for_frame(const Source& source, std::size_t body_bytes,
                                                           Instant now);

@@ -96,7 +96,7 @@ std::optional<down::Scene> FrameBodies::final_scene(PlayerIndex player) {
 
 bool FrameBodies::copy_view(Tick tick, std::uint8_t audience, ByteSpan padded) const {
   const std::optional<ByteView> made = referee_.view(tick, audiences_[audience].who.index);
-  if (made) std::fill(std::ranges::copy(*made, padded.begin()).out, padded.end(), 0);
+  if (made) std::fill(copy_bytes(*made, padded.data()), std::to_address(padded.end()), std::uint8_t{0});
   return made.has_value();
 }
 

@@ -125,7 +125,7 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
   downlink_.send(session.paced_path, {}, round, lease_end);
 }
 
-std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Shape& shape) {
+[[gnu::always_inline]] inline std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Shape& shape) {
   const std::optional<ByteView> body = bodies_.body(player, shape);
   if (!body || body->size() <= kDatagramBytesMax) return body;
   const std::optional<FrameBodies::Shape> other = streams_.alternative(player, shape);
@@ -138,7 +138,7 @@ std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Sha
 
 /// A client predicts by the inputs that are not heard, or are stamped past the head. So any other counts as
 /// heard only once the head's state holds it: its replay may have been put off, or it may have been moved.
-InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const {
+[[gnu::always_inline]] inline InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const {
   const Gate& gate = referee_.gate();
   const InputSeq stepped =
       (gate.pending().empty() ? gate.committed() : gate.pending().back()).next_seq[player];
@@ -151,7 +151,7 @@ InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const
   return from;
 }
 
-ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes,
+[[gnu::always_inline]] inline ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes,
                                Instant now) {
   const Tick head = bodies_.head_of(shape);
   Session& session = sessions_[player];
@@ -177,13 +177,15 @@ ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& sha
   }
   session.verdicts_sent = std::max(session.verdicts_sent, session.first_open + count);
   const InputSeq heard = heard_end(player, session.first_open + count, head);
-  return scratch_.tail(
-      down::FrameTail{.first_verdict = session.first_open,
-                      .verdict_count = count,
-                      .exceptions = scratch_.exceptions,
-                      .heard_count = static_cast<std::uint8_t>(heard - session.first_open),
-                      .lead = session.leads[(heard - 1).value % kOpenInputsMax],
-                      .events = session.events.for_frame(events_for(player), body_bytes, now)});
+  down::FrameTail tail;
+  tail.first_verdict = session.first_open;
+  tail.verdict_count = count;
+  tail.exceptions = scratch_.exceptions;
+  tail.heard_count = static_cast<std::uint8_t>(heard - session.first_open);
+  tail.lead = session.leads[(heard - 1).value % kOpenInputsMax];
+  if (session.events.begin_frame(referee_.gate().committed().next_event, streams_.acknowledged(player), now))
+    tail.events = session.events.for_frame(events_for(player), body_bytes, now);
+  return scratch_.tail(tail);
 }
 
 EventFeed::Source Sessions::events_for(PlayerIndex player) const {

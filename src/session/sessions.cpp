@@ -69,8 +69,8 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
     if (const auto* const inputs = std::get_if<up::Inputs>(&message)) keep(origin, *inputs);
     return turn_away(origin);
   }
+  if (const auto* const inputs = std::get_if<up::Inputs>(&message)) return take_inputs(origin, *inputs);
   std::visit(Overloaded{
-                 [&](const up::Inputs& inputs) { take_inputs(origin, inputs); },
                  [&](const up::Join& request) { join(origin, request); },
                  [&](const up::Leave& /*leave*/) { leave(origin); },
                  [&](const up::Command& command) { take_command(origin, command); },
@@ -85,7 +85,7 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                    if (origin.connection == entrant(origin.player).connection)
                      sessions_[origin.player].events.allow_apart();
                  },
-                 [](const auto& /*for the link's own relay*/) {},
+                 [](const auto& /*inputs, or for the link's own relay*/) {},
              },
              message);
 }
@@ -208,7 +208,7 @@ void Sessions::trace(Footprint& footprint) const {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     footprint.add(&session, session.events.cold_part() - reinterpret_cast<const char*>(&session));
-    footprint.add_object(session.leads[entrant(player).next_seq.value % kOpenInputsMax]);
+    footprint.add(&session.leads[(entrant(player).next_seq - 1).value % kOpenInputsMax], 3 * sizeof session.leads[0]);
   }
   streams_.trace(footprint);
 }

@@ -17,6 +17,10 @@ bool is_same_way(const Path& a, const Path& b) {
   return a.via == b.via && a.port == b.port && a.go_between == b.go_between;
 }
 
+[[gnu::cold]] Bytes with_numbers(ByteView route) {
+  return encode(down::Message{std::get<down::Route>(decode<down::Message>(route).value()).with_numbers()});
+}
+
 }  // namespace
 
 Egress::Egress(const MeshView& view, PortIndex port, const Secret& seed, ShardHost& host)
@@ -68,13 +72,14 @@ void Egress::send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message) 
 
 void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
   lookahead.sip();
-  if (path.direct()) {
-    Link* const link = links.find(path.handle);
-    if (link == nullptr || link->ticket != path.ticket) return;
-    if (!is_route(shared)) return links.send(*link, shared, own, not_after);
-    const down::Message told = std::get<down::Route>(decode<down::Message>(shared).value()).with_numbers();
-    return links.send(*link, encode(told), own, not_after);
-  }
+  if (!path.direct()) return add_to_bundle(path, shared, own, not_after);
+  Link* const link = links.find(path.handle);
+  if (link == nullptr || link->ticket != path.ticket) return;
+  if (!is_route(shared)) return links.send(*link, shared, own, not_after);
+  links.send(*link, with_numbers(shared), own, not_after);
+}
+
+void Egress::add_to_bundle(const Path& path, ByteView shared, ByteView own, Instant not_after) {
   const auto takes_it = [&](const Bundle& bundle) {
     if (!is_same_way(bundle.way, path)) return false;
     const bool shares =

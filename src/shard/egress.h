@@ -110,6 +110,7 @@ class Egress final : public Downlink {
     const Peer next = first_hop(path, match);
     return overdue ? trunks.admits_overdue_frames(next) : trunks.admits(next, Traffic::kFrames);
   }
+  void add_to_bundle(const Path& path, ByteView shared, ByteView own, Instant not_after);
   void send_admitted(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);
   void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message);
 
