@@ -41,6 +41,7 @@ struct alignas(kCacheLineBytes) LocalMatch {
   /// that, and only afterwards.
   Footprint footprint;
   Forwarding forwarding;
+  std::unique_ptr<SavedEnd> saved;  ///< Once the homes have told of it.
   KeptInputs kept;
 
   /// An entry relay at which a client keeps a link.
@@ -59,13 +60,12 @@ struct alignas(kCacheLineBytes) LocalMatch {
   } renewed;
   /// At an entry relay: the newest Route, as its clients were first told it.
   down::Route told;
-  std::unique_ptr<SavedEnd> saved;  ///< Once the homes have told of it.
 
   [[nodiscard]] Authority* authority() const { return seat ? seat->authority() : nullptr; }
 
   void prefetch_for_forwarding() const {
     prefetch_between(&seat, &meter);
-    prefetch_object(forwarding);
+    prefetch_between(&forwarding, &kept);
   }
 
   [[nodiscard]] bool is_passed_over() const { return frame_deadline != kNever; }
@@ -95,6 +95,7 @@ class MatchTable {
     const auto found = by_match_.find(match);
     return found != by_match_.end() ? found->second : nullptr;
   }
+  void prefetch(const MatchId& match) const { by_match_.prefetch(match); }
   void prefetch(SeatToken token) const { by_token_.prefetch(token); }
   [[nodiscard]] LocalMatch* find(SeatToken token) {
     const auto found = by_token_.find(token);

@@ -51,6 +51,13 @@ std::optional<between::Up> up_for(Peer self, ByteView bytes) {
   return up != nullptr ? std::optional(*up) : std::nullopt;
 }
 
+/// For the messages of every tick: calls `visit` with the seat's token or the match's id.
+void with_addressee(const between::Message& message, const auto& visit) {
+  if (const auto* const envelope = std::get_if<between::ToSeat>(&message)) visit(envelope->to);
+  if (const auto* const up = std::get_if<between::Up>(&message)) visit(up->match);
+  if (const auto* const down = std::get_if<between::Down>(&message)) visit(down->match);
+}
+
 }  // namespace
 
 /// Hands each order and datagram to the part that it is for.
@@ -275,19 +282,22 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
       ++context_.counters.bad_datagrams;
       continue;
     }
-    if (const auto* const envelope = std::get_if<between::ToSeat>(&*message)) matches_.prefetch(envelope->to);
+    with_addressee(*message, [&](const auto& name) { matches_.prefetch(name); });
     letters_.push_back({*message});
   }
   for (Letter& letter : letters_) {
-    if (const auto* const envelope = std::get_if<between::ToSeat>(&letter.message))
-      letter.local = matches_.find(envelope->to);
-    if (const auto* const up = std::get_if<between::Up>(&letter.message))
-      letter.local = matches_.find(up->match);
-    if (letter.local != nullptr) prefetch_bytes(letter.local, LocalMatch::kStandbyBytes);
+    with_addressee(letter.message, [&](const auto& name) { letter.local = matches_.find(name); });
+    if (letter.local == nullptr) continue;
+    prefetch_bytes(letter.local, LocalMatch::kStandbyBytes);
+    if (std::holds_alternative<between::Down>(letter.message)) letter.local->prefetch_for_forwarding();
   }
   for (const Letter& letter : letters_) {
     if (letter.local == nullptr) continue;
-    letter.local->inbox.open ? letter.local->inbox.prefetch_end() : letter.local->footprint.fetch();
+    if (std::holds_alternative<between::Down>(letter.message)) {
+      prefetch_elements(letter.local->links);
+    } else {
+      letter.local->inbox.open ? letter.local->inbox.prefetch_end() : letter.local->footprint.fetch();
+    }
   }
   PeerHealth& sender = context_.transport.peer(delivery->from);
   sender.hear(arrival);
