@@ -90,6 +90,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [cost-since-the-controllers.md](cost-since-the-controllers.md) | What the players' controllers and admission add to a match's cost |
 | [full-house.md](full-house.md) | Keeping frames on time through a kill at full load |
 | [a-tick-by-the-percent.md](a-tick-by-the-percent.md) | Looking for a fifth of a match's cost |
+| [flat-beat.md](flat-beat.md) | Where a tick's instructions are, and why the shard's code cannot reach the goal |
 | [huge-pages.md](huge-pages.md) | The heap on huge pages |
 | [warm-standbys.md](warm-standbys.md) | Standbys that give up replay for checkpoints when time is short |
 | [engines-with-a-heap.md](engines-with-a-heap.md) | How a game with a heap, or a large state, is held |

@@ -22,7 +22,8 @@ class Footprint {
    public:
     Stretch() = default;
     Stretch(std::uintptr_t address, std::size_t bytes)
-        : word_(std::uint64_t{address - address % kCacheLineBytes} << 16 | (address % kCacheLineBytes + bytes)) {}
+        : word_(std::uint64_t{address - address % kCacheLineBytes} << 16 |
+                (address % kCacheLineBytes + bytes)) {}
 
     /// Returns the bytes of the lines that it asked for.
     std::size_t fetch() const {  // NOLINT(modernize-use-nodiscard)

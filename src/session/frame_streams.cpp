@@ -125,7 +125,8 @@ void FrameStreams::reroute(PlayerIndex player, Instant now) {
     stream.alone_at = kLongAgo;
 }
 
-[[gnu::flatten]] bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival) {
+[[gnu::flatten]] bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration held,
+                                                Instant arrival) {
   Stream& stream = streams_[player];
   const Sent& sent = sent_[place_of(player, number)];
   if (number <= stream.acked.own || number > stream.last.own) return false;
@@ -333,8 +334,8 @@ bool FrameStreams::must_confirm(const Stream& stream, std::int64_t stride) const
   return bodies_.head() == stream.last_head || bodies_.head().value / ticks != stream.last_head.value / ticks;
 }
 
-[[gnu::flatten]] std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now,
-                                                     bool has_room) {
+[[gnu::flatten]] std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms,
+                                                                      Instant now, bool has_room) {
   Stream& stream = streams_[player];
   const FrameNumber frame = bodies_.number();
   const bool first = stream.last.own == FrameNumber{};

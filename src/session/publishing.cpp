@@ -125,7 +125,8 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
   downlink_.send(session.paced_path, {}, round, lease_end);
 }
 
-[[gnu::always_inline]] inline std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Shape& shape) {
+[[gnu::always_inline]] inline std::optional<ByteView> Sessions::make_body(PlayerIndex player,
+                                                                          FrameBodies::Shape& shape) {
   const std::optional<ByteView> body = bodies_.body(player, shape);
   if (!body || body->size() <= kDatagramBytesMax) return body;
   const std::optional<FrameBodies::Shape> other = streams_.alternative(player, shape);
@@ -138,7 +139,8 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
 
 /// A client predicts by the inputs that are not heard, or are stamped past the head. So any other counts as
 /// heard only once the head's state holds it: its replay may have been put off, or it may have been moved.
-[[gnu::always_inline]] inline InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const {
+[[gnu::always_inline]] inline InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from,
+                                                           Tick head) const {
   const Gate& gate = referee_.gate();
   const InputSeq stepped =
       (gate.pending().empty() ? gate.committed() : gate.pending().back()).next_seq[player];
@@ -151,8 +153,9 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
   return from;
 }
 
-[[gnu::always_inline]] inline ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes,
-                               Instant now) {
+[[gnu::always_inline]] inline ByteView Sessions::encode_tail(PlayerIndex player,
+                                                             const FrameBodies::Shape& shape,
+                                                             std::size_t body_bytes, Instant now) {
   const Tick head = bodies_.head_of(shape);
   Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];

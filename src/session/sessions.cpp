@@ -208,7 +208,8 @@ void Sessions::trace(Footprint& footprint) const {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     footprint.add(&session, session.events.cold_part() - reinterpret_cast<const char*>(&session));
-    footprint.add(&session.leads[(entrant(player).next_seq - 1).value % kOpenInputsMax], 3 * sizeof session.leads[0]);
+    footprint.add(&session.leads[(entrant(player).next_seq - 1).value % kOpenInputsMax],
+                  3 * sizeof session.leads[0]);
   }
   streams_.trace(footprint);
 }

@@ -125,7 +125,8 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
 }
 
 /// Any relay but an entry may come to lead the match, even if it has no seat yet.
-[[gnu::always_inline]] inline void Ingress::take(LocalMatch& local, const Origin& origin, const up::Message& message) const {
+[[gnu::always_inline]] inline void Ingress::take(LocalMatch& local, const Origin& origin,
+                                                 const up::Message& message) const {
   if (Authority* const authority = local.authority()) return authority->receive(origin, message);
   const auto* const inputs = std::get_if<up::Inputs>(&message);
   if (inputs != nullptr && (local.seat || !context_.view->me().entry)) local.kept.keep(origin, *inputs);
