@@ -191,6 +191,7 @@ void Scheduler::replay_with_others(LocalMatch& first, Instant until) {
     if (auto reading = local.seat->queue_replay()) replays_.emplace_back(&local, *std::move(reading));
   };
   add(first);
+  if (replays_.empty()) return void(replay(first, until));  // It puts off one whose process is starting.
   for (; !nearly_behind_.empty() && end < until; nearly_behind_.pop_front()) {
     LocalMatch* const other = matches_.find(nearly_behind_.front());
     if (other != nullptr && std::exchange(other->is_listed, false) && other != &first) add(*other);
