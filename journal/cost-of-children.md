@@ -85,9 +85,41 @@ as much as making it again, so a game that does read old states still pays only 
 
 ## Not built
 
-- **Standbys that share a hand-over** are the largest thing left. I put that at 2% from the child's kernel time and left it. The 0.83 above, beside 0.77, says that it may be three times that.
-  It needs no added lag: when one standby is due, take along those with 12 records or more, oldest first, and they stay in step afterwards. `Replica::replay` must be split into reading the
-  records and comparing the hashes, with one `GameHost::run` between, and each seat must be charged its own job's time.
 - **The state for snapshots** could come with the beat's job, for 56 hand-overs a second.
 - **Fewer, fuller beats** would share every fixed cost better, but frames would leave later.
 - **No third switch:** at the shard's own priority a hung child would keep the core.
+
+## A second pass
+
+These are from a busy Zen 5, where runs differ by 15%. So gains are given as the child's samples over the shard's in the kernel, which the changes do not touch. `perf record -p` triples the cost of
+a context switch. Record whole cores with `-C`.
+
+| Change | Gain by itself |
+|---|---|
+| A standby that is due takes along those that have 13 records or more | 516 hand-overs a second, against 995. The child fell from 0.167 to 0.152, which is about 1% of a relay. I had guessed 2 to 6%. |
+| Inputs and views are copied by words, not bytes | Not measured. Callgrind had put them at 4,100 instructions a tick. |
+
+| In turn, before the beat was tuned | 0.5.0 | After both |
+|---|---|---|
+| Brawl, 60 a thread: a busy core | 175, 176 | 153, 162; and 164 in a run that missed the service level |
+| Heavy, 40 | 131, 137 | 124, 139 |
+| Box2D, a full mesh through a kill: a paid core | 41.0, 40.3 | **24.7, 26.4** |
+
+**Heavy's goal is out of reach here.** This processor copies so quickly that 0.5.0 pays only about 30 µs for the larger state, of 124. A game that cost nothing more than Brawl would give 1.2 times.
+
+**The Box2D game has lost a third**, where the goal was to gain a half. Only 0.5.0's first run held the service level. The game keeps 8 MiB of scratch memory for its thread and writes globals, so each copy of each match has a process.
+In 0.5.0 all matches shared one warm scratch. Of a relay's time, the hand-overs are now about 13%, moving the state through cold scratch 7%, and the copy for rewinding 5%. Sharing a process
+would give most of that back, and let one match damage another in silence. The prototype saw the hand-overs, and put the whole price at 20 µs. The game also [crashed](F355-tables-filled-on-first-use.md).
+
+One tick's copy, two passes over the state and hash, among 120 matches of 144 KiB, in µs, three runs each:
+
+| `memcpy`, as now | Stores that bypass the cache | A loop that fetches ahead | No copy |
+|---|---|---|---|
+| 13.5 to 15.0 | 15.0 to 16.3 | 15.8 to 17.4 | 8.4 to 13.9 |
+
+A tick that has all its inputs could be stepped with no copy, for about 3% of that game. It is not built: a later question about an earlier state would need a restoration, which ends a game that has diverged unnoticed.
+
+**SIMD in the SDK** needs a newer `wasm2c`. Debian 12's 1.0.32 aborts on a module with one vector instruction.
+
+**The neighbours' pause.** A restoration steps the window again for each match in the child, so a child now takes only as many matches as have 2 ms of work a tick. With 105 to 115 matches of 100 µs a step on one core and 24 faults, p99 of the
+longest wait for a frame was 115, 65 and 78 ms before, and 68, 76 and 77 after. Three runs do not show that the slow case is gone. Matches are not moved when they grow costly, so their first fault can still be slow.
