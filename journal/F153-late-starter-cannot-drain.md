@@ -9,6 +9,7 @@
 **The attempt that failed.** I counted silent relays as gone. The drain was then prompt, but a relay whose own link was down for a moment exited with the only copy (`HandOver.OutlastsABlipOfItsOwnLink`).
 Counting only those that were never heard in this run would do the same to a relay that starts while it is cut off, which sees exactly what this one does.
 
-**Still open.** Noting it on disk would prove nothing, since the others may have started again beyond a partition. An exit with 0 would then tell the operator that the disk can go.
+**Fix.** Noting it on disk would prove nothing, since the others may have started again beyond a partition. An exit with 0 would then tell the operator that the disk can go.
+So the status stays 1, and only the minute goes: a relay that has heard nobody in this run is [unsure of a stop](F266-a-stop-needs-witnesses.md), and says so after a second.
 
-**Test.** `HandOver.HoldsUpNoRelayThatStartedAfterTheOthersHadDrained` is expected to fail.
+**Test.** `HandOver.HoldsUpNoRelayThatStartedAfterTheOthersHadDrained`.

@@ -148,7 +148,19 @@ The aim was under 1% of a core for a joined relay's control plane, among 48 list
 | 998 | 32 cores, nearly full | 1.63%, 2.28% | 2.29% | 3.39% |
 
 We had expected the work that grows with the mesh to be the cost. Two thirds of it does not grow: the thread wakes 154 times a second, for 40 beats and for probes and echoes, at about 70 µs each with cold caches.
-Half is the kernel's, and no function of ours has over 2%. So the aim needs fewer wake-ups, and those set how soon a failure is known. Not tried: reading probes only on the beat.
+Half is the kernel's, and no function of ours has over 2%. So the aim needs fewer wake-ups, and those set how soon a failure is known.
+
+Later we tried three ways, each once, among 48 listed and 100 joined relays on 4 shared cores.
+
+| Change | Wake-ups a second | Of a core | Why it is not in |
+|---|---|---|---|
+| None | 137 | 1.15% | |
+| No routine probe of a neighbour that has just probed us | 124 | 1.15% | Few neighbours are mutual. |
+| That, and the rest probed 5 times a second and not 20 | 94 | 0.91% | A round of 1,000 relays would take 200 s. |
+| Every datagram read on the beat | 41 | 0.66% | Each hop of a creation or a save would wait up to 25 ms. |
+
+The last is the way on, for beacons alone: they mostly take effect on the beat anyway. That needs a mark in the trunk's header, and a second socket that `SO_REUSEPORT` steers them to.
+Among 998 it would leave about 1.15% by our estimate, so the work that grows with the mesh must be halved too.
 
 All 950 joined, at 20 a second, and none exited. But they filled the machine, and each called about 480 of its peers down at some time. All were up 25 s after the last start. That should be seen again with a machine to each.
 `mesh check` took 1.6 s and printed six lines, and a status is 260 kB.

@@ -84,7 +84,8 @@ bool Recorder::is_leaving(RelayId relay) const {
   if (relay == context_.self) return context_.draining;
   const MeshView& view = *watch_.view();
   const Relay* const listed = view.mesh->find(relay);
-  return listed == nullptr || view.of(*listed).draining;
+  return listed == nullptr || view.of(*listed).draining ||
+         (watch_.started_alone() && !is_joined(context_.self));
 }
 
 void Recorder::reply(std::uint64_t request, recording::Reply reply) {

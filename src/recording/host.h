@@ -26,7 +26,7 @@ class Host {
   [[nodiscard]] virtual bool is_lost(RelayId relay) const = 0;
   /// It is up, and not draining.
   [[nodiscard]] virtual bool stays(RelayId relay) const = 0;
-  /// It is draining, or was when it was last heard.
+  /// It is draining, or was when it was last heard. Or no relay has been heard since our start.
   [[nodiscard]] virtual bool is_leaving(RelayId relay) const = 0;
   /// How long to wait for an answer that needs no disk.
   [[nodiscard]] virtual Duration patience_with(RelayId relay) const = 0;

@@ -208,8 +208,7 @@ TEST(HandOver, HoldsUpNoRelayThatStartedAfterTheOthersHadDrained) {
   for (const Node relay : std::array<Node, 3>{2, 1, 0}) ASSERT_TRUE(drains_within(story, relay, 10s));
   story.machines[0]->start();
   story.run_for(2s);
-  const bool prompt = drains_within(story, 0, 20s);
-  KNOWN_BUG("F153") EXPECT_TRUE(prompt);
+  EXPECT_FALSE(exits_with_0(story, 0));
 }
 
 TEST(Absences, OfAHomeHoldUpMendingForMinutesOnly) {

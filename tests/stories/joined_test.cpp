@@ -47,7 +47,8 @@ TEST(JoinedSeats, AllLeaveAtOnceForRelaysThatHaveJustCome) {
 }
 
 TEST(JoinedSeats, LeaveWithinSecondsWhileOthersDrainOrDie) {
-  for (std::uint64_t seed = 0; seed < 70; ++seed) {
+  // Of the first hundred, these left a recruit behind.
+  for (const int seed : {5, 19, 21, 26, 31, 40, 58, 65, 68, 72, 78}) {
     Layout layout = prop_region({}, 3);
     for (Layout::Site& site : layout.sites) site.joined = 2;
     Stage stage(layout);

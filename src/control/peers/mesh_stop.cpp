@@ -9,7 +9,7 @@ void MeshStop::beat(bool ready) {
     if (relay.id != context_.self && holds_results(*view.mesh, relay.id)) others.push_back(&relay);
   }
   const auto leaves = [&](const Relay* relay) {
-    return view.of(*relay).draining ||
+    return view.of(*relay).draining || watch_.started_alone() ||
            (watch_.is_lost(relay->id) && context_.custody.absences().is_away(relay->id));
   };
   verdict_ = Verdict::kNone;

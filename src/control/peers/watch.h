@@ -70,6 +70,8 @@ class Watch {
   /// Some relay that is up gives matches other homes than we do.
   [[nodiscard]] bool layouts_differ() const { return layouts_differ_ || strangers.may_have_matches(); }
   [[nodiscard]] bool has_tried_everyone() const { return undecided_ == 0; }
+  /// None has answered since we started.
+  [[nodiscard]] bool started_alone() const { return has_tried_everyone() && answered_at_ == kLongAgo; }
   /// When we sent the last probe that it answered.
   [[nodiscard]] Instant alive_at(RelayId id) const { return records_.find(id)->second.alive_at; }
   /// How long to wait for an answer before asking again.
