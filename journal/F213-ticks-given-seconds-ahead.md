@@ -14,3 +14,10 @@
 **Tests.** `Slips.APlayerWhoseJoinSatOutTheAuthoritysPause...` and `Clock.GivesTicksAgainWithinASecond...`. Both failed before.
 
 **A wrong guess.** I first blamed the round trip for all three, as in [K22](K21-K22-K29-last-seeds.md#k22-a-clients-clock-that-never-settled).
+
+## F352: one wild lead
+
+In seed 90115410 a paused authority's clock jumped by 6.5 s. It measured two inputs before the match's clock had slipped, and reported them as 6.5 s late. The client had just dropped its samples, so it believed those, gave ticks that far ahead, and then had none for 5.5 s.
+
+The clock now ignores a lead by which the match would be over 64 ticks past the head of the very frame that brought it, since a match's clock slips at 52. Mending the authority would have helped released clients too, but a lead is wrong after any later slip, which it cannot foresee.
+The test is `Clock.BelievesNoLead...`.

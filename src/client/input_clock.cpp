@@ -66,6 +66,8 @@ Duration InputClock::target_lead() const {
 
 void InputClock::take_lead(Tick tick, Instant sent, Duration lead) {
   if (sent < slipped_at_) return;  // It may have been measured by the clock as it was.
+  // So was this: a match's clock slips before it gets so far past its head.
+  if (rate_.time_of(tick) - lead > rate_.time_of(head_) + patience()) return;
   guessing_ = false;
   unled_heads_ = 0;
   head_origin_ = kNever;
@@ -105,6 +107,7 @@ void InputClock::summarise() {
 }
 
 void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
+  head_ = head;
   rtt = std::min(rtt, kRoundTripMax);
   const Instant seen = arrived - rate_.time_of(head);
   const Duration silence = arrived + patience() - std::exchange(wait_from_, arrived + patience());

@@ -67,6 +67,7 @@ class InputClock {
   std::optional<Duration> fixed_lead_;
   Duration batching_{};
   Tick next_;
+  Tick head_;
   Instant wait_from_;    ///< Unless a new head comes first.
   Instant send_origin_;  ///< When tick 0 would be stamped. It glides toward target().
   Instant origin_;       ///< The median of the samples.

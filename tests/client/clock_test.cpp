@@ -98,6 +98,22 @@ TEST(Clock, GivesTicksAgainWithinASecondThoughItsProbesSatOutAStandstill) {
   KNOWN_BUG("F213") EXPECT_LE(furthest, ahead_ticks_max(60));
 }
 
+TEST(Clock, BelievesNoLeadThatPutsTheMatchFarPastItsHead) {
+  const TickRate rate(60);
+  const Instant origin{1h};
+  InputClock clock(rate, std::nullopt);
+  clock.start(origin, Tick{1}, origin);
+  std::int64_t furthest = 0;
+  for (Tick head{1}; head <= Tick{20}; ++head) {
+    const Instant now = origin + rate.time_of(head);
+    clock.take_head(head, now, {});
+    // These were measured after the authority's clock had jumped, and before the match's had slipped.
+    clock.take_lead(head, now, head > Tick{2} ? -6500ms : 0ms);
+    while (const std::optional<Tick> tick = clock.take_tick(now)) furthest = std::max(furthest, *tick - head);
+  }
+  EXPECT_LE(furthest, 1);
+}
+
 TEST(Clock, StallsDoNotMoveIt) {
   FakeMesh mesh({.interfaces = {{.delay = 3ms, .stall_every = 2s, .stall = 220ms}}});
   Player player(mesh);
