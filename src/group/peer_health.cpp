@@ -36,6 +36,10 @@ constexpr Duration as_we_count_it(Duration support) {
   return support - support / 32;
 }
 
+constexpr bool forbears(std::uint32_t phase) {
+  return phase % 2 == 1;
+}
+
 }  // namespace
 
 void PeerHealth::wake(Instant now) {
@@ -71,6 +75,7 @@ void PeerHealth::hear(Instant arrival) {
 void PeerHealth::hear_restart(Instant arrival) {
   restarted_at_ = arrival;
   has_restarted_ = true;
+  firm_until_ = promised_until_;       // The new process cannot give back what the old one holds.
   static_cast<void>(withdraw(term_));  // So that its seats' standbys have less to wait out.
 }
 
@@ -90,6 +95,7 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
         pulse.term.run == granted_[0].term.run && pulse.term.count < granted_[0].term.count;
     granted_[1] = was_overtaken ? Grant{pulse.term} : std::exchange(granted_[0], {pulse.term});
   }
+  follow_phase(pulse, arrival);
   count(pulse.number);
   stamp_ = pulse.stamp;
   stamp_arrived_ = arrival;
@@ -102,9 +108,20 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
   take_echo(pulse, arrival);
   // By its own clock its support is over. If ours says otherwise, ours may have stood still.
   if (!pulse.echo || pulse.echo->held >= pulse.echo->support) {
-    for (Grant& grant : granted_) grant.until = std::min(grant.until, arrival);
+    for (Grant& grant : granted_)
+      grant = {grant.term, std::min(grant.until, arrival), std::min(grant.firm_until, arrival)};
   }
   hear(arrival);
+}
+
+/// What a starved peer promised ends with its starvation. Our next echo tells it that we know.
+void PeerHealth::follow_phase(const Pulse& pulse, Instant arrival) {
+  const bool is_another = std::exchange(phase_run_, pulse.term.run) != pulse.term.run;
+  if (is_another || pulse.phase / 2 > peer_phase_ / 2) {
+    for (Grant& grant : granted_)
+      grant.until = std::min(grant.until, std::max(grant.firm_until, arrival + kMarginMax));
+  }
+  peer_phase_ = is_another ? pulse.phase : std::max(peer_phase_, pulse.phase);
 }
 
 void PeerHealth::count(std::uint8_t number) {
@@ -128,8 +145,18 @@ void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
   if (queued_) return;  // A stamp from the future looks like this too.
 
   // Our pulse arrived no sooner than it was sent, so this ends no later than the promise does.
-  Instant& until = granted_[pulse.term == granted_[0].term ? 0 : 1].until;
-  until = std::max(until, sent + as_we_count_it(pulse.echo->support * Pulse::kUnit));
+  Grant& grant = granted_[pulse.term == granted_[0].term ? 0 : 1];
+  const Instant until = sent + as_we_count_it(pulse.echo->support * Pulse::kUnit);
+  if (pulse.phase == peer_phase_) {
+    grant.until = std::max(grant.until, until);
+    if (!forbears(pulse.phase)) grant.firm_until = std::max(grant.firm_until, until);
+  }
+  // It has heard that our own forbearance is over, and its clock may be slow.
+  if (forborne_at_ != kLongAgo && !forbears(phase_) && sent > forborne_at_) {
+    forborne_at_ = kLongAgo;
+    const Instant notice_ends = arrival + kMarginMax + kMarginMax / 31;
+    promised_until_ = firm_until_ = std::min(promised_until_, std::max(firm_until_, notice_ends));
+  }
 
   const Duration trip = std::max(arrival - sent - pulse.echo->held * Pulse::kUnit, Duration{});
   // A longer trip is a queue, or else a longer route, which it takes a few seconds to believe.
@@ -195,6 +222,8 @@ std::optional<Pulse> PeerHealth::pulse(Instant now, Duration own_stall) {
                                                            : kPulsePeriod;
   if (!std::exchange(has_news_, false) && now - pulsed_at_ < period) return std::nullopt;
   pulsed_at_ = now;
+  if (forbears(phase_) != (forbearance_ > Duration{})) ++phase_;
+  if (forbears(phase_)) forborne_at_ = now;
 
   Pulse pulse{.number = next_number_++,
               .stamp = stamp_of(now),
@@ -202,10 +231,12 @@ std::optional<Pulse> PeerHealth::pulse(Instant now, Duration own_stall) {
               .stall_ms = static_cast<std::uint8_t>(std::min<std::int64_t>(to_ms(own_stall), 0xff)),
               .loss_pct = static_cast<std::uint8_t>(std::min(loss_ * 100, 63.0F)),
               .wanted = now - wanted_at_ < kPairIdleAfter,
-              .deaf = deaf_};
+              .deaf = deaf_,
+              .phase = phase_};
   if (now - stamp_arrived_ < kPairIdleAfter) {
     const Instant until = contact_at_ + support_length_;
     promised_until_ = std::max(promised_until_, until);
+    if (!forbears(phase_)) firm_until_ = std::max(firm_until_, until);
     pulse.echo = {stamp_, in_units(now - stamp_arrived_), in_units(until - stamp_arrived_)};
   }
   return pulse;

@@ -47,14 +47,19 @@ struct Pulse {
   bool deaf = false;          ///< The sender is not hearing the receiver.
   bool link_full =
       false;  ///< All the sender's trunks have a queue or lose datagrams, or it thins frames for that.
+  /// Counts the starts and ends of the sender's forbearance, so it is odd during one.
+  std::uint32_t phase = 0;
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(loss_pct << 2 | (wanted ? 2 : 0) | (deaf ? 1 : 0));
-    io(number, Fixed<3>(stamp), term, echo, stall_ms, packed, link_full);
+    std::uint32_t strain = phase << 1 | (link_full ? 1 : 0);
+    io(number, Fixed<3>(stamp), term, echo, stall_ms, packed, strain);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       loss_pct = packed >> 2;
       wanted = (packed & 2) != 0;
       deaf = (packed & 1) != 0;
+      phase = strain >> 1;
+      link_full = (strain & 1) != 0;
     }
   }
 };
@@ -127,7 +132,8 @@ class PeerHealth {
 
   // Its support for us.
   [[nodiscard]] Term granted_term() const { return granted_[0].term; }
-  /// Until then, on our clock, no seat that pledged this term will vote for another authority.
+  /// Until then, on our clock, no seat that pledged this term will vote for another authority. The peer can
+  /// cut it short, but only by what is over timing::kMarginMax ahead.
   [[nodiscard]] Instant granted_until(Term term) const {
     return term == granted_[0].term   ? granted_[0].until
            : term == granted_[1].term ? granted_[1].until
@@ -153,6 +159,7 @@ class PeerHealth {
   struct Grant {
     Term term;
     Instant until = kLongAgo;
+    Instant firm_until = kLongAgo;  ///< By the pulses that had no forbearance.
   };
 
   /// Two pulses in a row.
@@ -163,6 +170,7 @@ class PeerHealth {
 
   void wake(Instant now);
   void count(std::uint8_t number);
+  void follow_phase(const Pulse& pulse, Instant arrival);
   void take_echo(const Pulse& pulse, Instant arrival);
   [[nodiscard]] Duration margin_max() const;
 
@@ -189,6 +197,11 @@ class PeerHealth {
   Instant peer_wanted_at_ = kLongAgo;
   Instant promised_until_ = kLongAgo;  ///< The furthest that any pulse of ours has said.
   Instant retired_until_ = kLongAgo;   ///< The same, for the terms that are over.
+  Instant firm_until_ = kLongAgo;      ///< The same, of what cannot be taken back.
+  Instant forborne_at_ = kLongAgo;     ///< Our last pulse with forbearance, until it is taken back.
+  std::uint32_t phase_ = 0;
+  std::uint32_t peer_phase_ = 0;  ///< The newest, in the run that follows.
+  std::uint32_t phase_run_ = 0;
 
   Instant pulsed_at_ = kLongAgo;
   Instant stamp_arrived_ = kLongAgo;

@@ -20,8 +20,8 @@ inline constexpr Duration kStarvedTurn = 50ms;
 inline constexpr Duration kForbearanceMax = 1200ms;
 inline constexpr int kForbearancePerTurn = 8;
 inline constexpr Duration kStarvationHalfLife = 1s;
-/// A thread that has run smoothly for this long is starved no more. The second is owed again, and what it has
-/// promised meanwhile must still run out.
+/// A thread that has run smoothly for this long is starved no more. The second is owed again, so it takes
+/// back what it has promised beyond kMarginMax.
 inline constexpr Duration kStarvationOverAfter = 250ms;
 /// A longer round trip is a queue, however long it lasts. Support that covered it would outlast the queue,
 /// and bind a standby to a dead authority for over a second.

@@ -44,8 +44,8 @@ std::function<bool()> Publisher::time_for_views(Instant start) const {
 void Publisher::send_frames(Tick due, Tick head, Sessions::To to) {
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();
-  // A group of one has a lease without end, but may grow while a frame waits on its way.
-  const Instant lease_end = std::min(leader_.lease_end(), now + timing::kLeaselessMax);
+  // A longer lease may be cut short while a frame waits on its way, as may that of a group of one that grows.
+  const Instant lease_end = std::min(leader_.lease_end(), now + timing::kMarginMax);
   const std::uint8_t turns = context_.egress.frame_turns;
   if (now >= lease_end || now < rests_until_ ||
       (turns > 1 ? due < frame_due_ : !context_.egress.admits_frames(now - referee_.clock().due(frame_due_))))

@@ -28,8 +28,8 @@ struct Pair {
       }
       for (std::size_t end = 0; end < 2; ++end) {
         ends[end].want(clock(end));
-        ends[end].review({clock(end), clock(end)}, {});
-        const std::optional<Pulse> pulse = ends[end].pulse(clock(end), {});
+        ends[end].review({clock(end), clock(end)}, stall, forbearance);
+        const std::optional<Pulse> pulse = ends[end].pulse(clock(end), stall);
         if (!pulse || random() % 100 < loss_pct[end]) continue;
         in_flight.emplace(now + one_way + 1ms * (random() % (jitter_ms + 1)),
                           std::pair{1 - end, encode(*pulse)});
@@ -44,6 +44,8 @@ struct Pair {
   Duration offset{};
   double drift = 1;
   Duration one_way = 5ms;
+  Duration stall{};  ///< This and the next, of both threads.
+  Duration forbearance{};
   std::uint32_t jitter_ms = 0;
   std::array<std::uint32_t, 2> loss_pct{};  ///< Of what each end sends.
   std::multimap<Instant, std::pair<std::size_t, Bytes>> in_flight;
@@ -88,6 +90,39 @@ TEST(Support, NeverOutlastsItsPromiseOnAnyLineOrClock) {
     }
   }
   EXPECT_GT(withdrawals_that_mattered, 200);
+}
+
+TEST(Support, IsTakenBackAfterStarvationButNeverFromUnderALeaseOrAFrame) {
+  int taken_back = 0;
+  for (std::uint32_t seed = 1; seed <= 600; ++seed) {
+    Pair pair(seed);
+    pair.drift = 0.97 + 0.01 * static_cast<double>(pair.random() % 7);
+    pair.jitter_ms = static_cast<std::uint32_t>(pair.random() % 3 * 100);
+    pair.stall = 60ms;
+    Instant starved_until;
+    for (int spell = 0; spell < 3; ++spell) {
+      pair.forbearance = timing::kForbearanceMax;
+      pair.loss_pct = {};
+      pair.run(1ms * (pair.random() % 800));
+      starved_until = pair.clock(1);
+      pair.forbearance = {};
+      pair.loss_pct[pair.random() % 2] = static_cast<std::uint32_t>(pair.random() % 3 * 50);
+      if (spell < 2) pair.run(1ms * (pair.random() % 200));
+    }
+
+    const Term term = pair.ends[1].term();
+    const auto withdrawal = static_cast<int>(pair.random() % 400);
+    Instant free_at = kNever;
+    Instant frames_until = kLongAgo;
+    for (int step = 0; step < 2500; ++step, pair.run(1ms)) {
+      const Instant lease_end = pair.ends[0].granted_until(term);
+      frames_until = std::max(frames_until, std::min(lease_end, pair.now + timing::kMarginMax));
+      if (step == withdrawal) free_at = pair.ends[1].withdraw(term);
+      ASSERT_FALSE(pair.clock(1) >= free_at && pair.clock(0) < frames_until) << seed;
+    }
+    taken_back += free_at < starved_until + 1s ? 1 : 0;
+  }
+  EXPECT_GT(taken_back, 200);
 }
 
 TEST(Support, IsUnbrokenOnAQuietLineOfAnyLength) {

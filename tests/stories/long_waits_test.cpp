@@ -89,18 +89,25 @@ TEST(LongWait, WhenTheAuthorityFailsJustAfterLongQueuesHaveDrained) {
   EXPECT_LE(wait_ms, 1000);
 }
 
-// Starved relays promise each other long support, and keep their word.
+/// Starved relays promise each other long support, which only a live authority can give back.
+std::int64_t wait_ms_after_starvation(Duration after, std::uint64_t seed = 1) {
+  Stage stage(prop_region({}, 3), seed);
+  const MatchId match = stage.open(stage.lobby(4));
+  for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {500us, 200ms}, 2100ms);
+  stage.run_for(2100ms + after);
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  return stage.longest_wait_ms(3s);
+}
+
+TEST(LongWait, WhenTheAuthorityFailsOnceEveryStarvedRelayHasRunSmoothlyAgain) {
+  int late = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) late += wait_ms_after_starvation(1s, seed) > 1000 ? 1 : 0;
+  EXPECT_LE(late, 5) << "Only a few threads' last waits for a core outlast the fault by so much";
+}
+
 TEST(LongWait, WhenTheAuthorityFailsSoonAfterEveryRelayWasStarved) {
-  const auto wait_ms = [](Duration after) {
-    Stage stage(prop_region({}, 3));
-    const MatchId match = stage.open(stage.lobby(4));
-    for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {500us, 200ms}, 2100ms);
-    stage.run_for(2100ms + after);
-    fault::crash(stage, stage.seat(match, 0), kForGood);
-    return stage.longest_wait_ms(3s);
-  };
-  EXPECT_LE(wait_ms(1500ms), 1000);
-  const std::int64_t at_once_ms = wait_ms(300ms);
+  EXPECT_LE(wait_ms_after_starvation(1500ms), 1000);
+  const std::int64_t at_once_ms = wait_ms_after_starvation(300ms);
   EXPECT_LT(at_once_ms, 2000);
   KNOWN_BUG("K21") EXPECT_LE(at_once_ms, 1000);
 }
