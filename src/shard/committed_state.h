@@ -67,6 +67,8 @@ class CommittedState {
   [[nodiscard]] std::optional<Duration> short_replay_time() const;
   [[nodiscard]] std::optional<Reading> queue_replay();
   void finish_replay(Reading& reading, Instant now);
+  /// As last replayed.
+  [[nodiscard]] Duration step_time() const { return step_time_; }
   /// It cannot keep up with its game, and should ask to be replaced.
   [[nodiscard]] bool is_overwhelmed(Instant now) const;
   /// Replays, or sees to its next checkpoint. Says whether there is more to replay.

@@ -141,7 +141,9 @@ void Scheduler::run_waiting(Duration fair_share) {
     waiting_.pop_front();
     look_ahead(waiting_);
     const LocalMatch* const next = matches_.find(waiter.seat);
-    if (next != nullptr && waiter.deadline == next->chore_deadline) finish_batch();
+    // What has been made must not wait for a slow game's step.
+    if (next != nullptr && waiter.deadline == next->chore_deadline)
+      next->seat->state().step_time() > kStartMax ? flush_all() : finish_batch();
     LocalMatch* const local = matches_.find(waiter.seat);
     if (local != nullptr) serve(waiter, *local, slice_end);
   } while (!waiting_.empty() && can_start_before(slice_end));
