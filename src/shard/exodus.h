@@ -3,12 +3,13 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "group/timing.h"
 
 namespace tw {
 
 /// A full link loses datagrams as a bad line does, but thinning cures it, and so does each match that leaves.
-/// If all left at once they would fill their heirs' links instead.
+/// If all left at once they would fill their heirs' links instead. But the last has been stalled for a while
+/// when the first goes, and must still resume within the second.
 class Exodus {
  public:
   enum class Link : std::uint8_t { kNotFlooded, kFlooded, kDrained };
@@ -16,7 +17,7 @@ class Exodus {
   void review(Link link, std::size_t matches, Duration period) {
     rationed_ = link != Link::kNotFlooded;
     const double leaving = link == Link::kDrained ? kFew : std::max(static_cast<double>(matches), kFew);
-    const double more = leaving * to_seconds(period) / to_seconds(kAllGone);
+    const double more = leaving * to_seconds(period) / to_seconds(timing::kAnswerMax);
     places_ = std::min(places_ + more, kFew + more);
   }
 
@@ -30,7 +31,6 @@ class Exodus {
 
  private:
   static constexpr double kFew = 2;
-  static constexpr Duration kAllGone = 700ms;
 
   bool rationed_ = false;
   double places_ = kFew;
