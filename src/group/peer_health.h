@@ -154,6 +154,12 @@ class PeerHealth {
   /// The pulse to send now, if one is due.
   [[nodiscard]] std::optional<Pulse> pulse(Instant now, Duration own_stall);
   [[nodiscard]] bool is_idle() const { return idle_; }
+  /// For a pair that is idle and may be needed at any moment. True now and then, however many seats ask.
+  [[nodiscard]] bool take_turn_to_knock(Instant now) {
+    if (!idle_ || now - knocked_at_ < timing::kPairIdleAfter) return false;
+    knocked_at_ = now;
+    return true;
+  }
 
  private:
   struct Grant {
@@ -195,6 +201,7 @@ class PeerHealth {
   std::optional<decltype(Term::run)> replaced_run_;
   Instant lost_badly_at_ = kLongAgo;
   Instant peer_wanted_at_ = kLongAgo;
+  Instant knocked_at_ = kLongAgo;
   Instant promised_until_ = kLongAgo;  ///< The furthest that any pulse of ours has said.
   Instant retired_until_ = kLongAgo;   ///< The same, for the terms that are over.
   Instant firm_until_ = kLongAgo;      ///< The same, of what cannot be taken back.

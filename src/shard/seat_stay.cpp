@@ -72,6 +72,9 @@ void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
   slices_.expire(now_);
   if (!state_.seeded() || group_.log().closed()) return;
+  for (const SeatId seat : group_.log().seating().seats) {
+    if (seat != group_.self()) context_.transport.keep_in_touch(*group_.reach(seat).peer, now_);
+  }
   if (silence(now_) <= kOrphanedAfter) {
     roll_call_.reset();
   } else if (!roll_call_) {

@@ -41,6 +41,13 @@ class ShardTransport final : public Transport {
     liveness.send_pulses(now, send, [&](Peer to) { return !egress_.trunks.is_resting(to, now); });
   }
 
+  /// Keeps a flow open in the firewalls between two standbys, which may take no new one when an election
+  /// needs it.
+  void keep_in_touch(PeerHealth& fellow, Instant now) {
+    if (fellow.take_turn_to_knock(now) && egress_.admits(fellow.peer(), Traffic::kSpare, 0))
+      egress_.send(fellow.peer(), Traffic::kSpare, between::Knock{});
+  }
+
   /// `hop` is the shard that it came from last.
   void hear(Peer from, Peer hop, between::Knock knock, Instant arrival) {
     if (knock.answers) return egress_.couriers.hear_answer(from, hop, knock, arrival);

@@ -63,5 +63,27 @@ TEST_F(ANewTrunk, LetsNoRecordingKeepAPlayerPresentOrBringItBack) {
   story.conclude();
 }
 
+// A firewall whose table of flows is full would not pass one.
+TEST(NewTrunks, AreNotNeededForATakeover) {
+  Story story;
+  std::map<std::pair<Node, Node>, int> between_shards;
+  const auto tap = story.network.on_send;
+  story.network.on_send = [&](const Datagram& datagram) {
+    tap(datagram);
+    const Node to = node_of(datagram.to);
+    if (to < story.machines.size() && datagram.to != story.mesh->relays[to].trunk_address)
+      ++between_shards[{node_of(datagram.from), to}];
+  };
+  const std::vector<RelayId> seats = story.play(wired(2)).roll().newest().seats;
+  const std::pair there{node_of(seats[1]), node_of(seats[2])};
+  const std::pair back{there.second, there.first};
+  for (int round = 0; round < 3; ++round) {
+    for (const auto& way : {there, back})
+      EXPECT_THAT(std::exchange(between_shards[way], 0), testing::AllOf(testing::Ge(1), testing::Le(15)));
+    story.run_for(5s);
+  }
+  story.network.on_send = tap;
+}
+
 }  // namespace
 }  // namespace tw::sim
