@@ -3,7 +3,9 @@
 namespace tw::client {
 namespace {
 
-constexpr congestion::Tuning kTuning{.stall_allowance = 300ms,
+/// A queue swings to several times its target, and an input that waits in it has only the window.
+constexpr congestion::Tuning kTuning{.queue_target = kRewindWindow / 5,
+                                     .stall_allowance = 300ms,
                                      .window_min_bytes = kDatagramBytesMax,
                                      .rate_min = 500,
                                      .probe_gap_max = 400ms,
