@@ -90,6 +90,9 @@ a pause with 300 ms of buffer, and dips with 20 ms and 15% to spare, and with 30
 882, 813, 1,269 and 941 ms; the third run had the 96% above. The long gaps are all at heirs that had been paused themselves nine seconds before, and so gave
 long support. It still refuses 665 to 1,271 requests, to keep room for a site's loss.
 
+The longest stalls in a dip were 861, 925 and 999 ms, which was no chance: a match asks to leave after 250 ms of harm, and the last one's turn came 700 ms later. All may now go within 400 ms.
+Two runs then stalled for 853 and 379 ms, with 0.49 and 0.44 moves a match.
+
 ## Admission and probes
 
 | Probes begin | Admitted at 4 times the load | Wired frames a second |
