@@ -10,3 +10,8 @@ A larger step for each record would depend on the tick rate, and would allow not
 **Cost.** After a silence of 100 ms a successor's clock is up to 3 ms later than it need be, and on a trunk with jitter it forgets a quick record sooner.
 
 **Tests.** `FollowedClock.*` and `ClockRates.*`. The simulator now slews clocks by up to 3%, and fails a successor whose clock is over 17 ms ahead. No seed of 5,000 does that.
+
+## F353: a slip that only a change of seats followed
+
+In seed 158 with `--joined`, a thinned match slipped between two of its rare ticks' records, changed its seats, and was handed off. Only ticks' records told of slips, so the heir's clock was 25 ms ahead, and its first windows that much short.
+Now the next record of any kind tells.

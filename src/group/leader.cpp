@@ -78,7 +78,7 @@ const Leader::Standby* Leader::find(SeatId id) const {
 LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent, bool slipped,
                         std::uint8_t lag) {
   if (kind == Record::Kind::kSeats && before_seating_) before_seating_();
-  const Record record{group_.epoch(), kind, payload, slipped, lag};
+  const Record record{group_.epoch(), kind, payload, std::exchange(slipped_, false) || slipped, lag};
   TW_CHECK(log_.append(record, encoder_(record), now));
   if (kind == Record::Kind::kSeats) note_halves();
   const bool routine = !urgent && kind == Record::Kind::kPlay && now - last_append_ < kTick + kTick / 4;

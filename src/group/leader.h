@@ -52,6 +52,9 @@ class Leader {
   LogIndex append(Record::Kind kind, ByteView payload, Instant now, bool urgent = false, bool slipped = false,
                   std::uint8_t lag = 0);
 
+  /// The match's clock has slipped. The next record says so, of whatever kind, since it may be the last.
+  void note_slip() { slipped_ = true; }
+
   /// The message shows that a later epoch has begun. Release the lease, and give the message to a Follower.
   [[nodiscard]] bool is_deposed_by(const seat::Message& message) const;
   /// Any other message.
@@ -139,6 +142,7 @@ class Leader {
   std::uint8_t own_halves_ = 0;
   bool joint_ = false;
   std::uint8_t next_tag_ = 0;
+  bool slipped_ = false;
   bool has_lease_ = false;
   bool saw_divergence_ = false;
   Instant last_append_ = kLongAgo;

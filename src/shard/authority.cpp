@@ -84,6 +84,7 @@ Tick Authority::keep_time(const Moment& moment) {
   const std::int64_t slip = referee_.keep_time(std::max(moment.heard_until, context_.awake_since));
   for (Tick* const tick : {&last_due_, &last_frame_}) *tick = *tick - slip;
   publisher_.slip(slip);
+  if (slip > 0) leader_.note_slip();
   return referee_.clock().tick_at(moment.heard_until);
 }
 

@@ -247,6 +247,16 @@ TEST(Seats, AMemberIgnoresADismissalFromAnEarlierEpochOrLongUnread) {
   EXPECT_TRUE(table[3].follower().dismissed());
 }
 
+TEST(Seats, AChangeTellsOfASlipThatNoTicksRecordHasYet) {
+  Table table(3);
+  Leader& leader = *table[1].leader();
+  leader.note_slip();
+  leader.change_seats({Table::id(1), Table::id(3), Table::id(2)}, table.now);
+  const Position change = table[1].log().end();
+  table.run(500ms);
+  EXPECT_EQ(table[2].log().last_slip(), change);
+}
+
 TEST(Seats, ARemovedSeatIsDismissedEvenIfItMissesTheNews) {
   Table table(4);
   table.isolate(4);
