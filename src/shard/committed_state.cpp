@@ -139,7 +139,10 @@ std::optional<Duration> CommittedState::short_replay_time() const {
 }
 
 std::optional<CommittedState::Reading> CommittedState::queue_replay() {
-  if (!can_step(replica_, GameHost::Patience::kNone)) return std::nullopt;
+  if (!can_step(replica_, GameHost::Patience::kNone)) {
+    next_turn_ = log().committed() + 1;
+    return std::nullopt;
+  }
   std::optional<Reading> reading = read(replica_, log().committed());
   if (!broken_) reading->batch.queue();
   return reading;
