@@ -188,10 +188,11 @@ TEST(Overload, AnEgressBudgetSlowsTheMatchThatSendsMost) {
 
   EXPECT_LE(bytes_sent_in_a_second(story), layout.egress_bytes_per_s);
   story.expect_smooth_play(*small.players[0]);
-  const Player::Experience slowed = story.during(1s, *large.players[0]);
-  EXPECT_LE(slowed.frames, layout.rules.tick_rate * 2 / 3);
+  // Verdicts come a whole stride at a time, so one second can hold several fewer than its ticks.
+  const Player::Experience slowed = story.during(2s, *large.players[0]);
+  EXPECT_LE(slowed.frames, 2 * layout.rules.tick_rate * 2 / 3);
   EXPECT_EQ(slowed.on_tick, slowed.verdicts);
-  EXPECT_GE(slowed.on_tick, layout.rules.tick_rate - 3);
+  EXPECT_GE(slowed.on_tick, 2 * (layout.rules.tick_rate - 3));
   story.conclude();
 }
 
