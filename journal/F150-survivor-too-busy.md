@@ -24,6 +24,7 @@ every group that had lost a seat chose it, on the same report.
 | A random price for the second partner. It would leave new matches without an heir | 0 of 40 | 76.5% |
 | The fix | 0 of 120 | 75.8% |
 
-**Still open** is the second row of the first table, which the fix leaves at 3 of 40 and 83%. There one match is 6% of a thread, so two too many are enough. It is not traced.
+**Still open** is the second row of the first table, which the fix leaves at 3 of 40 and 83%. There one match is 6% of a thread, so two too many are enough. In each case that I read later, one survivor led ten matches where nine fit.
+With the prices of [false refusals](false-refusals.md) it is 4 losses of 116, and 78%. Evening out heirs that are all overbooked made that 2 of 116, which is too little to tell from chance, so it was not kept.
 
 **Test.** `Reserve.HoldsOnEverySeedWithTwoRelaysAtEachSite`. `HoldsOnEverySeedAfterABurstOfDearMatches` is expected to fail.

@@ -1,6 +1,6 @@
 # K16: a mesh with room says `no_room`
 
-**Fixed in part.** One cause is traced on real relays, and [mended](#waits-are-kept-apart) at the second try. Another is suspected.
+**Fixed in part.** One cause is traced on real relays, and [mended](#waits-are-kept-apart) at the second try. [False refusals](false-refusals.md) traces the one that is suspected here, and six more.
 
 **Found by** the audit, on seeds 120001 and 120007 with `--step-us 200`, and by `burst.toml`. The burst has not been run again or traced.
 

@@ -65,6 +65,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [cells.md](cells.md) | Bounding a thread's partners, and what that costs |
 | [where-the-redesigns-meet.md](where-the-redesigns-meet.md) | A full member of a cell, recordings without stand-ins, and a future `expired_through` |
 | [admission.md](admission.md) | Admitting only what survives a failure |
+| [false-refusals.md](false-refusals.md) | Why meshes with room said `no_room`, and why a burst is still refused |
 | [watching.md](watching.md) | A cheaper watch, and two processes with one name |
 | [names-and-secrets.md](names-and-secrets.md) | DNS names, and secrets in files of their own |
 | [results.md](results.md) | Where results live, and how lost copies come back |

@@ -1,6 +1,7 @@
 // Time that does not grow with the matches is not booked as if it did, and a refusal says what was short.
 #include <cmath>
 
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -72,6 +73,24 @@ TEST(FalseRefusals, OneStarvedRelayDoesNotCloseItsNeighbours) {
   };
   world.run_for(1s);
   EXPECT_EQ(ask_around(world, 4), 4);
+}
+
+TEST(FalseRefusals, ABurstWaitsOutASecondOfSlowRunning) {
+  World world(europe(4));
+  world.shards().match_cost = 0.006;
+  ASSERT_EQ(ask_around(world, 40), 40);
+  const Instant calm_at = world.now() + 1s;
+  world.shards().meddle = [&](RelayId /*relay*/, report::Load& load) {
+    if (world.now() < calm_at) load.busy = std::min(1.0, 2 * load.busy);
+  };
+  std::size_t created = 0;
+  for (std::size_t index = 0; index < 220; ++index) {
+    const RelayId relay = world.mesh().relays[index % 4].id;
+    world.ask(relay, world.lobby_in(world.site_of(relay), 10),
+              [&](const Reply& reply) { created += is<reply::Created>(reply) ? 1 : 0; });
+  }
+  world.run_for(kRequestTimeout);
+  KNOWN_BUG("K16") EXPECT_EQ(created, 220);
 }
 
 TEST(Refusals, SayWhatWasShortAndWhere) {

@@ -29,8 +29,6 @@ constexpr std::size_t kUsualPlayers = 10;
 constexpr Duration kProvingTime = 500ms;
 /// Once none has been founded for this long, they all have. A request waits no longer for the last doubt.
 constexpr Duration kProvenAfter = 800ms;
-/// How much cheaper than reckoned such matches may turn out, as a share of their cost.
-constexpr double kHope = 0.3;
 
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
@@ -315,7 +313,8 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   });
   if (!pinned && (!empty || doubt > 0)) {
     const auto [left, bound] = slack(price, &spec, false);
-    if (left < 0) return {.soon = left + kHope * doubt >= 0, .shortage = bound};
+    // Their births can take as much time again as they will, so a shortfall of no more may pass.
+    if (left < 0) return {.soon = left + doubt >= 0, .shortage = bound};
     if (left < doubt || is_ahead_of_probe()) return {.soon = true, .shortage = Shortage::kProof};
   }
 
@@ -466,7 +465,7 @@ RelayLoad Capacity::load() {
   fill_reserves(load, price.leading);
   if (context_.me().entry || seats_left(price.leading.memory, nullptr) < 1) return load;
   const double left = slack(price, nullptr, true).cores;
-  if (left + kHope * unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
+  if (left + unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
     load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / price.leading.cores, 0.0, 1e6));
   return load;
 }

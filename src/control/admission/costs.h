@@ -23,7 +23,7 @@ struct Cost {
 /// are added back as they are now: they come and go with the machine, and can be measured without any
 /// players. Peers are told costs without them, since an heir does not inherit another machine's waits.
 ///
-/// A price is what a match would cost a full thread. See journal/K16-no-room-after-starvation.md.
+/// A price is what a match would cost a full thread. See journal/false-refusals.md.
 class Costs {
  public:
   /// What polling costs a thread, however few matches it has.

@@ -1,0 +1,104 @@
+# Why meshes with room said `no_room`
+
+**Problem.** The audit's test failed about one run in six, when a calm mesh of five relays refused matches. Refusals were also most misses of the failover, elastic and packet-limit trials.
+Nobody could say why, since a refusal said only "no site has room".
+
+So a refusal now names what was short, at which relay, with its figures. A throwaway build also wrote down every thread's books at every report. In the elastic trial every refusal that was logged
+was for want of *heirs*, by relays that were 22 to 46% busy. Unless said otherwise, figures are single runs on a busy 32-core virtual machine.
+
+## A thread's time is not in proportion to its matches
+
+Means of the failover trial's reports, as shares of a thread:
+
+| Matches played | Seats' turns | Waiting for a core | The rest | Booked for one match |
+|---|---|---|---|---|
+| 2.2 | 2.5% | 4.0% | 6.3% | 1.24% |
+| 5.8 | 3.5% | 3.5% | 8.6% | 1.12% |
+| 10 | 4.4% | 5.9% | 11.0% | 1.26% |
+| 24 | 6.8% | 3.9% | 16.0% | 0.87% |
+| 45 | 13.1% | 3.9% | 19.3% | 0.78% |
+| 103, in a full house | 32.3% | 0.4% | 23.1% | 0.50% |
+
+Waits do not grow, and the rest grows about as a square root, because wake-ups, trunks and system calls are shared. Admission divided both by the matches that it had, and multiplied by those that it might inherit.
+So adding relays to a site made its matches dearer to inherit.
+
+## The causes
+
+Each row's figures are matches admitted in its test on the mock mesh, before the changes to the prices and after.
+
+| Cause | Cure | Before | After |
+|---|---|---|---|
+| Shared time was each match's | Packets are priced as on a thread that is 45% busy, by that square root, but not below the first guess | 176 of 240 | All |
+| A nearly idle thread's late wake-ups multiplied its costs by up to ten | Waits are spread over at least a quarter of a thread's work | 32 of 100 | All |
+| One hung call set a price, which stood still once the players had left | A price is never much above what two reports have shown | 26 of 100 | All |
+| A starved relay's waits were booked by all its heirs | Peers are told costs without waits, and add their own | 1 of 4 | All |
+
+Three more were outside the prices.
+
+- **Saved matches were booked in full** while they lingered for absent players. In the audit with a dear game, relays led 42 matches of which 26 had standbys.
+- **A false allowance of datagrams stayed** (F320). After a starvation, one relay believed in 6,650 a second. A retest could add only as much padding as a tenth of the thread's time paid for, and admission kept the players too far below the finding for that to reach it. A retest now pads as far as it must.
+- **The audit's network really was slow.** Its one thread had ordinary priority, under shards that run in real time. With two sanitized meshes and a busy loop on four cores, relays found links of 50 to 400 kB a second,
+  and refused 24 and 33 matches after all the cures above. With that thread in real time, as the lab's is, it was 0 and 10. The three of those that I read came from relays that were short of cores or heirs.
+
+The audit's own flake was never caught with the books open. Three plain runs on four crowded cores passed before any cure, so the share of each cause in it is unknown.
+Its seed 250007 with a step of 200 µs and four episodes went from 36 refusals to 7 on sockets, and had 2 on AF_XDP. That mesh is truly near full on four cores.
+
+**Set aside.** Fitting a line through a thread's reports needs loads that vary. Taking waits as a constant would overbook threads that do share a core.
+
+**Cost.** Turns get dearer as a thread fills, since they come to include the sending. On a machine so slow that the first guess is no floor, a light thread may price a match about 15% too low. That is reckoned from the table, and
+matters only to a burst whose players all load at once.
+
+## Real trials
+
+In turn on a 32-core virtual machine, 639aaf32 against af47c7e7. Other work came between those too. The host took over 2 minutes of core time from each first run.
+
+| | Before | After |
+|---|---|---|
+| Failover: refused | 0, 0, 0 | 1, 0, 0 |
+| Elastic: refused | 1,293, 0, 0 | 0, 0, 0 |
+| Elastic: held | None | The last two |
+| A burst of 2,200: admitted | 1,256, 1,061, 1,252 | 627, 1,200, 1,023 |
+
+The packet-limit trial held in all four runs: plain, through a kill, and twice with one card that drops. It had also held in the one run before.
+A full house admitted 87 to 94 matches a core, with 99.97, 99.86, 99.92 and 99.47% on time, so two of four missed. In the first, a survivor was booked to 70% and ran at 62 to 72%.
+
+## The burst does not fit
+
+Remembering a build's cost was not built, since it would admit no more. The sites round London have 12 threads, so 2,200 matches must cost under 0.52% of a thread each, with their standbys.
+They cost 0.6% at a quarter of that size, and about 0.9% beside the bots of the whole trial. Those refusals are true.
+
+But the table's last row got worse, and its refusals came within a second or two. Births take time of their own. Waiting requests were refused once the shortfall passed three tenths of what the newest matches were booked at,
+which I think the larger first wave reached. They now wait while it is less than all of that. A quarter of the burst, 550 matches, on eight cores with its bots:
+
+| Requests wait for a shortfall of | Admitted | Frames on time, % |
+|---|---|---|
+| Three tenths | 334, 327, 297, 318, 399 | 99.79, 99.66, 99.51, 99.84, 99.93 |
+| All | 373, 394, 398, 381, 361 | 99.93, 99.96, 99.93, 99.93, 99.90 |
+
+That is only part of a cure: on the mock mesh, a second of slow running still has 27 of 220 matches refused that fit (K16).
+The whole burst was not run again. Starts still take 2 to 5 s at p99.
+
+## A herd that a seed had hidden
+
+The new prices made a test of standbys' spread fail. It had passed by luck: a relay that a pause had emptied was the only one with room to inherit, and every group moved a standby to it.
+A relay with 1.3 times its quota is now no longer sought as an heir, so some groups keep an overbooked one.
+
+| The most standbys on one relay, over the mean | Seeds 1 to 5 |
+|---|---|
+| The old prices | 1.44, 1.50, 1.67, 1.39, 1.39 |
+| The new | 1.61, 1.34, 1.76, 1.51, 1.36 |
+| And a bound only for groups that had lost a seat, my first guess | 1.60, 1.33, 1.75, 1.46, 1.39 |
+| And the bound for all | 1.32, 1.32, 1.47, 1.30, 1.43 |
+
+## Probes of an allowance that drops
+
+That story too held only on its own seed. A finding that was a little low was dropped at the first probe that passed it. And players inherited from a dead site set off new probes, just when there was no room for them.
+
+| | Seeds that fail | Frames a second after the loss, of 120 |
+|---|---|---|
+| Before | 9 of 10 | 107 |
+| A finding rises at one pass, and goes at the second | 15 of 16 | 113 |
+| And more players are no reason to retest it | 14 of 32 | 119 |
+
+Probing whenever peers are short, capping the loss that a finding is reckoned from, and evening out overbooked heirs each left 13 or 14 of 32.
+What remains is mostly the first two retests' own drops, which cost a few frames in a hundred (F321).
