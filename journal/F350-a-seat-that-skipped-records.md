@@ -15,3 +15,8 @@ A change of seats cuts them [at once](F263-pieces-waited-while-seats-changed.md)
 **Left.** As with F263, the piece is lost if no disk takes it before every seat that had it is dead.
 
 **Test.** `RecordedMatches.AreWholeThoughASeatThatSkipped...`. Its first three versions passed without the fix: for 20 s after a birth, the authority keeps the log for its new seats, and sends no snapshot.
+
+## F354: a piece that no trunk could carry
+
+In seed 93001064 with `--entries`, a recording was "still being written" 85 s after its save. Its relay's line dropped the end of one piece every time. The first two homes kept answering that they lacked it, so no other disk was tried,
+not even the relay's own, and the outbox gives a piece up after five minutes. A home that has been sent a piece four times is now still tried, but so is the next. The test is `Pieces.ThatNoTrunkCarries...`.

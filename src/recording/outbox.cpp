@@ -175,7 +175,8 @@ void Outbox::pursue(Parcels::iterator entry) {
     if (host_.is_lost(home) || (overdue && attempt.unanswered >= kUnansweredMax)) return;
     if (overdue) offer(entry, home, attempt);
     due = std::min(due, attempt.again_at);
-    ++open;
+    // A home that answers may yet never get a piece, if some buffer on the way is smaller than that.
+    if (parcel.errand || attempt.frames_sent <= kUnansweredMax) ++open;
   };
   for (const RelayId home : homes) {
     if (open < missing && (open == 0 || !unanchored || host_.stays(home))) try_home(home);

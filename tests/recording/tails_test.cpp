@@ -72,6 +72,21 @@ TEST(Tails, ThatNoTrunkCarriesCostNoResultAndAreNotCalledLost) {
   }
 }
 
+TEST(Pieces, ThatNoTrunkCarriesAreKeptOnTheirOwnRelaysDisk) {
+  Layout layout = region();
+  layout.sites.resize(9, {{5, 5}});
+  Recorded story(layout);
+  const Fixture& match = story.play_recorded();
+  const Node authority = match.authority();
+  story.run_for(5s);
+  for (const auto& machine : story.machines) {
+    machine->recording_store.wipe();
+    fault::degrade(story, machine->node(), {.mtu = 1000}, kForGood);
+  }
+  story.run_for(30s);
+  EXPECT_EQ(story.machines[authority]->recording_store.usage.recordings, 1U);
+}
+
 TEST(Tails, OnADiskThatCannotBeReadLeaveTheRecordingUnavailable) {
   Recorded story;
   for (const auto& machine : story.machines) machine->recording_store.extra_latency = kForGood;
