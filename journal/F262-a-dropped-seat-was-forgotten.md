@@ -20,3 +20,12 @@ The model's case `recall` holds in 72,629 states, and `recalled-is-trusted`, whi
 No seed was changed. The first was a probe that ended on a datagram that was only overtaken, which is mended, and one of the others showed [F269](F269-an-old-pulse-hid-the-new-term.md).
 
 **Test.** `ANeededSeat.ThatWasDroppedUnheard...`.
+
+## F351: that seat had been dismissed
+
+Seed 91106885 with `--entries` lost a match to a drain and a crash. The seat that got the leaver's place had been sent a dismissal when it was dropped, and had obeyed. A relay that is cut off only on the way out did so every time.
+A member now ignores a dismissal while it hears its authority's shard and is not heard by it. It goes when its doubts are turned away, as one that was cut off both ways always has.
+`ANeededSeat.ThatWasDroppedUnheardGetsThatPlace...` lost its match before.
+
+**Left.** In that seed the relay's clock had stood still, so it took an old dismissal for a fresh one, and it still would. The match then has two dead seats, as it had before F262.
+Sending no dismissal mends that too. It was built, but changed the run of `Collapse.NorWhereTheExcessIsDropped`, whose probes then dropped 1.1% where 1% is allowed. That story fails on about one other seed in eight without the change.

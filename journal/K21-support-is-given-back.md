@@ -40,7 +40,7 @@ Play was back 170 ms after the last thread was. The other six runs had their fra
 
 | Seed | Cause |
 |---|---|
-| 90008456; 91106885, entries; 90115410 | [F350](F350-a-seat-that-skipped-records.md), [F351](F262-a-dropped-seat-was-forgotten.md) and [F352](F213-ticks-given-seconds-ahead.md), all mended |
+| 90008456; 91106885, entries; 90115410 | [F350](F350-a-seat-that-skipped-records.md), [F351](F262-a-dropped-seat-was-forgotten.md) and [F352](F213-ticks-given-seconds-ahead.md) |
 | 91109194, entries: 1.2 s | A relay's clock had stood still for 1.7 s. When a match came back to it, the entry relays took its frames to be that late, and dropped them. Open |
 | 90105373: traffic | After a bad link, two clients kept to datagrams of 201 bytes, and sent three a tick. Open |
 | 90108635: traffic | The same messages took twice the bytes after narrowed links, probably by probes' padding. Open |

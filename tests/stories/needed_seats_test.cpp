@@ -41,13 +41,13 @@ TEST(ANeededSeat, HoldsUpADrainThoughItsFellowLeftJustAsItWasCutOff) {
 }
 
 /// One seat is cut off and replaced. The authority then drains, and its successor dies.
-TEST(ANeededSeat, ThatWasDroppedUnheardGetsALeaversPlaceFromALaterAuthority) {
+void expect_a_dropped_seat_to_get_a_leavers_place(fault::Way cut) {
   for (const bool after_a_takeover : {false, true}) {
     SCOPED_TRACE(after_a_takeover);
     Stage stage(prop_region({.tick_rate = 20}, 4));
     const MatchId match = stage.open(stage.lobby(1));
     const Node sleeper = stage.seat(match, 2);
-    fault::isolate(stage, sleeper, 14s);
+    fault::isolate(stage, sleeper, 14s, fault::From::kAll, cut);
     stage.run_for(3s);
     if (after_a_takeover) fault::crash(stage, stage.seat(match, 0), 200ms);
     stage.run_for(4s);
@@ -59,6 +59,14 @@ TEST(ANeededSeat, ThatWasDroppedUnheardGetsALeaversPlaceFromALaterAuthority) {
     stage.run_for(5s);
     EXPECT_TRUE(stage.saves(sleeper, match));
   }
+}
+
+TEST(ANeededSeat, ThatWasDroppedUnheardGetsALeaversPlaceFromALaterAuthority) {
+  expect_a_dropped_seat_to_get_a_leavers_place(fault::Way::kBoth);
+}
+
+TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItCouldStillHear) {
+  expect_a_dropped_seat_to_get_a_leavers_place(fault::Way::kOutOnly);
 }
 
 TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
