@@ -105,6 +105,9 @@ a context switch. Record whole cores with `-C`.
 | Heavy, 40 | 131, 137 | 124, 139 |
 | Box2D, a full mesh through a kill: a paid core | 41.0, 40.3 | **24.7, 26.4** |
 
+At 2ba855aa, with other work on the beat, Brawl gave 174, 166 and 155 against 168, 185 and 162, and the heavy game 127, 140 and 122 against 122, 129 and 135. The medians' ratios are 0.99 and 0.98.
+Three of 0.5.0's six runs had late frames, and the 155 refused nine matches, so Brawl's goal is not shown to be met.
+
 **Heavy's goal is out of reach here.** This processor copies so quickly that 0.5.0 pays only about 30 µs for the larger state, of 124. A game that cost nothing more than Brawl would give 1.2 times.
 
 **The Box2D game has lost a third**, where the goal was to gain a half. Only 0.5.0's first run held the service level. The game keeps 8 MiB of scratch memory for its thread and writes globals, so each copy of each match has a process.
