@@ -76,3 +76,39 @@ Refused requests are repeated every half second, as in any trial. That was 900 a
 So shards without `cpus` now run in real time on either path. In a rehearsal of 400 matches on four machines through a kill, one run each, that alone took `own_late_pct` from 0.095 to 0.001.
 
 The first question still stands, and one machine still cannot answer it. So the same 20 machines are needed once more, with those three changes.
+
+### The second try did not hold
+
+Admission took 6,963 of the 9,640, short of cores, heirs and entries in turn. Nothing collapsed, though the tunnels carried up to 123,000 packets a second. No promise broke, and all 9,677 results were read back.
+
+- **657 waits passed a second**, the longest 3.05 s, and the verdict excuses only 283. All but three were of players on three machines, whose hosts took 3.7, 1.4 and 1.1 cores on average and whose bots
+  ran up to 1.4 s late. The longest came between the faults. Frankfurt's death caused 2,452 takeovers, and no takeover's gap passed 701 ms.
+- 171 needless takeovers followed one host's stall of 108 ms. `own_late_pct` was 0.27.
+- **Cells held through the pause and the death**: no match moved between relays that had not shared one before, and the fleet sent about 650,000 packets a second before and after.
+- **They did not hold through the return.** Partners went from 6 at most to 12, packets to 880,000, and 1,291 matches moved between strangers. [F347](F347-a-returning-site-reshuffles-cells.md) has the causes.
+
+The mend is shown on one machine at a light load. Whether the return now costs no packets when tunnels and relays are full takes the same 20 machines and the same scenario, once more.
+
+### The third try: cells held, and the launch's terms did not
+
+| | Second try | Third, with F347 and F348 mended, and half an hour's other changes |
+|---|---|---|
+| Live matches, of 9,640 | 6,963 | 7,502 |
+| Results read back; broken promises | All 9,677; none | All 10,289; none |
+| Most partners, before the faults and in all | 6, 12 | 6, 6 |
+| Moves between relays that had shared no match | 1,291 | 0 |
+| Thousands of packets a second, before the death, during it and after the return | 660, 670, 880 | 660, 640, 730 |
+| Waits of a second; not excused; the longest | 657; 374; 3.05 s | 721; 612; 1.93 s |
+| Longest gap at a takeover | 701 ms | 998 ms |
+| Needless takeovers | 173 | 202, after two hosts' stalls of 115 ms |
+| `own_late_pct` | 0.27 | 0.58 |
+| Cores that the hosts took, of 160; from the worst machine | 17; 3.7 | 18; 2.7 |
+
+So the first question's answer is yes for cells: a full network and a lost site no longer feed each other. But **the region does not meet the launch's terms**, and I would not go on to 249 machines at this load.
+
+702 of the 721 long waits were of players on six machines that each lost over a core to their hosts, and whose bots ran a second late or so. Bots run in the idle class, so they starve first. That suggests the lab and the hosts,
+but does not prove it: those machines' relays and tunnels were starved too. The verdict counts only stalls of 50 ms, and these hosts took their time in smaller slices. I left it so.
+The first try had no such wait with 220 matches on a mean machine, so the most that these machines hold is probably between that and 350. No load has met the limit on late ticks.
+
+Before the launch: find that load, give Frankfurt's neighbour the entry threads that F345 asks for, and expect any host's stall of 110 ms to cause takeovers that the verdict counts as outside the struck cells.
+Its largest site is in every cell of one region, so only a fleet of several can show that the others are spared its death. All four runs took 39 core-hours.

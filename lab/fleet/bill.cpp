@@ -22,6 +22,7 @@ api::Json machines_json(const std::vector<Tally>& parts) {
     }
     Duration longest{};
     for (const Interval& stall : host.stalls) longest = std::max(longest, stall.length());
+    machine["bots_late_ms"] = lab::to_json(part.bots.late_ms);
     machine["longest_host_stall_ms"] = to_ms(longest);
     for (const auto& [kind, complaint] : host.complaints)
       machine["complaints"].push_back({{"count", complaint.count}, {"first", complaint.first}});

@@ -83,6 +83,16 @@ api::Json outside_struck_cells(const Circumstances& around, const Course& course
   return outside;
 }
 
+/// The most others with which one relay had shared new matches by then.
+std::size_t most_partners(const Course& course, Instant by) {
+  std::map<RelayNumber, std::size_t> partners;
+  std::size_t most = 0;
+  for (const auto& [pair, first] : course.first_together) {
+    if (first <= by) most = std::max({most, ++partners[pair.first], ++partners[pair.second]});
+  }
+  return most;
+}
+
 }  // namespace
 
 api::Json judge_launch(const Circumstances& around, const Tally& all, const std::vector<Tally>& parts,
@@ -103,8 +113,14 @@ api::Json judge_launch(const Circumstances& around, const Tally& all, const std:
   const auto wanted = static_cast<double>(around.scenario.matches.concurrent);
   if (const double live = report.at("matches").at("mean_live"); live < kLiveShareMin * wanted)
     missed.push_back(fmt::format("live matches: {:.0f} of {}", live, wanted));
-  return {
-      {"held", missed.empty()}, {"missed", missed}, {"long_waits", waits}, {"outside_struck_cells", outside}};
+  const Instant first_fault = around.strikes.empty() ? kNever : around.strikes.front().from;
+  return {{"held", missed.empty()},
+          {"missed", missed},
+          {"long_waits", waits},
+          {"outside_struck_cells", outside},
+          {"most_partners",
+           {{"before_faults", most_partners(all.course, first_fault)},
+            {"in_all", most_partners(all.course, kNever)}}}};
 }
 
 }  // namespace tw::lab::fleet

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numeric>
+#include <set>
 #include <utility>
 
 namespace tw {
@@ -72,8 +73,9 @@ class Row {
 };
 
 const CellRun* run_of(const Relay& relay, std::span<const CellRun> runs) {
-  const auto found = std::ranges::lower_bound(runs, relay.id, {}, &CellRun::relay);
-  return found != runs.end() && found->relay == relay.id ? &*found : nullptr;
+  const RelayId id = lasting_id(relay);
+  const auto found = std::ranges::lower_bound(runs, id, {}, &CellRun::relay);
+  return found != runs.end() && found->relay == id ? &*found : nullptr;
 }
 
 std::size_t cells_used(std::span<const Relay* const> relays, std::span<const CellRun> runs) {
@@ -96,7 +98,7 @@ CellLayout lay_out(Row row, std::span<const Relay* const> relays, std::span<cons
   }
   for (std::size_t index = 0; index < relays.size(); ++index) {
     if (runs[index].relay != kNoRelay) continue;
-    runs[index] = {relays[index]->id, row.best_run(*relays[index])};
+    runs[index] = {lasting_id(*relays[index]), row.best_run(*relays[index])};
     row.put(*relays[index], runs[index].first);
   }
   // Each move lowers the crowding of the whole row, so this ends. The newest relays have the fewest matches.
@@ -146,12 +148,23 @@ CellLayout lay_out_cells(std::span<const Relay* const> relays, CellShape shape,
   const std::size_t for_sites = sizes[std::min(shape.sites_wanted, sizes.size()) - 1] / widest;
   const std::size_t for_size = (threads_of(relays) - 1) / (shape.threads_max * widest) + 1;
   const auto fits = [&](const Cell& cell) { return cell.relays.size() <= shape.threads_max; };
+  const auto has_sites = [&](const Cell& cell) {
+    std::set<SiteIndex> sites;
+    for (const Relay* const relay : cell.relays) sites.insert(relay->site);
+    return sites.size() >= shape.sites_wanted;
+  };
   // A fleet that wavers about one size does not make and unmake the same cells.
-  const std::size_t kept =
-      std::clamp(cells_used(relays, previous), widest * for_size, widest * (for_size + for_size / 8));
+  const std::size_t used = cells_used(relays, previous);
+  const std::size_t kept = std::clamp(used, widest * for_size, widest * (for_size + for_size / 8));
+  const std::size_t least = for_sites >= for_size ? widest * for_sites : kept;
+  // Nor does one that has lost a site, whose survivors have no room to change partners.
+  if (used > least && used <= threads_of(relays)) {
+    CellLayout layout = lay_out({used, kLanes / widest * widest}, relays, previous);
+    if (std::ranges::all_of(layout.cells, fits) && std::ranges::all_of(layout.cells, has_sites))
+      return layout;
+  }
   // Runs of different lengths do not pack perfectly.
-  for (std::size_t count = for_sites >= for_size ? widest * for_sites : kept;;
-       count += step * (1 + count / step / 16)) {
+  for (std::size_t count = least;; count += step * (1 + count / step / 16)) {
     CellLayout layout = lay_out({count, kLanes / widest * widest}, relays, previous);
     if (std::ranges::all_of(layout.cells, fits)) return layout;
   }

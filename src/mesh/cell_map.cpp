@@ -15,6 +15,13 @@ bool is_clearly_shorter(int measured_ms, int known_ms) {
 
 }  // namespace
 
+RelayId lasting_id(const Relay& relay) {
+  if (!is_joined(relay.id) || relay.trunk_address.is_wildcard()) return relay.id;
+  const std::uint64_t place =
+      scatter(scatter_text(text_of(relay.trunk_address.ip)), relay.trunk_address.port);
+  return joined_id(RelayId{relay.threads}, place);
+}
+
 SiteDistances CellMap::distances_in(const Mesh& mesh) const {
   SiteDistances distances(mesh.sites.size());
   std::vector<std::pair<SiteIndex, std::size_t>> listed;

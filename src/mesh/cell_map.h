@@ -29,9 +29,12 @@ class SiteDistances {
   std::vector<std::uint8_t> rtt_ms_;
 };
 
+/// A listed relay's own id. For a joined one, one that a restart at the same address does not change.
+[[nodiscard]] RelayId lasting_id(const Relay& relay);
+
 /// Where a relay's threads are among the cells of its region.
 struct CellRun {
-  RelayId relay{};
+  RelayId relay{};          ///< Its lasting_id().
   std::uint32_t first = 0;  ///< The number of a cell.
 
   bool operator==(const CellRun&) const = default;

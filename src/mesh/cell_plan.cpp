@@ -31,6 +31,19 @@ std::size_t lane_step_of(const Cell& cell, std::size_t cells) {
   return step;
 }
 
+/// A joined relay that restarts has a new id, and its last is remembered for a while. Only one of those can
+/// be running, so only the first is planned for. This maps the others to it.
+std::map<const Relay*, const Relay*> find_twins(const Mesh& mesh) {
+  std::map<std::pair<RelayId, SiteIndex>, const Relay*> planned;
+  std::map<const Relay*, const Relay*> twins;
+  for (const Relay& relay : mesh.joined()) {
+    if (relay.entry) continue;
+    const auto [first, is_first] = planned.try_emplace({lasting_id(relay), relay.site}, &relay);
+    if (!is_first) twins[&relay] = first->second;
+  }
+  return twins;
+}
+
 struct Thread {
   struct Partner {
     const Thread* thread = nullptr;
@@ -82,9 +95,11 @@ class Planner {
   void borrow(std::span<Cell> cells, std::size_t sites, Need need);
   void add_member(Cell& cell, const Relay& relay);
   void name_spare(Cell& cell);
+  void add_twins(CellPlan& plan) const;
 
   const Mesh& mesh_;
   const SiteDistances& distances_;
+  std::map<const Relay*, const Relay*> twins_;
   std::size_t group_size_;
   std::vector<Region> regions_;
   std::vector<CellShape> shapes_;
@@ -96,6 +111,7 @@ class Planner {
 Planner::Planner(const Mesh& mesh, const SiteDistances& distances)
     : mesh_(mesh),
       distances_(distances),
+      twins_(find_twins(mesh)),
       group_size_(mesh.group_size()),
       regions_(divide_into_regions(mesh, distances)),
       region_of_(mesh.sites.size()),
@@ -105,7 +121,7 @@ Planner::Planner(const Mesh& mesh, const SiteDistances& distances)
     for (const SiteIndex site : regions_[region]) region_of_[site] = region;
   }
   for (const Relay& relay : mesh.relays) {
-    if (!relay.entry) site_relays_[relay.site].push_back(&relay);
+    if (!relay.entry && !twins_.contains(&relay)) site_relays_[relay.site].push_back(&relay);
   }
 }
 
@@ -115,7 +131,8 @@ CellPlan Planner::plan(std::span<const CellRun> previous) {
   for (std::size_t region = 0; region < regions_.size(); ++region) {
     std::vector<const Relay*> relays;
     for (const Relay& relay : mesh_.relays) {
-      if (!relay.entry && region_of_[relay.site] == region) relays.push_back(&relay);
+      if (!relay.entry && !twins_.contains(&relay) && region_of_[relay.site] == region)
+        relays.push_back(&relay);
     }
     const CellLayout layout = lay_out_cells(relays, shapes_.emplace_back(shape_for(region)), previous);
     plan.runs.insert(plan.runs.end(), layout.runs.begin(), layout.runs.end());
@@ -138,7 +155,19 @@ CellPlan Planner::plan(std::span<const CellRun> previous) {
     if (sites_in(cell).size() == group_size_) name_spare(cell);
     cell.lane_step = lane_step_of(cell, plan.cells_near[cell.relays.front()->site]);
   }
+  add_twins(plan);
   return plan;
+}
+
+void Planner::add_twins(CellPlan& plan) const {
+  for (const auto& [twin, planned] : twins_) {
+    for (Cell& cell : plan.cells) {
+      const auto place = std::ranges::find(cell.relays, planned);
+      if (place == cell.relays.end()) continue;
+      if (static_cast<std::size_t>(cell.relays.end() - place) <= cell.borrowed) ++cell.borrowed;
+      cell.relays.insert(place + 1, twin);
+    }
+  }
 }
 
 bool Planner::has_large_site(const Region& region) const {

@@ -1,3 +1,4 @@
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -178,6 +179,18 @@ TEST(Admission, EntryRelaysKeepRoomForANeighboursPlayers) {
   EXPECT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
   busy = {{"london", 0.8}};
   EXPECT_FALSE(enters("london"));
+}
+
+TEST(Admission, ALargeSitesEntryRelaysMayFillAQuarterAmongIdleNeighbours) {
+  World world({{"frankfurt", 1, 1, 4}, {"amsterdam", 1, 1, 1}, {"paris", 1, 1, 1}, {"london", 1, 1, 1}});
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    if (world.mesh().find(relay)->entry) load.busy = world.site_of(relay) == "frankfurt" ? 0.25 : 0;
+  };
+  world.run_for(3s);
+  request::Create lobby = world.lobby_in("frankfurt");
+  lobby.entry_sites = {"frankfurt"};
+  const bool created = is<reply::Created>(world.ask(world.any(), lobby));
+  KNOWN_BUG("F345") EXPECT_TRUE(created);
 }
 
 TEST(Admission, APinIgnoresLoadButNotDeath) {

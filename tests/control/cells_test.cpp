@@ -59,6 +59,20 @@ TEST(CellAgreement, OutlastsTheRelayThatRevisesTheMapAndAPartition) {
   EXPECT_TRUE(all_agree_on_cells(world));
 }
 
+// F348
+TEST(CellAgreement, ARestartedReviserKeepsTheRunsOfJoinedRelaysThatItHasYetToHearOf) {
+  Plan plan;
+  for (const char* city : {"frankfurt", "amsterdam", "london", "paris", "milan", "brussels"})
+    plan.push_back({.city = city, .threads = 2, .joined = plan.empty() ? 7U : 3U});
+  World world(plan);
+  world.run_for(10s);
+  const auto runs = [&] { return world.machine(world.relay_at("london")).plane->view()->cells->runs(); };
+  const std::vector<CellRun> before = runs();
+  ASSERT_EQ(before.size(), 28);
+  world.restart(RelayId{1}, {});
+  EXPECT_FALSE(world.run_until([&] { return runs() != before; }, 10s));
+}
+
 TEST(CellBounds, HoldAmongUnequalSitesThroughTheLossOfARelayAndOfTheLargestSite) {
   for (std::uint64_t seed = 1; seed <= 2; ++seed) {
     SCOPED_TRACE(seed);

@@ -245,6 +245,68 @@ TEST(Cells, MoveFewRelaysAsOthersComeAndGo) {
   });
 }
 
+/// Eight sites of two relays, and five joined ones for the first site's second. Those die and come back
+/// (F347).
+class ReturningSite : public testing::Test {
+ protected:
+  ReturningSite() {
+    for (int site = 0; site < 8; ++site) fleet.add_site(site, 0, site == 0 ? 1 : 2, 4);
+    start_joined(2);
+    before = others_pairs();
+  }
+
+  void start_joined(std::uint64_t life, std::uint8_t network = 0) {
+    for (std::uint8_t machine = 1; machine <= 5; ++machine) {
+      Relay& relay = fleet.add_relay(0, 4);
+      relay.id = joined_id(RelayId{1000 + scatter(life, machine) % 1000}, life);
+      relay.trunk_address = Address::from_v4({10, 1, network, machine}, 7000);
+      relay.name = std::to_string(life);
+      std::ranges::sort(fleet.mesh.relays, {}, &Relay::id);
+      if (!before.empty()) expect_no_change();
+    }
+  }
+
+  void forget(std::uint64_t life) {
+    std::erase_if(fleet.mesh.relays, [&](const Relay& relay) { return relay.name == std::to_string(life); });
+    expect_no_change();
+  }
+
+  void expect_no_change() {
+    const auto pairs = others_pairs();
+    EXPECT_TRUE(pairs == before) << pairs.size() << " pairs, where there were " << before.size();
+  }
+
+  /// The partners among the relays that never failed.
+  std::set<std::pair<Peer, Peer>> others_pairs() {
+    auto pairs = fleet.pairs(*fleet.plan());
+    std::erase_if(pairs, [&](const auto& pair) {
+      return fleet.mesh.find(pair.first.relay)->site == 0 || fleet.mesh.find(pair.second.relay)->site == 0;
+    });
+    return pairs;
+  }
+
+  Fleet fleet;
+  std::set<std::pair<Peer, Peer>> before;
+};
+
+TEST_F(ReturningSite, ChangesNoOthersPartnersWhileItsDeadAreRemembered) {
+  start_joined(3);
+  const auto cells = fleet.plan();
+  for (const Peer thread : fleet.threads()) EXPECT_GE(cells->partners(thread).size(), 4);
+  const std::vector<CellRun> runs = fleet.map.runs;
+  forget(2);
+  for (const CellRun run : fleet.map.runs) EXPECT_EQ(std::ranges::count(runs, run), 1);
+}
+
+TEST_F(ReturningSite, ChangesNoOthersPartnersOnceItsDeadAreForgotten) {
+  forget(2);
+  start_joined(3);
+}
+
+TEST_F(ReturningSite, ChangesNoOthersPartnersFromOtherAddresses) {
+  start_joined(3, 1);
+}
+
 TEST(Cells, DealEachCellFewEntryThreadsAndUseThemAll) {
   for (const auto& [entries, threads, each] : {std::tuple(1, 3, 1U), {4, 6, 1U}, {3, 16, 2U}}) {
     Fleet fleet;

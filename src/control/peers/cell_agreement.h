@@ -25,7 +25,11 @@ class CellAgreement {
   void revise(const RoundTripTable& round_trips);
 
  private:
+  /// Whether the map has joined relays that we may only be too young to have heard of.
+  [[nodiscard]] bool may_lack_members() const;
+
   const Context& context_;
+  Instant started_at_ = context_.now;
   CellMap map_;
   std::shared_ptr<const Cells> cells_;  ///< Null when they must be planned again.
 };
