@@ -290,7 +290,7 @@ void Client::take_hold(const down::Hold& hold, Path& path, Instant arrived) {
   if (is_exchanging() && paths_.take_hold(path, hold.epoch, arrived)) play_.begin_batching();
 }
 
-void Client::take_standing(const down::Standing& standing, const Path& path, Instant arrived) {
+void Client::take_standing(const down::Standing& standing, Path& path, Instant arrived) {
   if (standing.revoked()) return close(TW_CLOSE_REVOKED, arrived);
   if (standing.generation < generation_) return;
   const bool ours = standing.connection == context_.hello.connection;
@@ -312,6 +312,7 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
   if (ours && !standing.left) {
     phase_ = Phase::kPlaying;
     alive_at_ = arrived;
+    paths_.take_admission(path, arrived);
     play_.start(standing, arrived, paths_.rtt(path));
     commands_.start(standing.next_command);
     paths_.await_first_frame(play_.frame_at());

@@ -55,7 +55,7 @@ class Client {
   void take_frame(const down::Frame& frame, Path& path, Instant arrived);
   void take_events(down::Events& events, const Path& path, Instant arrived);
   void take_hold(const down::Hold& hold, Path& path, Instant arrived);
-  void take_standing(const down::Standing& standing, const Path& path, Instant arrived);
+  void take_standing(const down::Standing& standing, Path& path, Instant arrived);
   void take_closed(down::Closed& closed, Instant arrived);
 
   void forgive_pause(Instant now);

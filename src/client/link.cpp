@@ -1,5 +1,8 @@
 #include "client/link.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/check.h"
 
 namespace tw::client {
@@ -86,9 +89,15 @@ Link::Welcomed Link::take_welcome(ByteView datagram, Instant arrived) {
   sealer_.emplace(up_key(context_.key, hello_, *welcome));
   opener_.emplace(down_key(context_.key, hello_, *welcome));
   rtt_ = std::clamp<Duration>(arrived - greeted_at_, 0s, kSlowGreetingGap);
+  welcomed_at_ = arrived;
   asked_at_ = kNever;
   greetings_ = 0;
   return Welcomed::kOpened;
+}
+
+bool Link::bound_rtt(Instant answered) {
+  const Duration bound = std::clamp(answered - welcomed_at_, Duration{}, rtt_);
+  return std::exchange(rtt_, bound) > bound;
 }
 
 std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datagram, Instant arrived) {

@@ -33,6 +33,9 @@ class Link {
   [[nodiscard]] bool is_dead() const;
   /// To the relay, as the handshake measured it.
   [[nodiscard]] Duration rtt() const { return rtt_; }
+  /// Something sent since the Welcome has been answered, so no round trip is longer. Returns whether that
+  /// shortened rtt(), as it does if the Hello had waited in a relay that stood still.
+  bool bound_rtt(Instant answered);
   [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
   /// Greets the relay if the link is not open, or if a question has gone unanswered for so long that the
@@ -83,6 +86,7 @@ class Link {
   Instant greeted_at_ = kLongAgo;
   unsigned greetings_ = 0;  ///< Since anything came down.
   Duration rtt_{};
+  Instant welcomed_at_ = kLongAgo;
   Duration spread_{};
   Instant pieces_began_;  ///< Since when the pieces that came have all been of `pieced_message_`.
   std::optional<std::uint32_t> pieced_message_;

@@ -216,6 +216,10 @@ bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
   return true;
 }
 
+void Paths::take_admission(Path& path, Instant arrived) {
+  if (path.link.bound_rtt(arrived) && is_direct(path)) path.rtt.add(path.link.rtt());
+}
+
 /// An address that has been replaced is kept while there is room: the new one may not work from here. Other
 /// relays are taken only to make up for one that is dead or leaving, since the backend chose those of the
 /// ticket.

@@ -82,6 +82,8 @@ class Paths {
     heard_at_ = arrived;
   }
   bool take_welcome(Path& path, ByteView datagram, Instant arrived);
+  /// Our Join has been answered on `path`.
+  void take_admission(Path& path, Instant arrived);
   void take_route(Path& from, down::Route route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
   void take_challenge(Path& path, const down::Challenge& challenge);

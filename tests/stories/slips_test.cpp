@@ -42,10 +42,10 @@ TEST(Slips, APlayerWhoHasJustJoinedIsGivenNoTickFarAheadOfTheMatch) {
   }
 }
 
-TEST(Slips, APlayerWhoJoinsAsAMatchComesOutOfAStandstillIsNotTooFarAhead) {
-  for (Duration joins = 1500ms; joins <= 3100ms; joins += 100ms) {
+void join_during_a_standstill(Duration earliest, Duration latest, Duration step, std::uint64_t seed = 1) {
+  for (Duration joins = earliest; joins <= latest; joins += step) {
     SCOPED_TRACE(to_ms(joins));
-    Stage stage(prop_region({}, 2));
+    Stage stage(prop_region({}, 2), seed);
     const reply::Created created = stage.create(stage.lobby(2));
     const Guest first(stage, created.tickets[0]);
     stage.run_for(1s);
@@ -59,6 +59,17 @@ TEST(Slips, APlayerWhoJoinsAsAMatchComesOutOfAStandstillIsNotTooFarAhead) {
     stage.run_for(4s);
     EXPECT_EQ(too_far_ahead, 0);
     EXPECT_GT(joiner.applied, 100U);
+  }
+}
+
+TEST(Slips, APlayerWhoJoinsAsAMatchComesOutOfAStandstillIsNotTooFarAhead) {
+  join_during_a_standstill(1500ms, 3100ms, 100ms);
+}
+
+TEST(Slips, APlayerWhoseFirstGreetingSatOutAStandstillIsNotTooFarAhead) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    join_during_a_standstill(2660ms, 2700ms, 20ms, seed);
   }
 }
 
