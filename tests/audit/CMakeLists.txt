@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-tidewater_tests(audit LIVE tw_audit nlohmann_json::nlohmann_json)
+tidewater_tests(audit LIVE tw_audit tw_protocol nlohmann_json::nlohmann_json)
