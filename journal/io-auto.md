@@ -2,7 +2,7 @@
 
 ## The problem
 
-AF_XDP about doubles a core's matches, but nobody could turn it on without thought. F255, F256 and F259 each left a relay that said `xdp-copy` and
+AF_XDP gives a core far more room, but nobody could turn it on without thought. F255, F256 and F259 each left a relay that said `xdp-copy` and
 ready, and served nothing. Those three are mended, but a host can also rewrite, tunnel or filter packets in ways that no table which we read shows.
 Only a datagram that goes out and comes back shows that the path works.
 
@@ -17,7 +17,7 @@ Only a datagram that goes out and comes back shows that the path works.
 
 ## When to give up
 
-Falling back halves a full relay's room, so a false alarm is an overload. A timeout would raise one for every dead peer or bad link. Each ping therefore
+Falling back takes a third of a full relay's room, so a false alarm is an overload. A timeout would raise one for every dead peer or bad link. Each ping therefore
 also goes from an ordinary socket, the *witness*, and only a peer that answers the witness counts against the fast path.
 It takes 16 such answers over three rounds. With 20% loss each way, a lone answer to the witness comes before the fast path's next with a chance of
 0.265, and 16 in a row with 6 in 10^10. One ping a round would take over 3 s for that, so a doubt sends eight. Rounds in which the ring overflowed do not count.

@@ -1,8 +1,11 @@
 #include "net/interfaces.h"
 
 #include <net/if.h>
+#include <sched.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
 
 #include "net/descriptor.h"
 #include "net/socket_address.h"
@@ -38,6 +41,24 @@ bool are_on_different_interfaces(const Address& first, const Address& second) {
   const std::set<unsigned> firsts = interfaces_with(first);
   const std::set<unsigned> seconds = interfaces_with(second);
   return !firsts.empty() && !seconds.empty() && std::ranges::find_first_of(firsts, seconds) == firsts.end();
+}
+
+std::vector<pid_t> polling_threads(const std::string& prefix) {
+  std::vector<pid_t> threads;
+  std::error_code unmounted;
+  for (const auto& process : std::filesystem::directory_iterator("/proc", unmounted)) {
+    std::string name;
+    std::getline(std::ifstream(process.path() / "comm"), name);
+    if (name.starts_with("napi/" + prefix)) threads.push_back(std::stoi(process.path().filename()));
+  }
+  std::ranges::sort(threads);  // They were started in the order of their queues.
+  return threads;
+}
+
+bool receiving_can_starve(const std::string& interface) {
+  const std::vector<pid_t> threads = polling_threads(interface + "-");
+  if (threads.empty()) return std::ifstream("/sys/class/net/" + interface + "/threaded").get() == '1';
+  return std::ranges::any_of(threads, [](pid_t thread) { return sched_getscheduler(thread) == SCHED_OTHER; });
 }
 
 Address bindable(const Address& address) {

@@ -39,6 +39,7 @@ ControlThread::ControlThread(Setup setup)
                            : nullptr),
       layout_(std::move(setup.layout)),
       cpus_(std::move(setup.cpus)),
+      real_time_(setup.real_time),
       on_xdp_(setup.on_xdp),
       port_counters_(setup.shard_ports.size()),
       games_(setup.games) {
@@ -172,7 +173,7 @@ void ControlThread::turn() {
 
 void ControlThread::hear_shards(Instant now) {
   for (std::size_t index = 0; index < shards_.size(); ++index) {
-    shards_[index]->precedence().renew(now);
+    if (real_time_) shards_[index]->precedence().renew(now);
     shards_[index]->news().receive([&](ShardThread::News news) {
       if (Report* const report = std::get_if<Report>(&news)) {
         if (const auto* const activity = std::get_if<report::Activity>(report)) log_.note(*activity);

@@ -1,9 +1,11 @@
 // The XDP back end on hosts as people really set them up.
 #include <linux/capability.h>
+#include <sched.h>
 #include <sys/syscall.h>
 
 #include <thread>
 
+#include "net/interfaces.h"
 #include "net/socket_address.h"
 #include "net/xdp/route_watcher.h"
 #include "tests/xdp/fixture.h"
@@ -212,6 +214,17 @@ TEST_F(Hosts, AnInterfaceThatIsRemovedAndMadeAgainIsServedBySockets) {
   make_bridge();
   await_replies(*opened.ports[0]);
   EXPECT_EQ(echo(*opened.ports[0], shard(0)), 2U);
+}
+
+TEST_F(Hosts, AnOrdinaryThreadThatReceivesForTheCardIsNoticed) {
+  const std::vector<pid_t> threads = net::polling_threads(host().interface + "-");
+  if (threads.empty() || sched_getscheduler(threads[0]) != SCHED_FIFO)
+    GTEST_SKIP() << "it needs the kernel's threads, and real time";
+  EXPECT_FALSE(net::receiving_can_starve(host().interface));
+  const sched_param ordinary{};
+  ASSERT_EQ(sched_setscheduler(threads.back(), SCHED_OTHER, &ordinary), 0);
+  EXPECT_TRUE(net::receiving_can_starve(host().interface));
+  EXPECT_FALSE(net::receiving_can_starve("lo"));
 }
 
 TEST_F(Hosts, ThreadsMayOutnumberQueues) {
