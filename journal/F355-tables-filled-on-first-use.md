@@ -21,5 +21,9 @@ Outside a relay, 50 fresh processes each took up a match at tick 200:
 
 The bots play for a second of the game's time, or 5 ms of the processor's, and stop short of the match's own tick. Only a process that a match has to itself does so, and not for a game that marks its writes, whose `init` may fill 4 MiB.
 
+**The warm-up's own faults (F370).** At first they were the match's. A game that passed `game check`, but whose `bot` read a file, which a child may not, lost three of four
+matches to `game_fault` when a relay was killed, and all four were saved as diverged. Now the child says that it is warming up, and if it dies there the job is run
+again without. That is remembered for the match alone, so that one unlucky setup does not cost a version's other matches their warm-up.
+
 **Left.** It is a likelihood, as it was on a relay of 0.5.0 that had just started. A table that only later play fills is missed, and spectators' copies have no setup. `game check` does not yet find such a table.
 `ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild` has both cases.

@@ -88,6 +88,11 @@ struct Stepping {
   void fields(auto& /*io*/) {}
 };
 
+/// If it is a job's last, the game failed in a throwaway match, which says nothing of this one.
+struct WarmingUp {
+  void fields(auto& /*io*/) {}
+};
+
 struct Stepped {
   StateNumber number = 0;
   std::uint32_t hash = 0;
@@ -124,7 +129,7 @@ struct Refused {
   void fields(auto& io) { io(complaint); }
 };
 
-using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refused>;
+using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refused, WarmingUp>;
 
 /// What one call's answers take, beyond the events, view, text or state in them.
 inline constexpr std::size_t kOverheadBytes = 16;

@@ -94,10 +94,12 @@ class Executor::Calls {
   Result make(const call::Step& step) {
     std::vector<tw_game_event>& events = scratch().events;
     const std::optional<tw_tick> tick = scratch().ticks.read(step.tick);
-    if (!tick || (step.in_place && run_) || give(answer::Stepping{}) != Result::kDone)
-      return Result::kDamaged;
-    if (!std::exchange(has_stepped_, true) && setup_ && tick->number > 1)
+    if (!tick || (step.in_place && run_)) return Result::kDamaged;
+    if (!std::exchange(has_stepped_, true) && setup_ && tick->number > 1) {
+      if (give(answer::WarmingUp{}) != Result::kDone) return Result::kDamaged;
       warm_up(game_, *setup_, tick->number);
+    }
+    if (give(answer::Stepping{}) != Result::kDone) return Result::kDamaged;
     std::optional<std::uint32_t> hash;
     if (step.in_place) {
       const ByteSpan marks = trusts_marks_ ? only_hash_.marks(game_) : ByteSpan{};

@@ -63,6 +63,7 @@ void HostedStates::run_in(const HostedGame& hosted) {
 HostedStates HostedStates::copy_of(std::size_t at) const {
   HostedStates copy(history_.of(number(at)));
   copy.hosted_ = hosted_;
+  copy.warm_up_fails_ = warm_up_fails_;
   return copy;
 }
 
@@ -244,15 +245,19 @@ void HostedStates::take(const GameHost::Reply& reply) {
   since_saved_ += reply.took;
   Verdict verdict = Verdict::kSound;
   bool in_step = false;
+  bool in_warm_up = false;
   for (Reader answers(reply.answers); !answers.empty() && verdict == Verdict::kSound;) {
     const auto given = answers.read<answer::Any>();
     verdict = answers.ok() ? accept(given, reply.alone) : Verdict::kMalformed;
     in_step = std::holds_alternative<answer::Stepping>(given) && job_->next_step > made_;
+    in_warm_up = std::holds_alternative<answer::WarmingUp>(given);
   }
   if (verdict != Verdict::kSound) made_ = made_before;
 
   last_job_failed_ = false;
-  if (reply.fate == GameHost::Fate::kConvicted) {
+  if (in_warm_up) {
+    warm_up_fails_ = true;
+  } else if (reply.fate == GameHost::Fate::kConvicted) {
     fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
   } else if (reply.alone && verdict == Verdict::kMalformed) {
     fail({Failure::Kind::kFault, "the game wrote over memory that is not its own"});
@@ -296,6 +301,7 @@ HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone)
   return std::visit(
       Overloaded{
           [&](const answer::Stepping& /*stepping*/) { return Verdict::kSound; },
+          [&](const answer::WarmingUp& /*warming*/) { return Verdict::kSound; },
           [&](const answer::Stepped& stepped) { return accept(stepped); },
           [&](const answer::Viewed& viewed) {
             return about(viewed.number, viewed.view.size() == game().table().view_bytes, [&](Facts& facts) {

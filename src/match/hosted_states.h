@@ -109,7 +109,7 @@ class HostedStates final : GameHost::Receiver {
 
   [[nodiscard]] const Game& game() const { return *hosted_->game; }
   [[nodiscard]] Bytes encoded_setup() const {
-    return hosted_->setup != nullptr ? encode(*hosted_->setup) : Bytes();
+    return hosted_->setup != nullptr && !warm_up_fails_ ? encode(*hosted_->setup) : Bytes();
   }
   [[nodiscard]] StateNumber number(std::size_t at) const {
     return history_.oldest() + static_cast<StateNumber>(at);
@@ -144,6 +144,7 @@ class HostedStates final : GameHost::Receiver {
   bool is_distrusted_ = false;  ///< The slot has yet to be told that its last answers were wrong.
   bool last_job_failed_ = false;
   bool was_left_asking_ = false;  ///< The last job is a question that nobody waited for.
+  bool warm_up_fails_ = false;    ///< So later processes are given no setup to warm up with.
   int losses_ = 0;
   Duration took_{};
   Duration since_saved_{};  ///< What jobs have taken.

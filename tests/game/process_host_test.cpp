@@ -333,6 +333,16 @@ TEST(ProcessHost, ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild) {
   KNOWN_BUG("F355") EXPECT_EQ(later.fault, std::nullopt);
 }
 
+TEST(ProcessHost, AMatchIsNotBlamedForItsWarmUp) {
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& match = batch.add(*load_build(VANDAL_MODULE, "1000 bot").game, 1, "scratch 1");
+  batch.play_until(300);  // Past a checkpoint.
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  batch.play_until(310);
+  EXPECT_EQ(match.fault, std::nullopt);
+}
+
 /// Its steps read a clock, so no other child can make its states again.
 bool outlives_its_child(const char* size, bool is_known_to_diverge) {
   ProcessHost host;

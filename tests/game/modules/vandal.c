@@ -200,6 +200,12 @@ static void* idle(void* unused) {
   return unused;
 }
 
+/* As one does that cannot open its script. */
+static uint32_t failing_bot(const tw_bot_turn* turn, uint8_t* input) {
+  input[0] = turn->player;
+  abort();
+}
+
 const tw_game* tw_game_entry(const char* options) {
   pthread_t loader;
   if (strstr(options, "slow") != NULL) usleep(500000);
@@ -220,6 +226,7 @@ const tw_game* tw_game_entry(const char* options) {
                     .step = step,
                     .view = view,
                     .result = result,
+                    .bot = strstr(options, "bot") != NULL ? failing_bot : NULL,
                     .marking_step = strstr(options, "marks") != NULL ? marking_step : NULL};
   return &table;
 }
