@@ -1,4 +1,4 @@
-# Idle threads sleep
+# Idle threads sleep: built, and taken out again
 
 **Problem.** A shard keeps to a timer, since that is a third cheaper than waking for packets. An empty one did too, 260 times a second. An idle relay of 64 threads took 0.63 of a core on one machine, and 0.19 on another.
 
@@ -33,4 +33,21 @@ six were run with 12 other dice for the machines, both ways. The seventh, `Colla
 | `BadLine.ThatAlsoStalls...`, `SlowGames.AreSealedInPieces`, each | 0 | 1 |
 | `Slips.APlayerWhoJoinsAsAMatchComesOut...` | 2 | 8 |
 
-So four pass by their dice, and hide faults that dozing does not cause. Why the last fails more often with it is not explained.
+So four pass by their dice, and hide faults that dozing does not cause.
+
+## Why it was taken out
+
+Stories that run without dozing do not test the product, and they could not all be made to pass with it. So idle threads keep to their timer again. The work is on the branch `idle-sleep`.
+That branch also lets a simulated doze last 200 ms, as a real one does. It had been cut to 50.
+
+| Story | Cause, from its trace | State |
+|---|---|---|
+| `Slips...` | [F326](F326-greeting-taken-for-round-trip.md), in the client. Why more dice met it with dozing is not known. | Mended |
+| `RecordedMatches...` | F327, a gap in the fix of F263 | Mended |
+| `FinalState...` | A game's fault ends a match between two rounds of duties, so its result waits for up to 200 ms. | Open, F367 |
+| `LostFrames...` | A successor's second whole frame carries a confirmed view too, and overflows the buffer at the same player. The next goes 450 ms later. | Open, F365 |
+| `BadLine...` | The authority hands off, over its stalled line, to a standby that lacks seven records. Play resumes after more than a second. | Open, F366 |
+| `SlowGames...` | A standby's thread is silent for 48 ms, or four slow steps, and a neighbour waits 80.5 ms, where 80 is allowed. | Open |
+| `Collapse...` | Not traced. It fails with 1 of 4 dice, at twice its bound. | Open |
+
+The last four need changes to congestion control, handoffs and the scheduler, and each such change rolls the dice of every story again.

@@ -141,7 +141,6 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool 
   Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
   for (Layout::Site& site : std::span(layout.sites).first(entries ? 2 : 0)) site.relays += site.entries = 1;
   for (Layout::Site& site : layout.sites) site.joined = joined ? one_of<std::uint8_t>(dice, {0, 1, 2, 2}) : 0;
-  layout.shards_idle = true;
   World world(layout, dice.next(), trace);
   plan_joins(world, dice);
   world.timeline.note(

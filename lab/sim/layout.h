@@ -40,9 +40,6 @@ struct Layout {
   std::uint64_t egress_bytes_per_s = 0;  ///< Each shard's budget; 0 for none.
   bool trunks_apart = false;             ///< Relays believe that their trunks have an interface of their own.
   std::uint64_t datagrams_per_s = 0;     ///< The allowance that each shard is told of; 0 for none.
-  /// As real ones do. It changes every later roll of the dice, so stories that predate it leave it off: see
-  /// journal/idle-threads.md.
-  bool shards_idle = false;
   WitnessRules rules;
   /// If set, it is played in place of Witness. Only a story's own clients can play it, and no Fixture.
   std::shared_ptr<const Game> game{};

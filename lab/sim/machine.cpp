@@ -249,7 +249,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   ShardThread(Machine& machine, Process& process, PortIndex port)
       : Thread(machine, process, port),
         shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s,
-                machine.around_.trunks_apart, machine.around_.datagrams_per_s, machine.around_.shards_idle},
+                machine.around_.trunks_apart, machine.around_.datagrams_per_s},
                process.control->view(), machine.around_.games, *this),
         relays_known_(process.control->view()->mesh->listed().size()) {}
 
@@ -260,13 +260,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
              return use == nullptr || use->view->mesh->listed().size() == relays_known_;
            });
   }
-  void post(Order order) {
-    if (!std::holds_alternative<order::UseView>(order)) rouse();
-    orders_.push_back(std::move(order));
-  }
-  void rouse() {
-    if (shard_.is_idle()) wake_after({}, std::max(free_at_ - timeline_.now(), 0ns));
-  }
+  void post(Order order) { orders_.push_back(std::move(order)); }
   void set_trap(const Trap& trap) { trap_ = trap; }
 
   /// As the watcher does, once the process has ended.
@@ -320,7 +314,6 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const Duration wait = machine_.starvation.wait_for_core;
     const Duration busy = worked_ + (wait > 0ns ? machine_.dice_.exponential(wait) : 0ns);
     process_.any_thread_stopped_until = std::max(process_.any_thread_stopped_until, timeline_.now() + busy);
-    free_at_ = timeline_.now() + busy;
     wake_after(meant_to_sleep_, busy);
   }
 
@@ -383,7 +376,6 @@ class Machine::ShardThread : public Thread, public ShardHost {
   FallibleHost game_host_{machine_.game_processes, [this] { return clock_after_steps(); }};
   Shard shard_;
   std::size_t relays_known_;
-  Instant free_at_ = timeline_.now();
 };
 
 void Machine::ControlThread::order(PortIndex shard, Order order) {
@@ -510,9 +502,8 @@ void Machine::arrive(Datagram datagram) {
   } else if (port > process_->threads) {
     // Only a shard that an edit of `threads` has taken away may still be written to.
     TW_CHECK(std::ranges::any_of(processes_, [&](const auto& earlier) { return port <= earlier->threads; }));
-  } else if (ShardThread& shard = *process_->shards[port - 1]; shard.queue(datagram)) {
-    shard.rouse();
-    if (!datagram.bytes.empty()) around_.observer.queued(*this, datagram);
+  } else if (process_->shards[port - 1]->queue(datagram) && !datagram.bytes.empty()) {
+    around_.observer.queued(*this, datagram);
   }
 }
 

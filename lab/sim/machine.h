@@ -59,7 +59,6 @@ class Machine : public Host {
     std::uint64_t egress_bytes_per_s = 0;
     bool trunks_apart = false;
     std::uint64_t datagrams_per_s = 0;
-    bool shards_idle = false;
   };
 
   /// It is node `node`, and relay `mesh->relays[node]`.

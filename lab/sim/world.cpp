@@ -71,8 +71,7 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
                                                                    {game},
                                                                    layout.egress_bytes_per_s,
                                                                    layout.trunks_apart,
-                                                                   layout.datagrams_per_s,
-                                                                   layout.shards_idle},
+                                                                   layout.datagrams_per_s},
                                              node, dice.next());
     machine->clock.offset = dice.between({}, 1000h);
     machine->clock.drift_ppm =

@@ -255,7 +255,7 @@ void ControlThread::order(PortIndex shard, Order order) {
     const std::scoped_lock lock(mutex_);
     games_ = hosted->games;
   }
-  shards_.at(shard - 1U)->order(std::move(order));
+  shards_.at(shard - 1U)->orders().send(std::move(order));
 }
 
 void ControlThread::store(store::Job job) {

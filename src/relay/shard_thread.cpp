@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kOrdersPerTurn = 32;
 /// And no further one after this long, since a game's `init` may take 50 ms.
 constexpr Duration kOrdersTimeMax = 3ms;
+/// Bounds how long an order, or the end of the process, waits for a shard with nothing to do.
+constexpr Duration kShardSleepMax = 50ms;
 constexpr Duration kCountersPeriod = 1s;
 /// Datagrams received: forty matches' worth. With fewer, a millisecond matters more than the work it saves.
 constexpr std::uint64_t kThrongedPerPeriod = 24'000;
@@ -90,7 +92,6 @@ void ShardThread::receive(Shard& shard, std::span<const Received> batch) {
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
   take_waiting_share();
-  const std::stop_callback rouse(stop, [this] { doorbell_.ring(); });
   while (!stop.stop_requested()) {
     net::note_progress();
     const bool more_orders = obey_some(shard);
@@ -107,7 +108,7 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
       if (rested > finished) net::sleep_until(rested);
       continue;
     }
-    const Instant wake = shard.is_idle() ? doze_until(next) : next;
+    const Instant wake = std::min(next, finished + kShardSleepMax);
     net::sleep_until(std::max(wake, rested));
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;
@@ -115,20 +116,6 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     // Nor is what the kernel took meanwhile.
     slept -= std::chrono::duration_cast<Duration>(slept * sleep_taken_.load(std::memory_order_relaxed));
   }
-}
-
-Instant ShardThread::doze_until(Instant deadline) {
-  watched_.clear();
-  port_->watch(watched_);
-  doorbell_.wait(deadline, watched_);
-  port_->unwatch();
-  return std::min(deadline, net::now());
-}
-
-void ShardThread::order(Order order) {
-  const bool is_view = std::holds_alternative<order::UseView>(order);
-  orders_.send(std::move(order));
-  if (!is_view) doorbell_.ring();
 }
 
 void ShardThread::pass_news(Instant now) {

@@ -82,8 +82,7 @@ class Shard::Parts {
         scheduler_(context_, matches_, ingress_, directions_, moment_),
         governor_(context_, matches_, {settings.egress_bytes_per_s, settings.datagrams_per_s}, moment_.now),
         spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
-        company_{.self = {view->self, settings.port}},
-        may_idle_(settings.may_idle) {
+        company_{.self = {view->self, settings.port}} {
     context_.wills.set_secret(context_.mesh().secret);
     context_.trunks_apart = settings.trunks_apart;
   }
@@ -92,7 +91,6 @@ class Shard::Parts {
   void receive(std::span<const Received> batch);
   Instant run(Instant heard_until, Duration slept);
   Seat* seat_of(const MatchId& match);
-  [[nodiscard]] bool is_idle() const { return idle_; }
 
  private:
   /// One message in a trunk's datagram.
@@ -141,9 +139,6 @@ class Shard::Parts {
   std::vector<Letter> letters_;
   std::list<Birth> births_;
   Instant turn_ended_ = kNever;
-  Instant in_use_at_ = moment_.now;
-  bool may_idle_;
-  bool idle_ = false;
 };
 
 void Shard::Parts::obey(Order order) {
@@ -237,7 +232,6 @@ void Shard::Parts::finish(Birth& birth) {
 void Shard::Parts::receive(std::span<const Received> batch) {
   ingress_.expect(batch);
   governor_.note_read(batch.size());
-  if (!batch.empty()) in_use_at_ = std::max(moment_.now, batch.back().arrival);
   for (const Received& datagram : batch) {
     if (ShardSpectators::is_for_spectators(datagram.bytes)) [[unlikely]] {
       spectators_.service.receive(datagram.bytes, datagram.from, datagram.arrival);
@@ -430,7 +424,6 @@ void Shard::Parts::update_company() {
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
-  if (idle_) context_.transport.liveness.note_rest(moment_.now);
   review_peers(heard_until);
   update_company();
   births_.remove_if([this](Birth& birth) {
@@ -451,12 +444,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   context_.replay_budget.account(slept + spare.time, context_.counters.late_ticks, moment_.now);
   turn_ended_ = moment_.now;
 
-  if (!matches_.empty() || !births_.empty() || !company_.peers.empty() || !spectators_.service.idle() ||
-      context_.draining)
-    in_use_at_ = moment_.now;
-  idle_ = may_idle_ && moment_.now - in_use_at_ > timing::kPairIdleAfter;
   if (scheduler_.has_backlog() || spare.more) return moment_.now;
-  if (idle_) return governor_.review_by();
   const Instant beat = on_the_beat(moment_.now + (matches_.empty() ? 2ms : 1ns));
   const Instant glance = moment_.now < context_.alert_until ? moment_.now + kGlancePeriod : kNever;
   return std::min({beat, glance, scheduler_.next_due()});
@@ -478,10 +466,6 @@ void Shard::receive(std::span<const Received> batch) {
 
 Instant Shard::run(Instant heard_until, Duration slept) {
   return parts_->run(heard_until, slept);
-}
-
-bool Shard::is_idle() const {
-  return parts_->is_idle();
 }
 
 std::optional<Shard::Timekeeping> Shard::timekeeping(const MatchId& match) const {

@@ -23,7 +23,6 @@ class Shard {
     std::uint64_t egress_bytes_per_s = 0;  ///< This shard's budget toward players; 0 for none.
     bool trunks_apart = false;             ///< Trunks and players use different network interfaces.
     std::uint64_t datagrams_per_s = 0;     ///< Its part of the relay's allowance; 0 if that is not known.
-    bool may_idle = true;                  ///< Its host heeds is_idle().
   };
 
   Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,
@@ -42,9 +41,6 @@ class Shard {
   /// Every datagram that arrived before `heard_until` has been received; no window closes past it.
   /// `slept` is how long the host was idle since the last call.
   Instant run(Instant heard_until, Duration slept);
-  /// As of the last run(), it has had nothing to do for a while. The host must then come back at once for a
-  /// datagram, or for any order but a view.
-  [[nodiscard]] bool is_idle() const;
 
   struct Timekeeping {
     MatchClock clock;
