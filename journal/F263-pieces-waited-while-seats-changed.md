@@ -15,6 +15,10 @@ and waited its usual 2 s for the authority's copy to arrive, even after it had t
 
 **Cost.** One more copy of one piece from each standby, whenever a seat is replaced.
 
+**F327.** That fix acted when a seat learned that the change was committed. A standby's own acknowledgement can commit it, and the test then killed that standby before the next append told it so.
+The test passed by its dice: with 13 of 48 others it failed, and such a recording was still `incomplete` after 400 s. A standby now also sends its piece when it first gets the change, in the turn in which it acknowledges that. None of the 48 fails.
+It costs each standby one more small piece for each new seat.
+
 **Left.** A piece is still lost if no disk takes it before all the seats that had it are dead.
 
 **Test.** `RecordedMatches.AreWholeThoughEachSeatCrashes...`. The seed itself has had other faults since the simulator last changed.

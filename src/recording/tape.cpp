@@ -1,5 +1,7 @@
 #include "recording/tape.h"
 
+#include <utility>
+
 namespace tw::recording {
 namespace {
 
@@ -33,6 +35,12 @@ void Tape::follow(const Log& log, bool leading) {
   open_.leading = leading;
   if (ended_ || !wanted) return;
   take(log);
+  // Our acknowledgement may commit a new seat, and we may die before we learn of that.
+  const LogIndex change{log.seating().revision.value};
+  if (leading || ended_ || change <= log.committed() || std::exchange(hurried_for_, change) == change) return;
+  if (!adds_a_seat(log, change)) return;
+  open_.urgent = true;
+  cut();
 }
 
 void Tape::take(const Log& log) {

@@ -32,6 +32,7 @@ class Tape {
 
   std::function<void(Cut)> deliver_;
   Cut open_;
+  LogIndex hurried_for_;  ///< The newest change of seats that was seen before its commit.
   bool ended_ = false;
 };
 

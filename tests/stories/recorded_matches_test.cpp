@@ -9,7 +9,8 @@ using Why = recording::Missing::Why;
 
 class Recording : public Stage {
  public:
-  explicit Recording(std::size_t sites = 5) : Stage(prop_region({.tick_rate = 20}, sites)) {}
+  explicit Recording(std::size_t sites = 5, std::uint64_t seed = 1)
+      : Stage(prop_region({.tick_rate = 20}, sites), seed) {}
 
   void begin() {
     request::Create recorded = lobby(1);
@@ -31,6 +32,11 @@ class Recording : public Stage {
   }
 
   [[nodiscard]] Node home(std::size_t rank) const { return node_of(Homes(*mesh).of(match)[rank]); }
+
+  bool is_whole_without(RelayId relay) {
+    const Whereabouts& now = roll(match).newest();
+    return now.whole && std::ranges::count(now.seats, relay) == 0;
+  }
 
   std::size_t holders() {
     return std::ranges::count_if(
@@ -82,6 +88,28 @@ TEST(RecordedMatches, KeepTheirEndThoughTheOnlyTwoRelaysInReachCrashAtTheSave) {
   EXPECT_EQ(why, std::nullopt);
 }
 
+TEST(RecordedMatches, AreWholeThoughAStandbyDiesBeforeItLearnsThatANewSeatIsCommitted) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Recording story(6, seed);
+    story.begin();
+    story.run_for(3s);
+    const std::vector<RelayId> founders = story.roll(story.match).newest().seats;
+    story.machines[node_of(founders[0])]->loses_cuts = true;
+    for (const RelayId founder : {founders[2], founders[1], founders[0]}) {
+      fault::crash(story, node_of(founder), 3s);
+      for (int looks = 0; !story.is_whole_without(founder); ++looks) {
+        ASSERT_LT(looks, 5000);
+        story.run_for(1ms);
+      }
+    }
+    story.run_for(5s);
+    ASSERT_TRUE(story.saves(0, story.match));
+    story.run_for(5s);
+    EXPECT_EQ(story.why_missing(0), std::nullopt);
+  }
+}
+
 TEST(RecordedMatches, AreWholeThoughEachSeatCrashesAsSoonAsTheLastHasBeenReplaced) {
   std::array<std::size_t, 3> ranks{0, 1, 2};
   do {
@@ -95,11 +123,7 @@ TEST(RecordedMatches, AreWholeThoughEachSeatCrashesAsSoonAsTheLastHasBeenReplace
     story.machines[node_of(founders[0])]->loses_cuts = true;
     for (const std::size_t rank : ranks) {
       fault::crash(story, node_of(founders[rank]), 3s);
-      const auto is_replaced = [&] {
-        const Whereabouts& now = story.roll(story.match).newest();
-        return now.whole && std::ranges::count(now.seats, founders[rank]) == 0;
-      };
-      ASSERT_TRUE(story.run_until(is_replaced, 5s));
+      ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founders[rank]); }, 5s));
     }
     story.run_for(5s);
     ASSERT_TRUE(story.saves(0, story.match));
