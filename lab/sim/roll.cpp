@@ -76,6 +76,15 @@ void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
   });
 }
 
+NodeSet Rolls::holders(const MatchId& match, const Machines& machines) const {
+  NodeSet nodes = 0;
+  for (const auto& [token, holder] : holders_) {
+    if (holder.match == match && machines[holder.seat.node]->started_at() == holder.seat.process_started)
+      nodes |= NodeSet{1} << holder.seat.node;
+  }
+  return nodes;
+}
+
 void Rolls::overhear(const Machine& sender, const between::Message& message, Instant now) {
   const Roll::Seat seat{sender.node(), sender.started_at()};
   if (const auto* invite = std::get_if<between::Invite>(&message)) {

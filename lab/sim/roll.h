@@ -72,6 +72,8 @@ class Rolls {
   void dismissal_came(SeatToken seat);
 
   [[nodiscard]] const MatchId& match_of(SeatToken seat) const { return holders_.at(seat).match; }
+  /// The relays whose present process has ever accepted one of its seats.
+  [[nodiscard]] NodeSet holders(const MatchId& match, const Machines& machines) const;
   const Roll& of(const MatchId& match) { return rolls_[match]; }
 
  private:

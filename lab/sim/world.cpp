@@ -174,22 +174,29 @@ void World::conclude() {
   for (const auto& fixture : fixtures) fixture->conclude();
 
   const bool all_saved = std::ranges::all_of(fixtures, [](const auto& match) { return !!match->result(); });
-  Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
+  const Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
   // A failed creation's recruits cannot know that they were never seated, until its founder is forgotten.
   const auto went_with_a_joined_relay = [&](const MatchId& match) {
     const Roll& roll = rolls_.of(match);
     return fixture_of(match) == nullptr && !roll.is_majority(~NodeSet{0}, machines) &&
            roll.nodes() >> mesh->listed().size() != 0;
   };
-  if (all_saved && std::ranges::any_of(led_, went_with_a_joined_relay)) patience += kJoinedForgottenAfter;
-  for (Duration waited{}; waited < patience && !restart_relays(); waited += 1s) {
-    end_unplayed_matches(*machines[waited / 1s % machines.size()]);
-    run_until([&] { return restart_relays(); }, 1s);
-  }
-  for (const auto& machine : machines) {
-    if (machine->is_draining())
-      failures.add("drain", "{} has not left {} ms after the end", machine->relay().name, to_ms(patience));
-  }
+  NodeSet recruits = 0;
+  for (const MatchId& match : led_)
+    recruits |= all_saved && went_with_a_joined_relay(match) ? rolls_.holders(match, machines) : 0;
+  Duration waited{};
+  const auto expect_drained = [&](NodeSet nodes, Duration limit) {
+    for (; waited < limit && !restart_relays(); waited += 1s) {
+      end_unplayed_matches(*machines[waited / 1s % machines.size()]);
+      run_until([&] { return restart_relays(); }, 1s);
+    }
+    for (const auto& machine : machines) {
+      if (machine->is_draining() && (nodes >> machine->node() & 1) != 0)
+        failures.add("drain", "{} has not left {} ms after the end", machine->relay().name, to_ms(limit));
+    }
+  };
+  expect_drained(~recruits, patience);
+  if (recruits != 0) expect_drained(recruits, patience + kJoinedForgottenAfter);
   check_feed(*this);
   tally.simulated_ms = to_ms(timeline.now().time_since_epoch());
 }
