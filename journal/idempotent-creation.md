@@ -22,11 +22,27 @@ A row's id is 12 bytes of the key's hash, and then its ballot and phase. So riva
 - Two rivals may claim one ballot. A claim holds the run of the home that took it, so one that came by repair is granted to nobody.
 - A home can answer, lose its disk, and catch up before the others have the row. So each answer names the stints of all the homes, and answers that disagree are asked for again.
 
-**Limit, by reading.** Just after a change of homes, custody promises a row to two new homes, and not to a majority. If every former holder then dies before the next routine pass, three others could lack it. No seed has shown this.
+## F330: caught up for a result is not caught up for a vote
+
+A change of homes ends once two new homes of each slot have compared with everybody. The other three then counted as caught up if they had compared with those two, even *before* the two had the rows.
+On the mock mesh one site grew to eight, with three of a key's new homes on slow disks. When the first site died 1.3 to 1.9 s after its reload, the key got a second match: 4 of the 11 times tried.
+
+| Option | Outcome |
+|---|---|
+| A change ends only when most homes are thorough | On paper. It slows every change for results too, and one of the three may then lose its disk and refill from stale passes. |
+| Only a home that has itself compared with everybody votes | On paper. With one dead relay anywhere, each home that restarts would stop voting. |
+| Compare again when a key is asked for | On paper. A home that died before the first key would leave keys unavailable in a mesh that had called itself caught up. |
+| **Compare with the fellow homes again once the change has ended** | Built (`Repair::may_vote`). Status waits for that pass too. |
+
+An empty disk may have missed the whole change, so it makes the second pass too, unless it has met every relay. A new mesh and a plain restart make none.
+The price: keys are unavailable until a change has ended, and if a home dies in the pass that follows, its keys stay so until it is back or removed.
+
+On six real relays and a joined one, 20,458 requests that raced for 506 keys got no second match through 42 kills, pauses, and old or empty disks.
 
 ## Costs
 
 A creation without a key does nothing more. With one, it waits twice more for a majority of the key's homes and their disks. Founding during the claim would hide one of those, but every repeat would then found a match.
+Among five relays on loopback, the medians of 60 were 31.9 ms without a key, 35.8 ms with a new one, and 1.8 ms for a repeat. The slowest were 43, 267 and 6 ms, on a busy machine.
 Each key leaves two rows on each home, and one or two more for each attempt that failed or lost.
 
 A key needs more of the mesh than a creation does: most of its own homes, caught up, where a new match may pick any slot with two. No relay stands in for a drained home.

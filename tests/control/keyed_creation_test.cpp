@@ -223,6 +223,50 @@ TEST(KeyedCreation, OutlivesNewHomesAndTheEndButNotTheRetention) {
   EXPECT_TRUE(is<reply::Expired>(world.create_at(world.any())));
 }
 
+TEST(KeyedCreation, OutlivesFormerHomesThatDieOnceTwoNewOnesHaveIt) {
+  for (const bool come_back_empty : {false, true}) {
+    Keyed world({{"london", 3}});
+    const MatchId match = world.match_at(world.any()).value();
+    Plan plan = cities(0, 8);
+    plan[0].relays = 3;
+    world.rewrite_mesh(plan);
+    world.run_for(1s);
+    const MatchId binding = control::row_id(world.request.once->key, 1);
+    const std::vector<RelayId> heirs = world.homes_of(binding);
+    const auto slow = std::span(heirs).first(3);
+    for (const RelayId heir : slow) world.machine(heir).disk_delay = 1s;
+    for (const RelayId former : world.homes) world.reload(former);
+    world.run_for(1600ms);
+    for (const RelayId former : world.homes) world.kill(former);
+    for (const RelayId heir : slow) {
+      ASSERT_FALSE(world.machine(heir).disk.copies().contains(binding));
+      world.machine(heir).disk_delay = 2ms;
+    }
+    for (const RelayId heir : std::span(heirs).last(2)) {
+      ASSERT_TRUE(world.machine(heir).disk.copies().contains(binding));
+      world.machine(heir).cut_off = true;
+    }
+    for (const RelayId former : world.homes) {
+      if (come_back_empty) world.restart(former, {});
+    }
+    world.run_for(3s);
+    world.request = lab::with_key(world.lobby_in(world.site_of(heirs[0])), 1);
+    EXPECT_EQ(world.match_at(heirs[0]).value_or(match), match);
+    for (const RelayId heir : heirs) world.machine(heir).cut_off = false;
+    world.run_for(3s);
+    EXPECT_EQ(world.match_at(heirs[0]), match);
+  }
+}
+
+TEST(KeyedCreation, SparesTwoHomesAsSoonAsAChangedMeshHasCaughtUp) {
+  Keyed world(cities(0, 3));
+  const MatchId match = world.match_at(world.any()).value();
+  ASSERT_EQ(world.roll_out(cities(0, 5)), 0);
+  ASSERT_TRUE(world.all_catch_up());
+  world.stop({"amsterdam", "paris"});
+  EXPECT_EQ(world.match_at(world.relay_at("milan")), match);
+}
+
 TEST(KeyedCreation, KeepsItsPlayersKeysAcrossAChangeOfTheSecret) {
   Keyed world;
   const auto first = std::get<reply::Created>(world.create_at(world.any()));

@@ -66,7 +66,9 @@ void Repair::start_over() {
     behind_.insert(relay.id);
     hurry(relay.id);
   }
-  said_caught_up_ = false;
+  passed_settled_.clear();
+  said_caught_up_ = second_passes_due_ = false;
+  note_former_homes();
   count_stragglers();
 }
 
@@ -108,6 +110,25 @@ bool Repair::is_caught_up(Slot slot) const {
          std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return behind_.contains(home); });
 }
 
+void Repair::note_former_homes() {
+  if (context_.custody.former_keys().empty()) return;
+  had_former_homes_ = true;
+  second_passes_due_ = false;
+  passed_settled_.clear();
+  for (auto& [peer, pass] : passes_) pass.settled = false;
+}
+
+/// Since our last pass it may have taken rows from a former home. A relay that we have not met may be one.
+bool Repair::needs_second_pass(RelayId peer) const {
+  return (had_former_homes_ || holders_behind_) && peer != context_.self && fellow_homes_.contains(peer) &&
+         !passed_settled_.contains(peer);
+}
+
+bool Repair::may_vote(Slot slot) const {
+  return is_caught_up(slot) &&
+         std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return needs_second_pass(home); });
+}
+
 bool Repair::is_refilling() const {
   return std::ranges::any_of(passes_, [](const auto& entry) { return entry.second.lacking >= kBulkResults; });
 }
@@ -118,7 +139,9 @@ bool Repair::has_done_what_it_can() const {
 }
 
 bool Repair::is_caught_up() const {
-  return has_done_what_it_can() && awaited().empty() && context_.custody.is_settled() && feed_.is_caught_up();
+  const auto is_owed = [&](RelayId peer) { return needs_second_pass(peer) && !watch_.is_lost(peer); };
+  return has_done_what_it_can() && awaited().empty() && context_.custody.is_settled() &&
+         feed_.is_caught_up() && std::ranges::none_of(fellow_homes_, is_owed);
 }
 
 std::vector<RelayId> Repair::awaited() const {
@@ -171,14 +194,21 @@ void Repair::say_if_caught_up() {
 }
 
 void Repair::begin_due_passes() {
+  if (!second_passes_due_ && context_.custody.is_settled() && has_done_what_it_can()) {
+    second_passes_due_ = true;
+    for (const RelayId peer : fellow_homes_) {
+      if (needs_second_pass(peer)) hurry(peer);
+    }
+  }
   scheduled_at_ = context_.now;
   while (!agenda_.empty() && agenda_.begin()->first <= context_.now && passes_.size() < kPassesMax) {
     const RelayId peer = agenda_.extract(agenda_.begin()).value().second;
     // It is hurried when either changes.
     if (watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
     const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
-    passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
-                               context_.custody.stint_of(peer), takes_[peer].question});
+    passes_.emplace(
+        peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
+                   context_.custody.stint_of(peer), takes_[peer].question, context_.custody.is_settled()});
     advance(peer);
   }
 }
@@ -267,7 +297,9 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
   Pass& pass = passes_.at(from);
   const Question question = surveyed.question;
   pass.surveying = false;
-  if (!context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh)) return close_errand(question);
+  const bool has_all = context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh);
+  note_former_homes();
+  if (!has_all) return close_errand(question);
   pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
   pass.span -= surveyed.covered;
   std::ranges::for_each(surveyed.births, std::ref(on_birth_));
@@ -409,6 +441,8 @@ void Repair::end_pass(RelayId peer, bool complete) {
     schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
   if (complete && behind_.erase(peer) != 0) count_stragglers();
   if (complete && !context_.custody.compared(peer, pass.stint)) hurry(peer);
+  if (complete && pass.settled) passed_settled_.insert(peer);
+  if (complete && second_passes_due_ && needs_second_pass(peer)) hurry(peer);
   Taken& taken = takes_[peer];
   if (!complete || taken.question == 0 || taken.done) return;
   taken.done = pass.take == taken.question;

@@ -44,6 +44,9 @@ class Repair {
 
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
+  /// And all that its other homes took over from former ones. A change of homes ends once two of them have
+  /// that, which is enough for a result, but not for a row that any majority must know.
+  [[nodiscard]] bool may_vote(Slot slot) const;
   /// Whether whatever we lack of any slot is with that slot's other homes.
   [[nodiscard]] bool lacks_only_what_homes_hold() const;
   /// For all our slots, and with every relay that is up. And the mesh has absorbed every change of its file,
@@ -70,6 +73,7 @@ class Repair {
     Slot first = 0;            ///< Of the slots left to survey. Passes start at different ones.
     Custody::Stint stint = 0;  ///< The peer's, when the pass began.
     Question take = 0;         ///< The peer's last Take before that.
+    bool settled = false;      ///< Custody has been, since before that.
     std::uint16_t span = kSlotCount;
     bool surveying = false;
     std::deque<store::SlotDigest> differing;  ///< The peer's, and not yet claimed.
@@ -118,6 +122,8 @@ class Repair {
   void end_pass(RelayId peer, bool complete);
   void answer_take(RelayId peer);
   void count_stragglers();
+  void note_former_homes();
+  [[nodiscard]] bool needs_second_pass(RelayId peer) const;
   void say_if_caught_up();
   [[nodiscard]] bool has_done_what_it_can() const;
 
@@ -129,6 +135,9 @@ class Repair {
   std::set<std::pair<Instant, RelayId>> agenda_;  ///< The same in order of time, without those under way.
   std::set<RelayId> behind_;                      ///< Peers with no complete pass since we started over.
   std::set<RelayId> fellow_homes_;                ///< Of our slots.
+  std::set<RelayId> passed_settled_;              ///< Peers with a complete pass that was Pass::settled.
+  bool had_former_homes_ = false;
+  bool second_passes_due_ = false;
   bool few_behind_ = false;
   bool holders_behind_ = true;  ///< Any but entry relays.
   bool said_caught_up_ = false;
