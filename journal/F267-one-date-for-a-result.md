@@ -28,6 +28,11 @@ So whoever sees a majority due first has the young homes take its date, as a reg
 A date is raised only if it is too early whatever the silent homes would say.
 
 **Left.** A result without an agreed date can still come back if most of its homes come to hold a late date: it was late on homes that stayed silent while it expired, *and* other homes then lost their disks and refilled from those. No disk then shows that it ever expired, or those that do are silent.
+One lost disk is enough, if two homes were late and the other two are down (F360).
+
+**Also left (F361),** found by `churn --keys` seed 3520. A copy stored while no calendar is agreed has no date, and nor has a backup of it. Restored after the result has expired, it gets today's date:
+from a new home that fetches it (`date_for`), or from `Tidying` while the homes with marks are silent. To keep it undated until every home has answered would close only part of that,
+since new homes may never get the mark, and such copies would head every list of those due while a home is dead. That was not built.
 
 ## Costs
 
@@ -42,6 +47,7 @@ And one more byte for each date made an answer about 64 results too long for a d
 ## Seed 1018 was the sweep's fault
 
 A relay with an old file of two homes denied results whose matches the sweep had never founded. Real tickets wait until that relay knows of the match (`Custody::is_covered`).
-`LateReload.OneOfTwoHomes...` founds real matches in that seed's mesh and partition, and none is denied. The sweep now excuses a denial only of a match that it made up, by a relay whose file is outdated and not the one that it was made up under.
+`LateReload.OneOfTwoHomes...` founds real matches in that seed's mesh and partition, and none is denied. Nor is one that was founded before the change (`LateReload.NorDoHomes...`).
+The sweep excuses only "no such match", of a match that it made up under the newest file, under an older layout that was in use at that moment.
 
 **Tests.** `Expiry.*`. A third of the sweep's seeds now begin with results that have no date, and the simulator fails a result that has none.

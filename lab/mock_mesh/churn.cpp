@@ -203,7 +203,11 @@ class Churn {
   MatchId finish(RelayId via) {
     const MatchId match = numbered_match(dice_.next());
     ended_at_[match] = world_.now();
-    unfounded_under_[match] = layout_of(via);
+    // Under the newest file, a founding would have told the homes of older ones, and nothing else does.
+    const std::uint64_t newest = Roster::of(world_.mesh()).layout();
+    for (const RelayId late : running()) {
+      if (layout_of(late) != newest && layout_of(via) == newest) untold_.emplace(match, layout_of(late));
+    }
     world_.report(via, 1, report::Finished{MockShards::result_of(match, world_.shards().date_at(via))});
     return match;
   }
@@ -269,7 +273,7 @@ class Churn {
     // For a routine pass of repair, which makes up for lost writes.
     world_.run_for(16s);
     before_removal_.clear();
-    unfounded_under_.clear();
+    untold_.clear();
     disk_lost_ = false;
     tell("calm");
     read_all(running().back(), true);
@@ -345,15 +349,11 @@ class Churn {
   void read(RelayId via, const MatchId& match, bool must_answer = false) {
     const bool saved = world_.shards().saved().contains(match);
     const bool expired = called_expired_.contains(match) && is_rolled_out();
-    // It is a match's founding that tells the homes of an older file, and its tickets wait for that.
-    const auto unfounded = unfounded_under_.find(match);
-    const bool untold = unfounded != unfounded_under_.end() &&
-                        world_.machine(via).mesh.get() != &world_.mesh() &&
-                        unfounded->second != layout_of(via);
+    const bool untold = untold_.contains({match, layout_of(via)});
     world_.ask(via, request::ReadResult{match}, [=, this](const Reply& reply) {
-      const bool denied = std::holds_alternative<reply::NoSuchMatch>(reply) ||
+      const bool denied = (std::holds_alternative<reply::NoSuchMatch>(reply) && !untold) ||
                           std::holds_alternative<reply::PresumedLost>(reply);
-      if (denied && !untold && (saved || world_.shards().matches().contains(match)))
+      if (denied && (saved || world_.shards().matches().contains(match)))
         fault(saved ? "is denied" : "is denied while it plays", match);
       if (saved && std::holds_alternative<reply::Running>(reply)) fault("is called running", match);
       if (expired && is_rolled_out() && std::holds_alternative<reply::Saved>(reply))
@@ -401,8 +401,7 @@ class Churn {
   bool disk_lost_ = false;
   std::set<MatchId> created_;
   std::map<MatchId, Instant> ended_at_;
-  std::map<MatchId, std::uint64_t>
-      unfounded_under_;  ///< Since the last calm: the layout of each one's relay.
+  std::set<std::pair<MatchId, std::uint64_t>> untold_;  ///< Layouts under which a made-up match is unknown.
   std::set<MatchId> called_expired_;
   Instant due_through_ = kLongAgo;
   ChurnReport report_;

@@ -259,10 +259,11 @@ void World::called_saved(const MatchId& match) {
 
 void World::made_durable(const Machine& machine, const store::Copy& copy) {
   // Each home words its own claim to a creation's key.
-  if (!copy.expired() && copy.result[0] == control::kClaimMark) return;
-  Stored& stored = stored_.try_emplace(copy.match, Stored{copy.result}).first->second;
-  if (stored.result != copy.result)
-    failures.add(check::Promise::kSavedAndResumed, "one match has two results");
+  const bool is_claim = !copy.expired() && copy.result[0] == control::kClaimMark;
+  const Bytes result = is_claim ? Bytes{control::kClaimMark} : copy.result;
+  Stored& stored = stored_.try_emplace(copy.match, Stored{result}).first->second;
+  if (stored.result != result) failures.add(check::Promise::kSavedAndResumed, "one match has two results");
+  if (is_claim) return;
   stored.sites |= 1U << machine.relay().site;
   timeline.note("{} has stored the result of {:02x}", machine.relay().name, copy.match.bytes[0]);
 }

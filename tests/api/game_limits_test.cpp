@@ -3,6 +3,7 @@
 
 #include "api/call.h"
 #include "tests/api/fixtures.h"
+#include "tests/base/known_bug.h"
 
 namespace tw::api {
 namespace {
@@ -108,6 +109,17 @@ TEST_F(GameLimits, TheFeedHasItsOwnEndingsAndOnlyTheIdsOfThoseThatNameNoGame) {
   };
   EXPECT_THAT(references("theirs-token"), testing::ElementsAre("b", "none", "none"));
   EXPECT_THAT(references(kReader), testing::ElementsAre("a", "b", "none", "old"));
+}
+
+TEST_F(GameLimits, ShowNothingOfAnotherGamesLostOrExpiredMatches) {
+  // The mesh has none of this token's games.
+  for (const Reply& reply : {Reply(reply::PresumedLost{}), Reply(reply::Expired{})}) {
+    const HttpResponse response = send("GET", match + "/result", "theirs-token", reply);
+    KNOWN_BUG("F331") EXPECT_EQ(response.status, 404);
+  }
+  const reply::Endings page{.endings = {MatchEnding{.presumed_lost = true}}};
+  const Json fed = Json::parse(send("GET", "/v1/endings", "theirs-token", page).body);
+  KNOWN_BUG("F331") EXPECT_EQ(fed["endings"].size(), 0U);
 }
 
 }  // namespace

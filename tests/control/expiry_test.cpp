@@ -1,4 +1,5 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -518,6 +519,38 @@ TEST(Expiry, NoCopyThatIsDatedLaterThanThatWaitBringsAResultBack) {
   for (const RelayId home : world.homes) world.machine(home).cut_off = !world.machine(home).cut_off;
   world.run_for(3s);
   EXPECT_EQ(world.relays_that_give(world.match), 0U);
+}
+
+TEST(Expiry, NorDoesOneFromWhichALostDiskIsRefilled) {
+  DatedApart world(12h);
+  world.set_retention(16h);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(world.homes.back(), request::ReadResult{world.match})));
+  world.kill(world.homes[3]);
+  world.kill(world.homes[4]);
+  world.restart(world.homes[2], {});
+  for (const RelayId home : world.homes) world.machine(home).cut_off = false;
+  world.run_for(5s);
+  const std::size_t giving = world.relays_that_give(world.match);
+  KNOWN_BUG("F360") EXPECT_EQ(giving, 0U);
+}
+
+TEST(Expiry, ABackupOfAnUndatedCopyBringsNoResultBackWhileTheOtherHomeIsAway) {
+  Aging world({{"london", 2}, {"paris", 2}});
+  const MatchId match = world.play_as_in_0_5();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
+  copy.stored_at_s = store::kUndated;
+  MemoryStore backup;
+  backup.execute({{.task = store::Put{copy}}});
+  world.age(1h);
+  world.set_retention(1min);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[0], request::ReadResult{match})));
+  world.kill(homes[1]);
+  world.restart(homes[0], backup);
+  ASSERT_EQ(world.roll_out({{"london", 2}, {"paris", 2}, {"dublin"}}), 0);
+  world.run_for(5s);
+  const std::size_t giving = world.relays_that_give(match);
+  KNOWN_BUG("F361") EXPECT_EQ(giving, 0U);
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {

@@ -238,6 +238,35 @@ TEST(LateReload, OneOfTwoHomesThatIsCutOffWithTheOldFileHasNoMatchToDeny) {
   EXPECT_GT(created, 0U);
 }
 
+TEST(LateReload, NorDoHomesDenyAMatchThatWasBornUnderTheirFileAndSavedUnderTheNext) {
+  for (Plan plan : {Plan{{"london", 2}, {"paris", 2}}, Plan{{"london", 2}, {"paris", 2}, {"milan", 2}}}) {
+    World world(plan);
+    std::vector<MatchId> matches(30);
+    std::ranges::generate(matches, [&] { return world.create("paris").match; });
+    std::set<RelayId> late;
+    std::set<RelayId> others;
+    for (const auto& site : plan) {
+      (site.city == "paris" ? others : late).insert(world.relay_at(site.city));
+      others.insert(world.relay_at(site.city, 1));
+    }
+    // It knows of them only by repair.
+    world.restart(*late.begin(), {});
+    world.run_for(5s);
+    for (const RelayId id : late) world.machine(id).out_of_reach = others;
+    for (const RelayId id : others) world.machine(id).out_of_reach = late;
+    plan.push_back({"new-york"});
+    world.rewrite_mesh(plan);
+    for (const RelayId id : others) world.reload(id);
+    world.run_for(5s);
+    for (const MatchId& match : matches) world.ask(world.relay_at("paris"), request::End{match});
+    for (const Duration wait : {2s, 120s}) {
+      world.run_for(wait);
+      ASSERT_GT(world.shards().saved().size(), 10U);
+      EXPECT_EQ(denied(world, *late.begin(), matches), 0);
+    }
+  }
+}
+
 TEST(OneSite, ARelayThatJoinsDeniesNothingWhileTheFirstIsAway) {
   World world({{"london"}});
   std::vector<MatchId> matches(20);
