@@ -1,4 +1,5 @@
 // Frames that leave an authority and never arrive. The games are slow, since there each try costs the most.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -23,20 +24,30 @@ TEST(LostFrames, AMuteAuthorityReachesAPlayerWhoIsStillTryingItsInterfaces) {
   story.conclude();
 }
 
-TEST(LostFrames, FirstOnesThatOverflowAShallowBufferReachEveryPlayerInTurn) {
+Duration longest_gap_behind_a_shallow_buffer(std::uint64_t seed, Duration crash_after) {
+  Layout layout = slow(region());
+  layout.rules.ballast_bytes = 2500;
+  Story story(layout, seed);
+  for (const auto& machine : story.machines) story.network.set_line(machine->node(), {6e6, 22ms});
+  Fixture& match = story.play(wired(6));
+  story.run_for(crash_after);
+  fault::crash(story, match.authority(), kForGood);
+  story.run_for(2s);
   Duration longest{};
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-    Layout layout = slow(region());
-    layout.rules.ballast_bytes = 2500;
-    Story story(layout, seed);
-    for (const auto& machine : story.machines) story.network.set_line(machine->node(), {6e6, 22ms});
-    Fixture& match = story.play(wired(6));
-    story.run_for(seed * 20ms);
-    fault::crash(story, match.authority(), kForGood);
-    story.run_for(2s);
-    for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
-  }
-  EXPECT_LT(longest, 400ms);
+  for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
+  return longest;
+}
+
+TEST(LostFrames, FirstOnesThatOverflowAShallowBufferReachEveryPlayerInTurn) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed)
+    EXPECT_LT(longest_gap_behind_a_shallow_buffer(seed, seed * 20ms), 400ms) << "seed " << seed;
+}
+
+TEST(LostFrames, ReachEveryPlayerAsSoonInManyMoreSuchTakeovers) {
+  Duration longest{};
+  for (std::uint64_t seed = 21; seed <= 500 && longest < 400ms; ++seed)
+    longest = longest_gap_behind_a_shallow_buffer(seed, seed % 20 * 20ms);
+  KNOWN_BUG("F365") EXPECT_LT(longest, 400ms);
 }
 
 }  // namespace
