@@ -14,15 +14,14 @@ TEST(SlowedFrames, EachConfirmsATickThoughOthersAreLost) {
   const Player& player = *story.play(plan).players[0];
 
   const std::uint32_t frames_before = player.experience().frames;
-  const Instant start = story.timeline.now();
-  story.run_for(10s);
-  std::uint32_t confirmations = 0;
-  player.diaries().back().read([&](Instant at, const history::Entry& entry) {
-    confirmations += at > start && std::holds_alternative<history::Confirmed>(entry) ? 1 : 0;
-  });
+  std::set<Instant> confirmations;
+  for (Duration passed{}; passed < 10s; passed += 1ms) {
+    story.run_for(1ms);
+    confirmations.insert(player.experience().last_confirmation);
+  }
   const std::uint32_t frames = player.experience().frames - frames_before;
   EXPECT_LT(frames, 10 * layout.rules.tick_rate / 2) << "the match was not slowed";
-  EXPECT_GE(confirmations, frames * 9 / 10);
+  EXPECT_GE(confirmations.size(), frames * 9 / 10);
   story.conclude();
 }
 
