@@ -30,7 +30,7 @@ AUDIT_TO_JSON(Event, number, tick, kind, player, digest, after_gap)
 AUDIT_TO_JSON(Closing, at, cause, reason, final_tick, outcome)
 AUDIT_TO_JSON(Connection, player, ticket, delay, clean_link, opened, joined, left, revoked, stopped, next_seq,
               first_tick, earlier_verdicts, inputs, deliveries, leads, addressed, verdicts, commands,
-              command_verdicts, frames, confirmed, events, closing, oddities)
+              command_verdicts, frames, confirmed, events, in_gap, closing, oddities)
 AUDIT_TO_JSON(Answer, call, asked, answered, relay, status, body, last_word)
 AUDIT_TO_JSON(Order, kind, player, ticket, text, answers)
 AUDIT_TO_JSON(Ending, at, entry)
