@@ -82,3 +82,20 @@ The real libraries played one match on three relays, with lines that went dark j
 |---|---|---|
 | 0 or 2 s | `SAVED`, with all 30 events | The same |
 | 8 or 40 s | `UNREACHABLE` | `SAVED` 3 s after the line returned, with 27 events and a `GAP` |
+
+## F380: the client that only asked
+
+The rule assumed that a client's `Inputs` reach every relay sooner or later. They do not. A client tries a relay only once that has sent a `Route` of its epoch, and dead seats otherwise take turns for ever.
+Seeds 96000052 and 96001063 with `--joined` lost every seat at the save, and a player was never told: 2 of 2,000. The stories had missed it because the old seats' relays were always still there.
+
+Now a relay that has the result, and that no seat answers, names itself as the authority in epoch 2³¹ - 1, which is the newest even to a client with signed numbers. Relays forward nothing by a `Where` that repeats it. It gives no revision, like a candidate, so a client that still gets frames goes back.
+A client that follows `Route`s as 0.5.0's page says then sends its `Inputs` there, and the rule for `Closed` is as it was.
+
+| Option | Why not |
+|---|---|
+| Answer `Where` with `Closed` again | That is F37. |
+| Answer it with the end mark, or change the choice of paths | Neither helps a released client. |
+| Echo the epoch of the `Where` | A client's frames can be of a later one, and a client that sends only to seats would not come. |
+
+While the homes still name the old seats, a client that sends only to seats waits about 3 s for the relay to give them up.
+`Closing.ComesByAWayBackIfNoSeatIsEverHeardAgain` and `ReleasedClients.AreLedToTheSaveByAWayBackOnlyIfTheyCanReportAGap` both failed before.

@@ -178,6 +178,9 @@ struct SeatAddress {
 /// when it takes office, when the seats change and when it hands off. A client keeps a link to every
 /// seat. Of two Routes, the one with the greater (epoch, revision) is newer.
 struct Route {
+  /// No authority has it. A relay that answers from the saved result names itself in it.
+  static constexpr Epoch kAfterTheSeats{INT32_MAX};
+
   Epoch epoch;
   std::uint32_t revision = 0;
   RelayId authority{};  ///< kNoRelay during an election. After a handoff, the heir.

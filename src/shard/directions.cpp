@@ -26,7 +26,8 @@ down::Route Directions::renewed_route(LocalMatch& seated, Instant now) {
 
 void Directions::answer_where(Link& link, const up::Where& where, Instant now) {
   LocalMatch& local = *link.local;
-  if (where.epoch >= link.claimed_epoch && where.authority != kNoRelay) {
+  if (where.epoch >= link.claimed_epoch && where.epoch != down::Route::kAfterTheSeats &&
+      where.authority != kNoRelay) {
     link.claimed_epoch = where.epoch;
     link.claimed_authority = context_.mesh().id_for(where.authority);
   }
@@ -120,6 +121,16 @@ void Directions::relay_sighting(const order::Sighting& sighting) {
       context_.egress.links.send(*link, encode_into(encoded_, down::Message{closed}));
     }
   }
+  if (local->saved && !local->seat && local->forwarding.has_lost_every_seat(moment_.now))
+    stand_for_seats(*local);
+}
+
+/// Only its Inputs can show that a client may hear of the save, and it sends those where a Route leads.
+/// With no revision this is a candidate's word, which the client drops if an authority's frames still come.
+void Directions::stand_for_seats(LocalMatch& saved) {
+  const RelayId self = context_.view->self;
+  const down::Route route = context_.route(saved.match, down::Route::kAfterTheSeats, 0, self, {&self, 1});
+  for (Link* const link : saved.links) tell(*link, route);
 }
 
 void Directions::tell_route(LocalMatch& local) {

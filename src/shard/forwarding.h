@@ -29,6 +29,10 @@ class Forwarding {
   [[nodiscard]] bool is_silent(Instant now) const;
   /// No authority is known, or it neither answers nor sends anything this way.
   [[nodiscard]] bool is_deserted(Instant now) const;
+  /// Nor does a standby answer for it.
+  [[nodiscard]] bool has_lost_every_seat(Instant now) const {
+    return is_deserted(now) && go_between(now) == kNoRelay;
+  }
 
   /// Each of these says whether to do something now, and takes it as done.
   [[nodiscard]] bool should_ask_seats(bool urgently, Instant now);

@@ -56,6 +56,23 @@ TEST(Closing, TheResultGivesTheLastVerdictsAndAGapOnceTheSeatsHaveGone) {
   story.conclude();
 }
 
+/// A client sends its Inputs only to a relay that has given it a Route.
+TEST(Closing, ComesByAWayBackIfNoSeatIsEverHeardAgain) {
+  const QuirkyGame game(kTalkative);
+  Story story;
+  Fixture& match = story.play(wired(2));
+  const Player& player = *match.players[1];
+  for (const RelayId seat : match.roll().newest().seats)
+    fault::cut(story, player.node(), node_of(seat), kForGood);
+  fault::isolate(story, player.node(), 40s);
+  story.run_for(300ms);
+  match.end();
+  EXPECT_TRUE(await_close(story, player, 45s));
+  EXPECT_EQ(player.experience().closed, TW_CLOSE_SAVED);
+  EXPECT_EQ(player.experience().gaps, 1U);
+  story.conclude();
+}
+
 TEST(Closing, HidesNothingWhenTheAuthorityDiesOnceTheMatchIsSaved) {
   const QuirkyGame game(kTalkative);
   Story story;

@@ -1,4 +1,4 @@
-// What the relay alone must do for the client libraries up to 0.4.
+// What the relay alone must do for released clients, chiefly the libraries up to 0.4.
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 
@@ -173,6 +173,51 @@ TEST(ReleasedClients, AreToldOfTheSaveOnlyWithAllOfTheEnd) {
 
 TEST(ReleasedClients, AreNotToldOfTheSaveIfTheyLackOnlyTheFinalState) {
   EXPECT_FALSE(closes_after(&ReleasedClient::loses_frames, 40s, 0));
+}
+
+/// A client that lacks the last events asks Where of a relay that no seat answers. As the protocol page of
+/// 0.5.0 has it, it sends Inputs there only once a Route names that relay.
+bool hears_of_the_save_by_a_way_back(Duration after, bool takes_events_apart) {
+  const QuirkyGame game({.events_per_tick = 1});
+  Story story;
+  Fixture& match = story.play(with_a_free_place());
+  const auto seats = match.roll().newest().seats;
+  Node way_back = 0;
+  while (std::ranges::count(seats, story.machines[way_back]->relay().id) != 0) ++way_back;
+  match.end();
+  story.run_for(1s);
+  for (const RelayId seat : seats) fault::crash(story, node_of(seat), 1s);
+  story.run_for(after);
+
+  Handmade link(story, match, 1, way_back);
+  link.greet(1);
+  down::Route newest;
+  up::Inputs acks{.primary = true};
+  bool saved = false;
+  link.on_message = [&](const down::Message& message) {
+    if (const auto* const route = std::get_if<down::Route>(&message)) {
+      if (std::tie(route->epoch, route->revision) > std::tie(newest.epoch, newest.revision)) newest = *route;
+    } else if (const auto* const events = std::get_if<down::Events>(&message)) {
+      if (takes_events_apart && events->oldest) acks.next_event = events->batch.end;
+    } else if (const auto* const closed = std::get_if<down::Closed>(&message)) {
+      saved = saved || closed->why == down::Closed::Why::kSaved;
+    }
+  };
+  // The relay trusts the homes' word of the seats for 2 s before it asks them.
+  for (int turn = 0; turn < 20; ++turn) {
+    link.say(encode(up::Message{up::Where{newest.epoch, newest.authority}}));
+    if (newest.authority == story.machines[way_back]->relay().id) link.say(encode(up::Message{acks}));
+    story.run_for(250ms);
+  }
+  return saved;
+}
+
+TEST(ReleasedClients, AreLedToTheSaveByAWayBackOnlyIfTheyCanReportAGap) {
+  for (const Duration after : {5s, 40s}) {
+    SCOPED_TRACE(to_ms(after));
+    EXPECT_TRUE(hears_of_the_save_by_a_way_back(after, true));
+    EXPECT_FALSE(hears_of_the_save_by_a_way_back(after, false));
+  }
 }
 
 /// It is 10 s behind when the match ends, and the authority's time does not suffice for the rest.
