@@ -38,5 +38,5 @@ Three runs each, in turn with 0.5.0, two at a time on halves of an idle 32-core 
 - **The goal is missed**: 1.3 times 0.5.0's sockets, where it was 3, and no run of the kept variant reached 99.9%.
 - The meter is most of the gain in lateness. Real time admits about a tenth more and was no better on time here. It stays because it was on [real machines](full-house.md#real-time).
 - This build was the first with games in child processes, and was dearer on either back end: 125 to 140 matches a busy core on sockets against 157 to 168, and 187 to 268 on AF_XDP, at lower loads, against 320 to 360. That was not taken apart.
-- The last row is a hazard. The violations' records were not kept, but a shard that outranks its receiving thread delays the stamps of arrival, which would cost an input its tick. So a relay on AF_XDP that finds such a thread at its start stays out of real time.
+- The last row is a hazard. A shard that outranks its receiving thread delays the stamps of arrival, which costs inputs their ticks: see [F343](F343-a-shard-starves-its-receiver.md).
 - With the third change, bots on eight cores were 3.8 to 4.9 ms late at p99, against 6.0 to 8.8. On four busy cores it was 88 against 214, in one run each.

@@ -11,6 +11,18 @@
 #include "net/socket_address.h"
 
 namespace tw::net {
+namespace {
+
+bool has_ordinary_receiver(const std::string& interface) {
+  // There is no such file if /sys was mounted for another network namespace.
+  const int threaded = std::ifstream("/sys/class/net/" + interface + "/threaded").get();
+  if (threaded == '0') return false;
+  const std::vector<pid_t> threads = polling_threads(interface + "-");
+  if (threads.empty()) return threaded == '1';
+  return std::ranges::any_of(threads, [](pid_t thread) { return sched_getscheduler(thread) == SCHED_OTHER; });
+}
+
+}  // namespace
 
 std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list_interfaces() {
   ifaddrs* list = nullptr;
@@ -55,10 +67,14 @@ std::vector<pid_t> polling_threads(const std::string& prefix) {
   return threads;
 }
 
-bool receiving_can_starve(const std::string& interface) {
-  const std::vector<pid_t> threads = polling_threads(interface + "-");
-  if (threads.empty()) return std::ifstream("/sys/class/net/" + interface + "/threaded").get() == '1';
-  return std::ranges::any_of(threads, [](pid_t thread) { return sched_getscheduler(thread) == SCHED_OTHER; });
+bool receiving_can_starve() {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(if_nameindex(),
+                                                                              if_freenameindex);
+  if (!all) return true;
+  for (const auto* each = all.get(); each->if_name != nullptr; ++each) {
+    if (has_ordinary_receiver(each->if_name)) return true;
+  }
+  return false;
 }
 
 Address bindable(const Address& address) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "control/control_plane.h"
+#include "net/receiver_watch.h"
 #include "relay/disk_thread.h"
 #include "relay/layout_record.h"
 #include "relay/recording_thread.h"
@@ -26,7 +27,6 @@ class ControlThread final : private ControlHost {
     std::uint64_t datagrams_per_s = 0;
     bool trunks_apart = false;
     std::vector<int> cpus;
-    bool real_time = false;  ///< Its shards may take precedence.
     bool on_xdp = false;
     std::unique_ptr<Store> store;
     std::unique_ptr<LayoutWriter> layout;  ///< Null for a joined relay, as is `recording_store`.
@@ -89,7 +89,8 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<LayoutWriter> layout_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::vector<int> cpus_;  ///< One for each shard, or none.
-  bool real_time_;
+  net::ReceiverWatch receivers_;
+  bool real_time_ = true;  ///< Its shards may take precedence.
   bool on_xdp_;
   std::vector<int> shared_cpus_;  ///< Those of shards that are not pinned, when last metered.
   Instant next_count_ = kLongAgo;

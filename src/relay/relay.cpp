@@ -80,7 +80,6 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
       .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};
   ShardPorts shards = open_shard_ports(settings, *self);
   setup.shard_ports = std::move(shards.ports);
-  setup.real_time = shards.real_time;
   setup.on_xdp = shards.back_end != "sockets";
   if (settings.trunk_bind) {
     unsigned above = 0;

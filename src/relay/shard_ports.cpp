@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "net/interfaces.h"
 #include "net/socket_port.h"
 #include "net/xdp/route_watcher.h"
 #include "net/xdp/xdp_port.h"
@@ -37,9 +36,7 @@ ShardPorts open_shard_ports(const RelayProcess::Settings& settings, const Relay&
                                       ? settings.xdp_interface
                                       : net::interface_for(first.is_wildcard() ? self.address : first);
     net::XdpPorts xdp = net::open_xdp_ports(interface, first, count, options);
-    return {.ports = std::move(xdp.ports),
-            .back_end = xdp.mode,
-            .real_time = !net::receiving_can_starve(interface)};
+    return {std::move(xdp.ports), xdp.mode};
   } catch (const std::runtime_error& refusal) {
     ShardPorts opened = open_sockets(first, count);
     opened.refusal = refusal.what();

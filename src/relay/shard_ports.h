@@ -12,8 +12,7 @@ namespace tw {
 struct ShardPorts {
   std::vector<std::unique_ptr<net::Port>> ports;
   std::string back_end;
-  std::string refusal;    ///< Why AF_XDP could not be had.
-  bool real_time = true;  ///< The shards may take precedence.
+  std::string refusal;  ///< Why AF_XDP could not be had.
 };
 
 /// Opens a port for each thread. A relay that is refused AF_XDP runs on
