@@ -130,6 +130,7 @@ class DiaryReader {
     }
     any_confirmed_ = true;
     stay_.confirmed = confirmed.tick;
+    if (confirmed.tick < stay_.newest.head) stay_.confirmed_behind_head = confirmed.tick;
     confirmed_at_ = at;
     facts_.confirmed.push_back({confirmed.tick, facts_.audience_of(player_), confirmed.view, {}, at});
   }
@@ -214,9 +215,15 @@ void doubt_unheard_events(Facts& facts, std::vector<std::pair<Tick, Tick>> known
   facts.doubts.emplace_back(next, kLastTick);
 }
 
-/// A frame carries the verdicts of all that its confirmed state holds, so an open input is not in that.
-/// But a moved input can land past the head, and then holds back the verdicts of those after it. And
-/// a frame that shows only a confirmed state, so that it can be repeated, has none for its last window.
+/// A frame carries the verdicts of all that its confirmed state holds. But one that shows only that state, so
+/// that it can be repeated, has no new ones for its last window, unless it is final.
+Tick judged_through(const Facts& facts, const Stay& stay) {
+  if (!facts.saved.empty() && stay.confirmed == facts.saved.front().final_tick) return stay.confirmed;
+  return std::max(stay.confirmed_behind_head, stay.confirmed - facts.window());
+}
+
+/// An open input is in no tick whose verdicts its player has had. But a moved input can land past the head,
+/// and then holds back the verdicts of those after it.
 void doubt_open_inputs(Facts& facts) {
   for (const std::vector<InputFact>& inputs : facts.inputs) {
     bool held_back = false;
@@ -224,7 +231,7 @@ void doubt_open_inputs(Facts& facts) {
       if (input.verdict) continue;
       const Stay& stay = facts.stays[input.diary];
       const Tick unconfirmed = std::max(input.input.stamp, stay.confirmed + 1);
-      const Tick unjudged = stay.confirmed + 1 - (stay.newest.head == stay.confirmed ? facts.window() : 0);
+      const Tick unjudged = judged_through(facts, stay) + 1;
       facts.doubts.emplace_back(held_back ? input.input.stamp : std::max(input.input.stamp, unjudged),
                                 unconfirmed + kDoubtSeconds * facts.tick_rate());
       held_back |= input.input.if_late == IfLate::kMove;

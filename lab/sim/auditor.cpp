@@ -281,7 +281,7 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
 
   if (verdict.fate == Fate::kOutOfOrder && stamp >= player.first_tick) player.awaits_join = stamp;
   // A successor's clock may have slipped back into a window that its predecessor saw end.
-  if (loss && !was_open) return;
+  if (loss && loss->epoch == epoch && !was_open) return;
   if (verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved) {
     failures_.add(Promise::kWindow, "player {}'s seq {} arrived {} us after tick {} was due, and was {}",
                   index, seq, to_us(*late), stamp, verdict.fate == Fate::kMoved ? "moved" : "refused");

@@ -244,6 +244,26 @@ TEST_F(Checker, OnceCatchesAVerdictThatChanges) {
   expect_broken(Promise::kOnce, "seq 198 changed");
 }
 
+TEST_F(Checker, OnceCatchesAnInputThatIsInTheFinalStateWithoutAVerdict) {
+  erase_from<Judged>(0, due(kLastTick + kTicksToConfirm));
+  down::Closed saved;
+  saved.why = down::Closed::Why::kSaved;
+  saved.final_tick = {kLastTick};
+  saved.outcome = match_.answers[0].outcome;
+  lines_[0].emplace_back(due(250), saved);
+  expect_broken(Promise::kOnce, "confirmed tick 200 is");
+}
+
+TEST_F(Checker, ARepeatedFrameExcusesOnlyTheVerdictsThatNoEarlierFrameOwed) {
+  // The last ordinary frame has head 99, and confirms 95.
+  std::erase_if(lines_[0], [](const Line& line) { return line.first >= due(100); });
+  lines_[0].emplace_back(due(104), Provisional{{1}, {100}, view_at(100, everything)});
+  lines_[0].emplace_back(due(104), Confirmed{{100}, view_at(100, everything)});
+  EXPECT_TRUE(check().violations.empty());
+  erase_from<Judged>(0, due(99));
+  expect_broken(Promise::kOnce, "confirmed tick 95 is");
+}
+
 TEST_F(Checker, OnceCatchesAnEventThatNeverHappened) {
   lines_[0].emplace_back(due(250), Announced{{2}, {50}, MatchEvent::Kind::kGame, 0, 123});
   expect_broken(Promise::kOnce, "event 2 was announced");
