@@ -138,8 +138,7 @@ void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) 
   const bool superseded = dismiss.as_of < log.last() &&
                           (dismiss.as_of < log.base() || log.epoch_at(dismiss.as_of) < log.end().epoch);
   // An authority that cannot hear us may give us a leaver's place, and cannot ask for a new seat instead.
-  const bool is_unheard = backed_.peer != nullptr && backed_.peer->state() == PeerHealth::State::kLost &&
-                          !backed_.peer->is_silent();
+  const bool is_unheard = backed_.peer != nullptr && backed_.peer->cannot_hear_us();
   if ((superseded || is_unheard || now - arrival > timing::kAnswerMax) && log.seating().has(group_.self()))
     return;
   dismissed_ = dismissed_ || group_.condition.leaving || !group_.is_wanted(now);

@@ -40,14 +40,14 @@ TEST(ANeededSeat, HoldsUpADrainThoughItsFellowLeftJustAsItWasCutOff) {
   expect_a_sleeper_to_hold_up_its_drain(0s, 6s);
 }
 
-/// One seat is cut off and replaced. The authority then drains, and its successor dies.
-void expect_a_dropped_seat_to_get_a_leavers_place(fault::Way cut) {
+/// One seat falls silent and is replaced. The authority then drains, and its successor dies.
+void expect_a_dropped_seat_to_get_a_leavers_place(const auto& silence) {
   for (const bool after_a_takeover : {false, true}) {
     SCOPED_TRACE(after_a_takeover);
     Stage stage(prop_region({.tick_rate = 20}, 4));
     const MatchId match = stage.open(stage.lobby(1));
     const Node sleeper = stage.seat(match, 2);
-    fault::isolate(stage, sleeper, 14s, fault::From::kAll, cut);
+    silence(stage, sleeper, 14s);
     stage.run_for(3s);
     if (after_a_takeover) fault::crash(stage, stage.seat(match, 0), 200ms);
     stage.run_for(4s);
@@ -62,11 +62,17 @@ void expect_a_dropped_seat_to_get_a_leavers_place(fault::Way cut) {
 }
 
 TEST(ANeededSeat, ThatWasDroppedUnheardGetsALeaversPlaceFromALaterAuthority) {
-  expect_a_dropped_seat_to_get_a_leavers_place(fault::Way::kBoth);
+  expect_a_dropped_seat_to_get_a_leavers_place([](World& world, Node relay, Duration span) { fault::isolate(world, relay, span); });
 }
 
 TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItCouldStillHear) {
-  expect_a_dropped_seat_to_get_a_leavers_place(fault::Way::kOutOnly);
+  expect_a_dropped_seat_to_get_a_leavers_place([](World& world, Node relay, Duration span) {
+    fault::isolate(world, relay, span, fault::From::kAll, fault::Way::kOutOnly);
+  });
+}
+
+TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItsClockStoodStill) {
+  expect_a_dropped_seat_to_get_a_leavers_place(fault::suspend);
 }
 
 TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
