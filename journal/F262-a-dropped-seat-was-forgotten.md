@@ -27,5 +27,16 @@ Seed 91106885 with `--entries` lost a match to a drain and a crash. The seat tha
 A member now ignores a dismissal while it hears its authority's shard and is not heard by it. It goes when its doubts are turned away, as one that was cut off both ways always has.
 `ANeededSeat.ThatWasDroppedUnheardGetsThatPlace...` lost its match before.
 
-**Left.** In that seed the relay's clock had stood still, so it took an old dismissal for a fresh one, and it still would. The match then has two dead seats, as it had before F262.
-Sending no dismissal mends that too. It was built, but changed the run of `Collapse.NorWhereTheExcessIsDropped`, whose probes then dropped 1.1% where 1% is allowed. That story fails on about one other seed in eight without the change.
+In that seed, though, the relay's clock had stood still. So the dismissal seemed fresh, and the authority's support had not run out.
+The pulses that lie in its socket ahead of the dismissal say that their sender is deaf to it, which needs no clock, and it now believes them.
+
+Each row below is 120 runs of four relays. One of the three seats is suspended for 14 s, in some with a handoff or takeover, and then come a drain and a crash.
+
+| Option | Matches lost | |
+|---|---|---|
+| Believe the authority that it backs | 4 | An heir that wakes to a bequest tries to take over, and then backs nobody |
+| **And the seat that sent the dismissal** | 0 | At first only if it did not seem silent. But in the seed it did, by a judgement from before the clock stopped |
+| Send such a seat no dismissal | 0 of the 48 that were read, which include those 4 | Simpler and surer, but `Collapse.NorWhereTheExcessIsDropped` then fails by [its probes' drops](false-refusals.md#probes-of-an-allowance-that-drops) |
+
+**Left.** A seat whose clock stood still would still obey if the dismissal reached it and none of those pulses did, or if it never knew their sender as a seat.
+No run has shown that. The last option ends it, and should replace this rule once F321 is mended.

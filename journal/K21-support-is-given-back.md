@@ -47,7 +47,7 @@ Play was back 170 ms after the last thread was. The other six runs had their fra
 | 91107409, 91109428, entries: frames | 32 players with views of 6.6 kB, and over 4% loss on the trunks or the line. Not traced |
 | 91001316, entries | The auditor's error. It compared two authorities' clocks at the end of a turn that had stalled for 5.5 s, and now does so at its start |
 | 92001706, joined | The simulator's error. Its backend asked twelve relays in a row that were down, nearly all for good |
-| 91100923, entries | The checker's error, as in [70190940](K21-K22-K29-last-seeds.md). It now doubts only the last window of a player whose last frame was a repeated one |
+| 91100923, entries | The checker's error, as in [70190940](K21-K22-K29-last-seeds.md). It now doubts only the last window of a player whose last frame confirmed its own head and was not final, and no tick that an ordinary frame had confirmed |
 
 Two of CI's seeds failed once the traffic had changed. One was [F353](F237-following-a-slewed-clock.md). In 101 with `--entries`, the auditor held a successor to ticks that its inherited log had sealed, which the promise excepts.
 It had made that exception only for inputs from before the successor's first frame.

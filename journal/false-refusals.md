@@ -102,3 +102,15 @@ That story too held only on its own seed. A finding that was a little low was dr
 
 Probing whenever peers are short, capping the loss that a finding is reckoned from, and evening out overbooked heirs each left 13 or 14 of 32.
 What remains is mostly the first two retests' own drops, which cost a few frames in a hundred (F321).
+
+`Collapse.NorWhereTheExcessIsDropped` rests on its seed in the same way. It allows about 930 drops in its last two seconds. A trace showed probes that began with a usual loss of 3 to 6%, left by earlier drops,
+and so ran to their end through losses of 10 to 20%. Three small cures were tried on seeds 1 to 12, in a build that [sent silent seats no dismissal](F262-a-dropped-seat-was-forgotten.md).
+
+| | Mean drops | Seeds over 930 |
+|---|---|---|
+| No cure | 790 | 5 |
+| The usual loss does not rise for six reviews after a probe | 890 | 5 |
+| And a probe's mean loss starts from the usual | 830 | 5 |
+| Instead, a retest stops at the usual loss plus 3%, not twice the usual | 670 | 3 |
+
+Each passes on the story's own seed, but none differs from chance, so none was kept.

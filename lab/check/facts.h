@@ -87,7 +87,7 @@ struct Stay {
   Instant newest_at = kLongAgo;
   Tick confirmed;
   Tick confirmed_behind_head;  ///< The last that came in a frame with a later head.
-  bool untimed = false;  ///< See history::Untimed.
+  bool untimed = false;        ///< See history::Untimed.
   bool notes_deliveries = false;
 };
 

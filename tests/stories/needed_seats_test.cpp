@@ -62,7 +62,8 @@ void expect_a_dropped_seat_to_get_a_leavers_place(const auto& silence) {
 }
 
 TEST(ANeededSeat, ThatWasDroppedUnheardGetsALeaversPlaceFromALaterAuthority) {
-  expect_a_dropped_seat_to_get_a_leavers_place([](World& world, Node relay, Duration span) { fault::isolate(world, relay, span); });
+  expect_a_dropped_seat_to_get_a_leavers_place(
+      [](World& world, Node relay, Duration span) { fault::isolate(world, relay, span); });
 }
 
 TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItCouldStillHear) {
@@ -73,6 +74,20 @@ TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItCouldStillHear) {
 
 TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItsClockStoodStill) {
   expect_a_dropped_seat_to_get_a_leavers_place(fault::suspend);
+}
+
+TEST(ANeededSeat, ThatWasDroppedUnheardGetsThatPlaceThoughItsClockStoodStillAsItWasNamedHeir) {
+  Stage stage(prop_region({.tick_rate = 20}, 4));
+  const MatchId match = stage.open(stage.lobby(1));
+  const Node sleeper = stage.seat(match, 1);
+  fault::suspend(stage, sleeper, 14s);
+  fault::drain(stage, stage.seat(match, 0), kForGood);
+  stage.run_for(7s);
+  fault::drain(stage, stage.seat(match, 0), kForGood);
+  stage.run_for(6s);
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  stage.run_for(5s);
+  EXPECT_TRUE(stage.saves(sleeper, match));
 }
 
 TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
