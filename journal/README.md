@@ -61,6 +61,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [idempotent-creation.md](idempotent-creation.md) | How a repeated creation gets the same match |
+| [tokens-limited-to-games.md](tokens-limited-to-games.md) | How a token is kept to its games |
 | [placement.md](placement.md) | Placing matches on stale loads |
 | [cells.md](cells.md) | Bounding a thread's partners, and what that costs |
 | [where-the-redesigns-meet.md](where-the-redesigns-meet.md) | A full member of a cell, recordings without stand-ins, and a future `expired_through` |
@@ -80,6 +82,10 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [density-beside-0.5.0.md](density-beside-0.5.0.md) | Every run behind the manual's densities |
+| [full-house-on-xdp.md](full-house-on-xdp.md) | Why a full mesh on AF_XDP was late |
+| [io-auto.md](io-auto.md) | A fast path that has to prove itself |
+| [idle-threads.md](idle-threads.md) | Sleep for idle threads, and why it was taken out |
 | [baseline.md](baseline.md) | The first version that ran, against which the others are measured |
 | [relay-threads.md](relay-threads.md) | A relay's threads, and what passes between them |
 | [packet-io.md](packet-io.md) | Sockets and AF_XDP |
@@ -101,6 +107,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [fleet-one-command.md](fleet-one-command.md) | A fleet as one command on each machine, and one region on 20 real ones |
+| [a-test-that-raced-the-first-sweep.md](a-test-that-raced-the-first-sweep.md) | A test that failed only at one speed |
 | [simulator.md](simulator.md) | Where the simulator watches from, its faults, and what it found |
 | [last-seeds.md](last-seeds.md) | The rarest failures of the simulator: lost frames, slow repairs and a misleading baseline |
 | [model.md](model.md) | Making the model small enough to search completely |
