@@ -72,7 +72,11 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
 
 seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
   duties_.announce_leaving(decision, now);
-  if (!done()) context_.host.flush();  // A frame that waited could follow the release.
+  if (!done()) {
+    // A frame that waited could follow the release.
+    context_.egress.trunks.flush_perishable();
+    context_.host.flush();
+  }
   state_.leave_office(referee_.ledger().sealed());
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});

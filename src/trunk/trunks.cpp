@@ -225,6 +225,12 @@ void Trunks::flush(Instant now) {
                         now + DatagramBudget::kRestMax);
 }
 
+void Trunks::flush_perishable() {
+  for (Outbound* const channel : waiting_) {
+    if (!channel->perishable.payload.empty()) emit(*channel, channel->perishable, {});
+  }
+}
+
 bool Trunks::is_resting(Peer to, Instant now) const {
   const auto found = outbound_.find(to.key());
   return found != outbound_.end() && found->second->is_resting(now);

@@ -59,6 +59,8 @@ class Trunks {
   void send(Peer to, ByteView message, Instant not_after = kNever);
   /// Hands what is queued to the outlet.
   void flush(Instant now);
+  /// Likewise for the messages that have a deadline, though their peer is resting.
+  void flush_perishable();
   [[nodiscard]] Instant flushed_at() const { return now_; }
   /// Until then another flush would be one too many.
   [[nodiscard]] Instant rested_at() const { return rested_at_; }

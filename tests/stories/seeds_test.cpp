@@ -24,6 +24,11 @@ TEST(Seeds, KeepEveryPromiseWhileRelaysJoinAndVanish) {
     EXPECT_THAT(run_seed(seed, nullptr, seed % 4 == 0, true).failures, testing::IsEmpty()) << "seed " << seed;
 }
 
+// F385
+TEST(Seeds, LetNoFrameThatWaitsOnATrunkFollowTheRelease) {
+  EXPECT_THAT(run_seed(97100349, nullptr, true).failures, testing::IsEmpty());
+}
+
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream trace;
