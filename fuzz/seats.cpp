@@ -4,7 +4,7 @@
 #include "fuzz/trunk_tap.h"
 #include "protocol/spectating.h"
 #include "protocol/ticket.h"
-#include "shard/brief_forms.h"
+#include "shard/peers/brief_forms.h"
 
 namespace tw {
 namespace {

@@ -3,7 +3,7 @@
 #include "fuzz/small_mesh.h"
 #include "fuzz/trunk_tap.h"
 #include "protocol/ticket.h"
-#include "shard/messages.h"
+#include "shard/peers/messages.h"
 #include "spectate/letters.h"
 
 namespace tw {

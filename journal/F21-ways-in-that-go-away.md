@@ -7,7 +7,7 @@ as documented ended every match that came through them as `abandoned`. New ticke
 
 | Cause | Fix |
 |---|---|
-| An entry relay has no seats, so its drain ended at once | It stays until the authority says, for each of its links, that the client has another to an entry relay that is well (`shard/ways_in.h`). Its Routes offer other entry relays, which the client adds |
+| An entry relay has no seats, so its drain ended at once | It stays until the authority says, for each of its links, that the client has another to an entry relay that is well (`shard/players/ways_in.h`). Its Routes offer other entry relays, which the client adds |
 | Tickets drew entry relays from the file | They go by the control plane's view, and count only relays that are well toward their two sites |
 | A client takes only a Route with a higher revision, and a new address raises none | Once a shard has seen an address change, its authorities answer with the end of their log as the revision. Released clients follow that |
 

@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- Appends and votes with over 1 KiB of records go in slices that are named by the records' hash (`shard/slices.h`). Repeats add up.
+- Appends and votes with over 1 KiB of records go in slices that are named by the records' hash (`shard/peers/slices.h`). Repeats add up.
 - A standby keeps the runs that come early (`group/early_runs.h`). To the log that is only a delay, which the model allows already.
 - A vote carries up to 16 KiB. With the first two alone, one seed in five still missed the second. Its trace showed the heir fetching seven records, three in each round trip of 144 ms, before it could even begin.
 

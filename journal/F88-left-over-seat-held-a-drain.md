@@ -33,7 +33,7 @@ Another first sees a fellow before its relay's new beacon, and so takes it for d
 The risk was real, and needed no joint seating. A story showed it: a standby is cut off, one fellow is replaced, both fellows that it knows restart, and it leaves while the newcomer waits for its vote.
 So the deaths of the seats that a seat knows prove nothing, however well they are established.
 
-The third rule is gone, with the lives that it noted, and so is the rule of five minutes in reach. A seat now asks the shards themselves (`shard/roll_call.h`), and is spare only if every relay that can hold a
+The third rule is gone, with the lives that it noted, and so is the rule of five minutes in reach. A seat now asks the shards themselves (`shard/seat/roll_call.h`), and is spare only if every relay that can hold a
 seat has answered within 4 s, and no seat among them could be elected in a seating that has it. Logs are compared as in an election, or two left-over seats of one old seating would keep each other for ever.
 
 **Weighed, and dropped.** Asking only the homes: they hear of a seating after it takes effect. Going after five minutes though some relay has not answered: that one relay may hold the other half of a majority.

@@ -6,7 +6,7 @@
 
 **Cause.** Everything between two seats went by their own trunk alone.
 
-**Fix.** Two shards that have lost each other look for a courier (`shard/couriers.h`), which then carries all their messages, pulses included. Elections, leases and the log never
+**Fix.** Two shards that have lost each other look for a courier (`shard/peers/couriers.h`), which then carries all their messages, pulses included. Elections, leases and the log never
 depended on a message's route or delay, so the model is unchanged.
 
 **Not taken.** Having standbys report whether they hear each other, and replacing one, leaves the time until that is noticed, and has nowhere to go in a mesh of three sites.

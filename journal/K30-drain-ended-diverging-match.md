@@ -4,7 +4,7 @@
 
 **Cause.** An heir had to agree with the log for a second. No standby of a game that keeps diverging does, since every snapshot is followed by ticks that it must replay. After 10 s the drain gave up.
 
-**Fix.** A draining authority whose match has diverged stands still (`shard/standstill.cpp`): it judges inputs, but moves neither head nor seal. Once the state at the seal is committed it sends that to its standbys,
+**Fix.** A draining authority whose match has diverged stands still (`shard/authority/standstill.cpp`): it judges inputs, but moves neither head nor seal. Once the state at the seal is committed it sends that to its standbys,
 and hands off to the first that has it. The heir has no sealed tick to replay. A match that diverged only once goes the same way, as its standby could still go wrong in the last batch.
 
 **Considered, and not built.** Waiting for the match's end is safe, but could hold an upgrade for a day. Stopping only the seal would keep frames coming, but the heir would then step

@@ -5,10 +5,10 @@
 #include "game/guard.h"
 #include "group/timing.h"
 #include "lab/sim/witness/witness.h"
-#include "shard/input_sieve.h"
+#include "shard/authority/wills.h"
+#include "shard/peers/vouching.h"
+#include "shard/players/input_sieve.h"
 #include "shard/shard.h"
-#include "shard/vouching.h"
-#include "shard/wills.h"
 
 namespace tw::sim {
 namespace {

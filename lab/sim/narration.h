@@ -4,7 +4,7 @@
 #include "exchange/exchange.h"
 #include "lab/sim/time/timeline.h"
 #include "protocol/up.h"
-#include "shard/messages.h"
+#include "shard/peers/messages.h"
 
 namespace tw::sim {
 

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "lab/sim/machine.h"
-#include "shard/messages.h"
+#include "shard/peers/messages.h"
 
 namespace tw::sim {
 

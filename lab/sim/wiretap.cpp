@@ -1,7 +1,7 @@
 #include "lab/sim/wiretap.h"
 
 #include "protocol/ticket.h"
-#include "shard/brief_forms.h"
+#include "shard/peers/brief_forms.h"
 
 namespace tw::sim {
 namespace {

@@ -9,7 +9,7 @@
 #include "protocol/down.h"
 #include "protocol/link.h"
 #include "protocol/up.h"
-#include "shard/slices.h"
+#include "shard/peers/slices.h"
 #include "trunk/trunks.h"
 
 namespace tw::sim {

@@ -5,7 +5,7 @@
 
 #include "net/clock.h"
 #include "net/progress.h"
-#include "shard/input_sieve.h"
+#include "shard/players/input_sieve.h"
 
 namespace tw {
 namespace {

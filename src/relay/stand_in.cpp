@@ -2,7 +2,7 @@
 
 #include "net/clock.h"
 #include "net/socket_port.h"
-#include "shard/vouching.h"
+#include "shard/peers/vouching.h"
 
 namespace tw {
 

@@ -14,7 +14,7 @@
 #include "net/clock.h"
 #include "net/descriptor.h"
 #include "net/socket_port.h"
-#include "shard/wills.h"
+#include "shard/authority/wills.h"
 
 namespace tw {
 

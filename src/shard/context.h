@@ -5,13 +5,13 @@
 
 #include "exchange/exchange.h"
 #include "session/frame_bodies.h"
-#include "shard/beats.h"
+#include "shard/authority/wills.h"
 #include "shard/egress.h"
-#include "shard/exodus.h"
-#include "shard/packer.h"
-#include "shard/replay_budget.h"
-#include "shard/transport.h"
-#include "shard/wills.h"
+#include "shard/load/exodus.h"
+#include "shard/load/replay_budget.h"
+#include "shard/peers/transport.h"
+#include "shard/schedule/beats.h"
+#include "shard/seat/packer.h"
 
 namespace tw {
 

@@ -1,8 +1,8 @@
 #include "shard/egress.h"
 
 #include "protocol/pieces.h"
-#include "shard/brief_forms.h"
-#include "shard/slices.h"
+#include "shard/peers/brief_forms.h"
+#include "shard/peers/slices.h"
 
 namespace tw {
 namespace {

@@ -6,8 +6,8 @@
 #include "exchange/exchange.h"
 #include "session/links.h"
 #include "session/path.h"
-#include "shard/couriers.h"
-#include "shard/messages.h"
+#include "shard/peers/couriers.h"
+#include "shard/peers/messages.h"
 #include "trunk/budgets.h"
 #include "trunk/trunks.h"
 

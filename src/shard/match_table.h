@@ -7,11 +7,11 @@
 #include <memory>
 #include <vector>
 
-#include "shard/forwarding.h"
-#include "shard/inbox.h"
-#include "shard/saved_end.h"
-#include "shard/seat.h"
-#include "shard/seat_meter.h"
+#include "shard/players/forwarding.h"
+#include "shard/players/inbox.h"
+#include "shard/players/saved_end.h"
+#include "shard/seat/seat.h"
+#include "shard/seat/seat_meter.h"
 #include "spec/seat_memory.h"
 
 namespace tw {

@@ -3,12 +3,12 @@
 #include <list>
 
 #include "match/first_state.h"
-#include "shard/brief_forms.h"
-#include "shard/governor.h"
-#include "shard/handshakes.h"
-#include "shard/ingress.h"
-#include "shard/scheduler.h"
-#include "shard/spectators.h"
+#include "shard/load/governor.h"
+#include "shard/peers/brief_forms.h"
+#include "shard/players/handshakes.h"
+#include "shard/players/ingress.h"
+#include "shard/players/spectators.h"
+#include "shard/schedule/scheduler.h"
 
 namespace tw {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "net/clock.h"
 #include "net/socket_port.h"
-#include "shard/messages.h"
-#include "shard/wills.h"
+#include "shard/authority/wills.h"
+#include "shard/peers/messages.h"
 
 namespace tw {
 namespace {

@@ -1,4 +1,4 @@
-#include "shard/beats.h"
+#include "shard/schedule/beats.h"
 
 #include <gtest/gtest.h>
 

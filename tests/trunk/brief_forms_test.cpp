@@ -1,4 +1,4 @@
-#include "shard/brief_forms.h"
+#include "shard/peers/brief_forms.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "shard/thinning.h"
+#include "shard/load/thinning.h"
 
 #include <gtest/gtest.h>
 

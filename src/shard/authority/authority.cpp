@@ -1,0 +1,212 @@
+#include "shard/authority/authority.h"
+
+namespace tw {
+namespace {
+
+using Kind = report::Activity::Kind;
+
+/// A turn begins no further tick after this long, or after a tick's own length if that is more. So a game
+/// that is too slow holds back its own clock, and not its thread's other matches or its pulses.
+constexpr Duration kTurnMax = 20ms;
+
+/// The release that covers every authority whose records are in the log, if that is known.
+const seat::Release* release_of_predecessor(const Group& group) {
+  return group.release().epoch >= group.log().end().epoch ? &group.release() : nullptr;
+}
+
+Kind accession_of(const Group& group) {
+  if (group.log().last() == LogIndex{}) return Kind::kBorn;
+  const seat::Release* const release = release_of_predecessor(group);
+  return release != nullptr && release->is_handoff() ? Kind::kInherited : Kind::kTookOver;
+}
+
+Referee::Succession succession_of(const Group& group, const CommittedState& state,
+                                  std::span<const Referee::Offer> arrived) {
+  const seat::Release* const release = release_of_predecessor(group);
+  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived,
+          state.replica().ledger.head()};
+}
+
+GameHost::Group beat_of(const MatchClock& clock, Instant now) {
+  static_assert(kBeatsPerCycle == GameHost::kOffBeat);
+  return static_cast<GameHost::Group>(beat_in_cycle(clock.due(clock.tick_at(now) + 1)));
+}
+
+}  // namespace
+
+Authority::Authority(ShardContext& context, const Charter& charter, Group& group, Inheritance inheritance,
+                     CommittedState& state, const Moment& moment)
+    : pace(std::hash<MatchId>{}(charter.id)),
+      context_(context),
+      charter_(charter),
+      group_(group),
+      epoch_(group.epoch()),
+      accession_{accession_of(group), group.last_authority().id.relay},
+      referee_({*charter.game, context.host.game_host(), beat_of(inheritance.clock, moment.now), charter.id,
+                &charter.spec.setup},
+               std::move(inheritance.replica), succession_of(group, state, inheritance.kept.all()),
+               inheritance.clock, moment.heard_until),
+      leader_(group, inheritance.shortest_log, moment.now),
+      sessions_(referee_, inheritance.kept, charter.id, charter.spec.setup, epoch_, context.egress,
+                context.scratch, moment.now),
+      tally_(context.counters, charter.id, epoch_, moment.now),
+      will_(context.wills, charter.id, epoch_, referee_.gate().least_head()),
+      publisher_(context, {referee_, leader_, sessions_, will_, pace},
+                 succession_of(group, state, {}).published_max.value_or(Tick{})),
+      last_due_(std::max(referee_.clock().tick_at(moment.heard_until), referee_.ledger().head())),
+      last_frame_(last_due_),
+      state_(state),
+      tape_(inheritance.tape),
+      orders_(context, charter, referee_, sessions_),
+      duties_(context, charter, {group, referee_, leader_, sessions_, will_, publisher_, state, tape_},
+              moment.now) {
+  referee_.date_by(context.wall_clock);
+  do {
+    write_record(moment);
+  } while (referee_.has_backlog());
+  if (inheritance.sole_heir) leader_.go_on_alone(moment.now);
+  leader_.before_each_seating([this] { will_.bequeath(false); });
+  take_commits(moment.now);
+  duties_.revise_will();
+}
+
+seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
+  duties_.announce_leaving(decision, now);
+  if (!done()) {
+    // A frame that waited could follow the release.
+    context_.egress.trunks.flush_perishable();
+    context_.host.flush();
+  }
+  state_.leave_office(referee_.ledger().sealed());
+  tally_.report(context_.host, now);
+  context_.host.report(report::NotLeading{charter_.id});
+  return {epoch_, publisher_.published_max(), decision.cause};
+}
+
+Tick Authority::keep_time(const Moment& moment) {
+  // A pause is slipped over at once, or each stretch of what came during it would be an outage of its own.
+  const std::int64_t slip = referee_.keep_time(std::max(moment.heard_until, context_.awake_since));
+  for (Tick* const tick : {&last_due_, &last_frame_}) *tick = *tick - slip;
+  publisher_.slip(slip);
+  if (slip > 0) leader_.note_slip();
+  return referee_.clock().tick_at(moment.heard_until);
+}
+
+bool Authority::lags() const {
+  return referee_.ledger().head() < last_frame_ && !referee_.ledger().ending();
+}
+
+void Authority::prepare(const Moment& moment) {
+  const Tick due = keep_time(moment);
+  if (due <= last_due_ || !(pace.will_frame_be_due(due - last_due_) || lags())) return;
+  // What players sent while this thread slept may have been dropped.
+  if (moment.heard_until >= context_.awake_since + kPlayerTimeout) sessions_.time_out(moment.heard_until);
+  referee_.prepare(moment.heard_until);
+}
+
+std::optional<StepDown> Authority::tick(const Moment& moment) {
+  const Tick due = keep_time(moment);
+  if (due <= last_due_) return std::nullopt;
+  if (!leader_.review(moment)) return StepDown{};
+  if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags()) make_frame(moment);
+  if (context_.egress.congested) publisher_.retry_or_hold(last_due_, moment.now);
+  tally_.report_if_due(context_.host, moment.now);
+  return duties_.are_due(moment.now) ? duties_.attend(moment, moment.now - clock().due(last_due_))
+                                     : std::nullopt;
+}
+
+void Authority::make_frame(const Moment& moment) {
+  const Tick first = std::exchange(last_frame_, last_due_) + 1;
+  const std::int64_t ticks = last_due_ + 1 - first;
+  const bool counts = duties_.is_serving() && !referee_.aborted() && !referee_.ledger().ending();
+
+  const Referee::Progress progress = write_record(moment);
+  take_commits(moment.now);
+  // A slowed match that the gate holds waits for the commit, and does not pay for two frames.
+  if (pace.stride == 1 || referee_.gate().publishable(last_due_) == last_due_ || referee_.ledger().ending())
+    publisher_.publish(last_due_, true);
+  pace.made_frame(progress.steps, progress.replayed);
+  if (!counts) return;
+  // Its ticks are a successor's to serve, unless it keeps office after all. Then they were late.
+  if (!leader_.has_lease()) return void(leaseless_ticks_ += ticks);
+  const std::int64_t doubted = std::exchange(leaseless_ticks_, 0);
+
+  const MatchClock& clock = referee_.clock();
+  tally_.came_due(doubted + ticks);
+  tally_.stepped(ticks, progress.steps, progress.replayed);
+  tally_.late(doubted + ticks - 1, clock.due(first - doubted));
+  if (sessions_.published() == last_due_) {
+    context_.departures.push_back({group_.self().token, clock.due(last_due_)});
+  } else if (referee_.gate().publishable(last_due_) < last_due_) {
+    tally_.gated(clock.due(last_due_));
+  } else {
+    tally_.late(1, clock.due(last_due_));
+  }
+}
+
+Referee::Progress Authority::write_record(const Moment& moment) {
+  if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
+  sessions_.keep_unheard_events();
+  if (referee_.ledger().ending()) duties_.review_verification(moment.now);
+  const Duration turn_max = std::max(kTurnMax, Duration{1s} / clock().tick_rate);
+  const Instant start = moment.now - referee_.time_in_batch();
+  const auto has_time = [&] { return context_.host.now() - start < turn_max; };
+  const Referee::Progress progress = referee_.advance(moment.heard_until, has_time);
+  if (progress.steps > 0)
+    referee_.limit_seal_gain(turn_max * progress.steps /
+                             std::max<Duration>(context_.host.now() - start, 1us));
+  const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
+                                        progress.holds_gate, progress.slipped, referee_.lag());
+  holds_gate_ = progress.holds_gate;
+  referee_.written(index);
+  state_.written(referee_, index);
+  return progress;
+}
+
+void Authority::receive(RelayId from, const seat::Message& message, const Moment& moment) {
+  leader_.receive(from, message, moment.now);
+  if (group_.log().committed() > referee_.gate().committed().index) {
+    take_commits(moment.now);
+    publisher_.publish(last_due_, false);
+  }
+  duties_.follow_reseating(moment);
+}
+
+bool Authority::at_ease() const {
+  return duties_.is_serving() && sessions_.published() == referee_.ledger().head() &&
+         !sessions_.awaits_commit() && !sessions_.expects_players() && !duties_.membership().busy();
+}
+
+void Authority::take_commits(Instant now) {
+  if (!referee_.commit_through(group_.log().committed())) return;
+  state_.take_commits();
+  if (!duties_.is_serving()) duties_.begin_serving(accession_, now);
+  sessions_.answer_settled(now);
+  if (orders_.owes_answers()) orders_.answer(duties_.whereabouts().seats);
+}
+
+bool Authority::has_its_seats() const {
+  const auto is_silent = [](const Leader::Standby& standby) { return standby.peer->is_silent(); };
+  return duties_.membership().whole() && std::ranges::none_of(leader_.standbys(), is_silent);
+}
+
+bool Authority::wants_snapshot() const {
+  return leader_.wants_snapshot() && context_.egress.budgets.admits(Traffic::kBulk);
+}
+
+bool Authority::wants_packing(Instant now) const {
+  return context_.packer.is_free(now) && (state_.owes_checkpoint() || wants_snapshot());
+}
+
+void Authority::pack(Instant now) {
+  if (!wants_packing(now)) return;
+  if (!wants_snapshot()) return state_.send_checkpoint(referee_);
+  std::optional<Snapshot> snapshot = state_.snapshot(leader_.saw_divergence());
+  if (!snapshot) return;
+  ++context_.counters.snapshots_sent;
+  const auto skips = [](const Leader::Standby& one) { return one.needs_snapshot && one.is_member(); };
+  if (tape_ != nullptr && std::ranges::any_of(leader_.standbys(), skips)) tape_->flush(group_.log());
+  leader_.send_snapshot(*std::move(snapshot), now);
+}
+
+}  // namespace tw

@@ -1,0 +1,48 @@
+#include "shard/authority/backend_orders.h"
+
+namespace tw {
+namespace {
+
+/// Beyond this, an order gets no answer, and whoever asked repeats it.
+constexpr std::size_t kAnswersOwedMax = 256;
+
+}  // namespace
+
+void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
+  const bool decidable = referee_.has_room() || referee_.ledger().outcome();
+  if (!decidable || answers_owed_.size() >= kAnswersOwedMax) return;
+  const tw_game& game = charter_.game->table();
+  const std::vector<GameSetup::Player>& roster = charter_.spec.setup.players;
+  const PlayerIndex player = obey.order.player;
+  BackendOrder order = obey.order;
+  order.secret_mark = secret_mark(context_.mesh().secret, charter_.id);
+  const OrderOutcome outcome = sessions_.obey(order);
+  const auto* const receipt = std::get_if<Receipt>(&outcome);
+  const SecretMark mark =
+      receipt != nullptr ? ledger().orders().secret_mark_of(player, receipt->ticket) : SecretMark{};
+  answers_owed_.push_back({logged,
+                           {.asker = obey.asker,
+                            .question = obey.question,
+                            .outcome = outcome,
+                            .terms = {.team = player < roster.size() ? roster[player].team : std::uint8_t{0},
+                                      .player_count = static_cast<std::uint8_t>(roster.size()),
+                                      .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
+                                      .view_bytes = static_cast<std::uint16_t>(game.view_bytes),
+                                      .secret_mark = mark}}});
+}
+
+/// A receipt also waits until the game has stepped its tick, since a game that breaks may never get there.
+void BackendOrders::answer(const std::vector<RelayId>& seats) {
+  std::erase_if(answers_owed_, [&](OwedAnswer& owed) {
+    const auto* const receipt = std::get_if<Receipt>(&owed.answer.outcome);
+    const Tick tick = receipt != nullptr ? receipt->tick : Tick{};
+    if (owed.decided_after >= referee_.gate().committed().index || !referee_.has_played(tick)) return false;
+    if (ledger().cut_short() && tick > ledger().ending()->final_tick)
+      owed.answer.outcome = OrderRefusal::kMatchOver;
+    owed.answer.seats = seats;
+    context_.host.report(std::move(owed.answer));
+    return true;
+  });
+}
+
+}  // namespace tw

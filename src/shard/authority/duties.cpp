@@ -1,0 +1,216 @@
+#include "shard/authority/duties.h"
+
+#include "group/timing.h"
+
+namespace tw {
+namespace {
+
+using Kind = report::Activity::Kind;
+
+constexpr Duration kDutiesPeriod = 200ms;
+constexpr Duration kUrgentDutiesPeriod = 30ms;
+/// What was measured since is lost with the authority.
+constexpr Duration kMeasurementPeriod = 2s;
+constexpr Duration kFinishedPeriod = 1s;
+constexpr int kRouteRepeats = 3;
+/// A smaller state has no progress worth waking the control plane for.
+constexpr std::size_t kOneBurstBytes = 64 << 10;
+
+constexpr Duration kLingerMin = 300ms;
+constexpr Duration kLingerWhileHeard = 3s;
+
+/// The mean over its recruits, or nothing unless a snapshot is on its way.
+std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
+  if (std::ranges::all_of(recruits, [](const Leader::Standby& recruit) { return !recruit.snapshot; }))
+    return std::nullopt;
+  double sum = 0;
+  for (const Leader::Standby& recruit : recruits)
+    sum += recruit.snapshot ? recruit.snapshot->share_done() : recruit.needs_snapshot ? 0 : 1;
+  return sum / static_cast<double>(recruits.size());
+}
+
+}  // namespace
+
+Duties::Duties(ShardContext& context, const Charter& charter, const Office& office, Instant now)
+    : membership_(context, charter, office.group, office.leader, now),
+      handoff_(context, office.group, office.leader, membership_, office.referee, office.sessions,
+               office.state),
+      verification_(context, charter, office.group, office.leader, office.referee, office.state),
+      context_(context),
+      charter_(charter),
+      group_(office.group),
+      referee_(office.referee),
+      leader_(office.leader),
+      sessions_(office.sessions),
+      will_(office.will),
+      publisher_(office.publisher),
+      tape_(office.tape),
+      epoch_(office.group.epoch()),
+      next_measurements_(now) {}
+
+void Duties::begin_serving(const Accession& accession, Instant now) {
+  serving_since_ = now;
+  if (referee_.needs_heir()) membership_.await_a_fit_seat(now);
+  context_.counters.takeovers += accession.kind == Kind::kTookOver ? 1 : 0;
+  context_.counters.handoffs += accession.kind == Kind::kInherited ? 1 : 0;
+  announce(accession.kind, accession.kind == Kind::kBorn ? kNoRelay : accession.predecessor, now);
+  if (accession.kind == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
+    membership_.note_troubled(accession.predecessor, now);
+    handoff_.note_troubled_predecessor(now);
+    unannounced_ = true;
+  }
+  report_whereabouts(now);
+}
+
+std::optional<StepDown> Duties::attend(const Moment& moment, Duration behind) {
+  const Instant now = moment.now;
+  if (!saved_at_) {
+    membership_.review(moment);
+    report_whereabouts(now);
+  }
+  const bool is_slow_birth =
+      reported_.seats.size() == 1 && charter_.game->table().state_bytes > kOneBurstBytes;
+  if (const auto share = is_slow_birth ? share_seeded(leader_.standbys()) : std::nullopt)
+    context_.host.report(report::Seeding{charter_.id, *share});
+  verification_.review(now);
+  if (routes_owed_ > 0) {
+    --routes_owed_;
+    sessions_.tell_all(
+        context_.route(charter_.id, epoch_, reported_.revision, group_.self().relay, reported_.seats), now);
+  }
+  if (now >= next_measurements_) {
+    next_measurements_ = now + kMeasurementPeriod;
+    sessions_.log_measurements();
+  }
+  if (referee_.gate().committed().concluded) see_to_the_end(now);
+
+  const std::optional<StepDown> decision =
+      saved_at_ ? std::nullopt : handoff_.review(moment, now - *serving_since_, behind);
+  publisher_.note_poor_line(handoff_.is_line_poor());
+  revise_will();
+  const bool urgent = !membership_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
+                      context_.draining || referee_.aborted();
+  next_duties_ = handoff_.is_restless() ? now : now + (urgent ? kUrgentDutiesPeriod : kDutiesPeriod);
+  return decision;
+}
+
+void Duties::follow_reseating(const Moment& moment) {
+  if (!serving_since_ || saved_at_ || !membership_.busy()) return;
+  membership_.review(moment);
+  report_whereabouts(moment.now);
+}
+
+void Duties::announce_leaving(const StepDown& decision, Instant now) {
+  if (decision.heir) membership_.dismiss_recruits(now);
+  if (decision.heir) {
+    announce(Kind::kHandingOff, decision.heir->relay, now);
+    sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),
+                       now);
+  } else if (!done_) {
+    announce(Kind::kSteppedDown, kNoRelay, now);
+  }
+}
+
+void Duties::revise_will() {
+  const std::span<const Leader::Standby> standbys = leader_.standbys();
+  const Leader::Standby* const heir = handoff_.heir();
+  std::array<SeatId, 2 * kSeatsMax> names;
+  std::size_t count = 0;
+  if (heir != nullptr) names[count++] = heir->id;
+  for (const Leader::Standby& standby : standbys) {
+    if (standby.is_member() && &standby != heir) names[count++] = standby.id;
+  }
+  const std::span<const SeatId> named = std::span(names).first(count);
+  if (!std::ranges::equal(named, willed_)) {
+    willed_.assign(named.begin(), named.end());
+    will_.name(named, *context_.view);
+  }
+  // Where there can be no third seat, the heir would play on with one copy for as long as we are away.
+  will_.bequeath(membership_.lacks_a_third() && leader_.may_change_seats());
+}
+
+Whereabouts Duties::whereabouts() const {
+  const Seating& seating = group_.log().seating_at(group_.log().committed());
+  Whereabouts here{.match = charter_.id,
+                   .epoch = epoch_,
+                   .revision = seating.revision.value,
+                   .seats = {group_.self().relay},
+                   .whole = membership_.whole(),
+                   .ending = referee_.ledger().ending().has_value(),
+                   .head = referee_.ledger().head()};
+  for (const SeatId seat : seating.members()) {
+    if (std::ranges::count(here.seats, seat.relay) == 0) here.seats.push_back(seat.relay);
+  }
+  return here;
+}
+
+void Duties::report_whereabouts(Instant now) {
+  const bool reseated =
+      reported_.epoch != epoch_ ||
+      reported_.revision != group_.log().seating_at(group_.log().committed()).revision.value;
+  const bool changed = reseated || reported_.whole != membership_.whole() ||
+                       reported_.ending != referee_.ledger().ending().has_value();
+  if (!changed && now < next_refresh_) return;
+  if (membership_.whole() && !reported_.whole) announce(Kind::kWhole, kNoRelay, now);
+  if (reseated) {
+    routes_owed_ = kRouteRepeats;
+    next_duties_ = kLongAgo;
+  }
+  reported_ = whereabouts();
+  next_refresh_ = now + report::kRefreshPeriod - 2 * kDutiesPeriod;
+  context_.host.report(report::Leading{reported_, !changed, charter_.spec.ways_back});
+}
+
+void Duties::see_to_the_end(Instant now) {
+  const Ledger& ledger = referee_.ledger();
+  if (saved_at_) {
+    if (context_.egress.admits_frames(now - next_finished_)) {
+      next_finished_ = now;
+      sessions_.tell_end(now, publisher_.time_for_views(context_.host.now()));
+    }
+    const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
+    done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? report::kLingerMax
+                                : listened_to               ? kLingerWhileHeard
+                                                            : kLingerMin);
+  } else if (now >= next_finished_) {
+    if (next_finished_ == kLongAgo && ledger.ending()->reason == EndReason::kGameFault) {
+      ++context_.counters.game_faults;
+      announce(Kind::kGameFault, kNoRelay, now);
+    }
+    next_finished_ = now + kFinishedPeriod;
+    // The last piece comes first, since it is saved with the result.
+    if (tape_ != nullptr) tape_->conclude(group_.log());
+    context_.host.report(report::Finished{result_of(charter_.id, charter_.spec, *charter_.game, ledger)});
+  }
+}
+
+void Duties::saved(Instant now) {
+  if (saved_at_ || !referee_.gate().committed().concluded) return;
+  saved_at_ = next_finished_ = now;
+  leader_.append(Record::Kind::kClosed, encode(group_.log().committed()), now);
+  next_duties_ = kLongAgo;
+}
+
+void Duties::announce(Kind kind, RelayId other, Instant now) {
+  context_.host.report(report::Activity{kind, now, charter_.id, epoch_, other});
+}
+
+report::Details::Live Duties::details() const {
+  report::Details::Live live{whereabouts(), charter_.spec.reference, referee_.gate().committed().sealed};
+  live.allowed_sites = charter_.spec.allowed_sites;
+  live.game_name = charter_.game->table().name;
+  // A backend that is told so stops asking for the end, which a takeover must therefore keep.
+  live.whereabouts.ending = referee_.gate().committed().ending;
+  const std::span<const Ledger::Player> players = referee_.ledger().players();
+  for (std::size_t player = 0; player < players.size(); ++player) {
+    live.players.push_back(
+        {referee_.ledger().orders().name_of(static_cast<PlayerIndex>(player), charter_.spec),
+         players[player].presence == Ledger::Presence::kPresent, players[player].figures});
+    const entry::Metered metered = sessions_.measurement(static_cast<PlayerIndex>(player));
+    live.players.back().figures.rtt_ms = metered.rtt_ms();
+    live.players.back().figures.loss_permille = metered.loss_permille();
+  }
+  return live;
+}
+
+}  // namespace tw

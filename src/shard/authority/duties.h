@@ -1,0 +1,94 @@
+// What an authority sees to between frames: its seats, its homes and its end.
+#pragma once
+
+#include "recording/tape.h"
+#include "shard/authority/handoff.h"
+#include "shard/authority/publisher.h"
+#include "shard/authority/verification.h"
+
+namespace tw {
+
+class Duties {
+ public:
+  struct Office {
+    Group& group;
+    Referee& referee;
+    Leader& leader;
+    Sessions& sessions;
+    Will& will;
+    Publisher& publisher;
+    CommittedState& state;
+    recording::Tape* tape;  ///< Null unless the match is recorded.
+  };
+
+  /// How the authority came to office, and after whom.
+  struct Accession {
+    report::Activity::Kind kind{};
+    RelayId predecessor{};
+  };
+
+  Duties(ShardContext& context, const Charter& charter, const Office& office, Instant now);
+
+  /// The epoch's first record has committed.
+  void begin_serving(const Accession& accession, Instant now);
+  [[nodiscard]] bool is_serving() const { return serving_since_.has_value(); }
+  [[nodiscard]] bool are_due(Instant now) const { return serving_since_ && now >= next_duties_; }
+  /// Says if the authority, whose last tick was due so long ago, should now leave office.
+  [[nodiscard]] std::optional<StepDown> attend(const Moment& moment, Duration behind);
+  /// After a standby's message.
+  void follow_reseating(const Moment& moment);
+  void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
+    membership_.hear_reply(from, reply, now);
+  }
+  void review_verification(Instant now) { verification_.review(now); }
+  void revise_will();
+  /// Tells the control plane, and the players if there is an heir.
+  void announce_leaving(const StepDown& decision, Instant now);
+
+  void saved(Instant now);
+  [[nodiscard]] bool is_saved() const { return saved_at_.has_value(); }
+  /// The result is saved, and the players have had time to hear so.
+  [[nodiscard]] bool done() const { return done_; }
+  /// True once, if its predecessor's word of the handoff had a bad line to cross.
+  [[nodiscard]] bool should_announce_itself() { return std::exchange(unannounced_, false); }
+
+  [[nodiscard]] const Membership& membership() const { return membership_; }
+  [[nodiscard]] Whereabouts whereabouts() const;
+  [[nodiscard]] report::Details::Live details() const;
+  /// An ordinary tick touches nothing of this object from here on.
+  [[nodiscard]] const char* cold_part() const { return reinterpret_cast<const char*>(&handoff_); }
+
+ private:
+  void report_whereabouts(Instant now);
+  void see_to_the_end(Instant now);
+  void announce(report::Activity::Kind kind, RelayId other, Instant now);
+
+  std::optional<Instant> serving_since_;
+  Instant next_duties_ = kLongAgo;
+  std::optional<Instant> saved_at_;
+  bool done_ = false;
+  bool unannounced_ = false;
+  Membership membership_;
+
+  HandoffPolicy handoff_;
+  Verification verification_;
+  ShardContext& context_;
+  const Charter& charter_;
+  Group& group_;
+  Referee& referee_;
+  Leader& leader_;
+  Sessions& sessions_;
+  Will& will_;
+  Publisher& publisher_;
+  recording::Tape* tape_;
+  Epoch epoch_;
+  Instant next_measurements_;
+  Instant next_refresh_ = kLongAgo;
+  /// When to report the result again or, once it is saved, to tell the players.
+  Instant next_finished_ = kLongAgo;
+  Whereabouts reported_;
+  std::vector<SeatId> willed_;
+  int routes_owed_ = 0;
+};
+
+}  // namespace tw

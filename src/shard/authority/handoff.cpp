@@ -1,0 +1,216 @@
+#include "shard/authority/handoff.h"
+
+#include "group/timing.h"
+
+namespace tw {
+namespace {
+
+using Cause = seat::Release::Cause;
+using Standby = Leader::Standby;
+
+/// A smaller view gets through heavy loss often enough.
+constexpr std::size_t kLargeViewBytes = 3 * kDatagramBytesMax;
+
+bool is_poor(const PeerHealth& peer) {
+  return peer.is_losing() || peer.is_line_delayed() || peer.state() != PeerHealth::State::kSound;
+}
+
+bool is_losing(const Standby& standby) {
+  return standby.peer->is_losing() && standby.peer->state() != PeerHealth::State::kLost;
+}
+
+}  // namespace
+
+std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration tenure, Duration behind) {
+  now_ = moment.now;
+  line_ = grade_line();
+  losing_ = std::ranges::any_of(leader_.standbys(), is_losing);
+  stalling_ = is_line_stalling();
+  restless_ = is_line_poor() || stalling_ || referee_.needs_heir();
+  end_if_heirless(now_);
+  const bool troubled = is_in_trouble(moment, behind) || referee_.cannot_run_game();
+  const Ledger& ledger = referee_.ledger();
+  const bool passes_its_state = context_.draining && !membership_.lacks_a_third() && ledger.diverged() &&
+                                !referee_.aborted() && !ledger.outcome();
+  if (const Standby* const seeded = standstill_.review(passes_its_state && !ledger.ending(), now_))
+    return StepDown{Cause::kHandoff, seeded->id};
+  restless_ = restless_ || referee_.stands_still();
+  if (passes_its_state) return std::nullopt;
+  // An heir must be able to win with the seats that it knows.
+  if (!leader_.may_change_seats()) return std::nullopt;
+  // A pair would be lost if either seat died during the handoff, so it takes its third first. Only an
+  // authority that cannot play has nothing to lose.
+  if (membership_.lacks_a_third() && !(referee_.needs_heir() && leader_.has_lease())) return std::nullopt;
+
+  if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
+    if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
+    if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
+      return StepDown{Cause::kTrouble, best->id};
+  }
+  const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);
+  restless_ = restless_ || wish || all_indirect_.is_on();
+  // While a stalled player is holding back the seal, and until the others have heard that it moves again, a
+  // handoff would lengthen their wait for it.
+  const bool overdue = ready_to_go_.note(wish.has_value(), now_) > timing::kGoodMomentWait;
+  return overdue || referee_.seal_flows() ? wish : std::nullopt;
+}
+
+const Standby* HandoffPolicy::heir(RelayId preferred) const {
+  const auto drawbacks = [&](const Standby& standby) {
+    return std::tuple{is_cut_off(standby),
+                      standby.condition.leaving,
+                      standby.peer->is_queued(),
+                      membership_.avoids(standby.id.relay),
+                      !leader_.is_caught_up(standby),
+                      standby.id.relay != preferred};
+  };
+  const Standby* best = nullptr;
+  for (const Standby& standby : leader_.standbys()) {
+    if (!membership_.is_counted_on(standby) || !leader_.is_proven_fit(standby) || standby.snapshot) continue;
+    // Its relay is sound again, so voters would wait in vain for a seat that is gone.
+    if (standby.asked <= standby.peer->restarted_at()) continue;
+    if (best == nullptr || drawbacks(standby) < drawbacks(*best)) best = &standby;
+  }
+  return best;
+}
+
+bool HandoffPolicy::is_cut_off(const Standby& standby) const {
+  return standby.peer->state() == PeerHealth::State::kLost ||
+         context_.egress.couriers.carries(standby.peer->peer());
+}
+
+bool HandoffPolicy::is_ready(const Standby* heir) const {
+  return heir != nullptr && !heir->condition.leaving && leader_.is_caught_up(*heir) &&
+         heir->peer->state() == PeerHealth::State::kSound;
+}
+
+/// A relay that is short of the same thing is no better off than we are. But busy cores beat a bad line.
+bool HandoffPolicy::is_pressed(const Standby& standby, Instant now) const {
+  const Relay* const relay = context_.mesh().find(standby.id.relay);
+  if (relay == nullptr || standby.peer->is_link_full() || standby.peer->is_starved_too()) return true;
+  return far_behind_.is_on() && now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
+}
+
+/// Our own line is what all our trunks have in common, and our players' datagrams most likely cross it too.
+/// But unless the others are a majority, a successor would depend on that line as well.
+HandoffPolicy::Line HandoffPolicy::grade_line() const {
+  Line best = Line::kBad;
+  std::size_t members = 1;
+  std::size_t heard = 0;
+  bool failing = false;
+  for (const Standby& standby : leader_.standbys()) {
+    members += standby.is_member() ? 1 : 0;
+    const PeerHealth& peer = *standby.peer;
+    if (!standby.is_member() || now_ - standby.asked > timing::kTenureMin) continue;
+    ++heard;
+    failing = failing || peer.is_losing() || peer.is_line_delayed();
+    best = std::min(best, peer.is_losing_badly() ? Line::kBad : is_poor(peer) ? Line::kPoor : Line::kGood);
+  }
+  return failing && 2 * heard > members ? best : Line::kGood;
+}
+
+/// One trunk and one player have lately fallen silent, and another trunk still offers a way out.
+bool HandoffPolicy::is_line_stalling() const {
+  bool stalled = false;
+  bool sound = false;
+  for (const Standby& standby : leader_.standbys()) {
+    if (!standby.is_member() || now_ - standby.asked > timing::kTenureMin) continue;
+    stalled = stalled || standby.peer->is_line_delayed() || is_cut_off(standby);
+    sound = sound || (standby.peer->state() == PeerHealth::State::kSound && !is_cut_off(standby));
+  }
+  return stalled && sound &&
+         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter);
+}
+
+/// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
+/// itself, so others are disturbed only if the trunks have shown something too.
+bool HandoffPolicy::starves_players(const Sessions::Service& service) {
+  if (is_line_poor() || context_.egress.congested) line_doubted_at_ = now_;
+  // Another authority would begin a large first view again, which is worth it only if our line is in doubt.
+  const bool in_doubt = line_doubted_at_ > now_ - timing::kTenureMin;
+  const Duration starved =
+      starving_.note(in_doubt ? service.served < service.heard : service.starving > 0, now_);
+  return starved > timing::kTenureMin &&
+         (service.served == 0 || line_doubted_at_ > now_ - starved - timing::kTenureMin);
+}
+
+/// A large frame is lost with any of its datagrams, so loss that spares the trunks can keep players waiting
+/// without starving them. Their own lines seldom fail together. If they have, the successor finds the same,
+/// and keeps the match.
+bool HandoffPolicy::loses_frames(const Sessions::Service& service) {
+  if (referee_.game().table().view_bytes < kLargeViewBytes) return false;
+  players_losing_ = service.losing >= 2 && 2 * service.losing > service.heard;
+  // A few players' bad lines must not keep the rest at a bad relay. But once most have lost frames at two
+  // relays, their loss may only be wavering, and more of them must be well.
+  const bool are_well = group_.blames_players_lines ? 4 * service.losing <= service.heard : !players_losing_;
+  if (frames_arrive_.note(service.served > 0 && are_well, now_) > timing::kSeatWaitMax)
+    blames_players_lines_ = false;
+  group_.blames_players_lines = blames_players_lines_ && (players_losing_ || group_.blames_players_lines);
+  if (blames_players_lines_) return false;
+  restless_ = restless_ || service.losing >= 2;
+  // Whoever is still gathering a first view would have to begin again.
+  return players_losing_ && service.served + service.starving == service.heard;
+}
+
+bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
+  // A thread that is catching up gets a second. One that is not would be taken over before then.
+  if (!far_behind_.is_on()) first_behind_ = behind;
+  const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
+  if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
+  const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
+  if (starves_players(service) || loses_frames(service)) return true;
+  if (now_ < blames_no_line_until_ || context_.egress.padded_to_allowance) return false;
+  // A full link shows the first signs of a bad line, and a pinned match does not move for load.
+  if (line_ != Line::kBad && context_.egress.congested && membership_.is_pinned_here()) return false;
+  if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
+  // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
+  // may also stall each path by itself, and then one trunk will do, with a longer wait than a radio causes.
+  const Duration harm = line_ == Line::kGood ? timing::kAnswerMax : timing::kHarmAfter;
+  return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm);
+}
+
+void HandoffPolicy::end_if_heirless(Instant now) {
+  const auto is_fit = [&](const Standby& standby) {
+    return standby.condition.fit && membership_.is_heard(standby);
+  };
+  if (referee_.needs_heir() && !membership_.awaits_a_fit_seat(now) &&
+      std::ranges::none_of(leader_.standbys(), is_fit))
+    referee_.abort(EndReason::kNondeterministic);
+}
+
+std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Duration tenure) {
+  const auto to = [&](const Standby* standby, Cause cause) {
+    return is_ready(standby) ? std::optional(StepDown{cause, standby->id}) : std::nullopt;
+  };
+  if (context_.draining) return to(heir(), Cause::kHandoff);
+  if (referee_.ledger().outcome()) return std::nullopt;
+
+  // Players also try other ways in when frames are late, which says nothing about their paths.
+  const Sessions::Attendance attendance = sessions_.attendance(now_ - timing::kHarmAfter);
+  const std::size_t enough = std::min<std::size_t>(2, referee_.ledger().players().size());
+  // Only the relay by which they come is known to be better off. Any other heir might pass the match on
+  // again.
+  const Standby* const way_in =
+      attendance.count >= enough && attendance.direct == 0 ? heir(attendance.commonest) : nullptr;
+  const bool shunned =
+      way_in != nullptr && way_in->id.relay == attendance.commonest && !is_pressed(*way_in, now_);
+  if (all_indirect_.note(shunned, now_) >= timing::kHarmAfter && moment.lag == Duration{} &&
+      !context_.egress.congested)
+    return to(way_in, Cause::kTrouble);
+
+  if (tenure < timing::kTenureMin || referee_.ledger().ending()) return std::nullopt;
+  if (players_losing_) return std::nullopt;  // A better site would blame its own line, and pass it back.
+  if (now_ >= next_placement_) {
+    next_placement_ = now_ + timing::kGoodMomentWait;
+    membership_.look_for_better(now_);
+  }
+  const Standby* const better = heir(membership_.destination());
+  if (better == nullptr || better->id.relay != membership_.destination()) return std::nullopt;
+  // Placement goes by distance. A relay whose line is losing or delaying pulses would lead badly.
+  const bool steady = !is_poor(*better->peer) && !is_cut_off(*better) && !better->peer->is_link_full() &&
+                      now_ > better->peer->lost_badly_at() + timing::kSeatWaitMax;
+  if (!steady || better->condition.linked_players < attendance.direct) return std::nullopt;
+  return to(better, Cause::kHandoff);
+}
+
+}  // namespace tw

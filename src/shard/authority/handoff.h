@@ -1,0 +1,92 @@
+// Whether an authority should give up a match that it could keep, and to whom.
+#pragma once
+
+#include "group/timing.h"
+#include "session/sessions.h"
+#include "shard/authority/membership.h"
+#include "shard/authority/standstill.h"
+#include "shard/spell.h"
+
+namespace tw {
+
+/// An authority's decision to leave office. Its seat carries it out.
+struct StepDown {
+  seat::Release::Cause cause = seat::Release::Cause::kDeposed;
+  std::optional<SeatId> heir;
+};
+
+/// An authority that cannot serve goes at once, to the best heir that there is: its state is wrong, its line
+/// is bad, or its thread is far behind. One that merely should move waits for a good heir and a good moment:
+/// it is draining, its players cannot reach it, or a better site has room.
+class HandoffPolicy {
+ public:
+  HandoffPolicy(ShardContext& context, Group& group, Leader& leader, Membership& membership, Referee& referee,
+                const Sessions& sessions, const CommittedState& state)
+      : context_(context),
+        group_(group),
+        leader_(leader),
+        membership_(membership),
+        referee_(referee),
+        sessions_(sessions),
+        standstill_(leader, membership, referee, state) {}
+
+  /// `behind` is how long ago the tick that was just made came due. It ends a match that has no fit seat
+  /// left.
+  [[nodiscard]] std::optional<StepDown> review(const Moment& moment, Duration tenure, Duration behind);
+
+  /// The match came from a relay in trouble. If our line seems bad too, it is more likely that all are.
+  void note_troubled_predecessor(Instant now) {
+    blames_no_line_until_ = now + timing::kSeatWaitMax;
+    blames_players_lines_ = true;
+  }
+
+  /// The standby that is best able to lead, or the one at `preferred` if it is as able. Null if none is fit.
+  [[nodiscard]] const Leader::Standby* heir(RelayId preferred = kNoRelay) const;
+
+  /// As of the last review, it may decide to go soon, so it wants the next on the next tick.
+  [[nodiscard]] bool is_restless() const { return restless_; }
+  /// As of the last review, its trunks have begun to lose datagrams, and so may its players' paths.
+  [[nodiscard]] bool is_line_poor() const { return losing_ || line_ != Line::kGood; }
+
+ private:
+  enum class Line : std::uint8_t { kGood, kPoor, kBad };
+
+  [[nodiscard]] Line grade_line() const;
+  [[nodiscard]] bool is_line_stalling() const;
+  [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
+  /// Its trunk is dead, though a courier may stand in.
+  [[nodiscard]] bool is_cut_off(const Leader::Standby& standby) const;
+  [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
+  [[nodiscard]] bool starves_players(const Sessions::Service& service);
+  [[nodiscard]] bool loses_frames(const Sessions::Service& service);
+  [[nodiscard]] bool is_in_trouble(const Moment& moment, Duration behind);
+  void end_if_heirless(Instant now);
+  [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
+
+  ShardContext& context_;
+  Group& group_;
+  const Leader& leader_;
+  Membership& membership_;
+  Referee& referee_;
+  const Sessions& sessions_;
+  Standstill standstill_;
+  Line line_ = Line::kGood;
+  bool losing_ = false;  ///< Some trunk is, which is often the first sign.
+  bool stalling_ = false;
+  bool restless_ = false;
+  Instant now_;
+  Instant next_placement_ = kLongAgo;
+  Spell far_behind_;
+  Duration first_behind_{};  ///< When that spell began.
+  Spell starving_;
+  Instant line_doubted_at_ = kLongAgo;
+  Instant blames_no_line_until_ = kLongAgo;
+  Spell frames_arrive_;
+  bool players_losing_ = false;  ///< Most of them, on links of ours.
+  /// From a predecessor's trouble, or its word, until frames have arrived well for a while.
+  bool blames_players_lines_ = group_.blames_players_lines;
+  Spell all_indirect_;
+  Spell ready_to_go_;
+};
+
+}  // namespace tw

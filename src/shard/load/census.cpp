@@ -1,0 +1,62 @@
+#include "shard/load/census.h"
+
+namespace tw {
+namespace {
+
+using Role = SeatMeter::Role;
+
+Role role_of(Seat& seat, Instant now) {
+  if (seat.authority() != nullptr) return Role::kLeading;
+  if (seat.group().log().closed() || (seat.adrift(now) && !seat.holds_up_drain(now))) return Role::kNone;
+  return Role::kStandingBy;
+}
+
+/// The authority's relay, if this standby is next in line.
+std::optional<RelayId> heir_to(const Seat& seat) {
+  return seat.group().is_first_heir() ? std::optional(seat.group().last_authority().id.relay) : std::nullopt;
+}
+
+double size_of(const Seat& seat, SeatMeter& meter) {
+  if (const auto known = meter.players == 0 ? seat.committed() : std::nullopt)
+    meter.players = static_cast<std::uint8_t>(known->spec.setup.players.size());
+  return meter.players > 0 ? report::GameLoad::size_of(meter.players) : 1;
+}
+
+}  // namespace
+
+void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
+                 report::Load& load) {
+  const auto share = [&](Duration time) { return std::chrono::duration<double>(time) / period; };
+  matches.for_each_seated([&](LocalMatch& local) {
+    Seat& seat = *local.seat;
+    SeatMeter& meter = local.meter;
+    matches.book(meter);
+    const Duration turns = std::exchange(meter.turns, {});
+    const Duration replay = std::exchange(meter.replay, {});
+    const Role role = role_of(seat, now);
+    const bool whole_period = std::exchange(meter.role, role) == role && meter.players > 0;
+    if (role == Role::kNone) return;
+
+    ++(role == Role::kLeading ? load.leading : load.standing_by);
+    if (role == Role::kLeading && seat.authority()->lacks_a_seat()) ++load.lacking_a_seat;
+    report::GameLoad& game = load.of(meter.game->version());
+    report::GameLoad::Role& sum = role == Role::kLeading ? game.leading : game.standing_by;
+    // It stays only to tell absent players of the end, so it is not booked for their return.
+    if (seat.group().log().closed()) return void(++load.over);
+    const double size = size_of(seat, meter);
+    sum.memory += static_cast<double>(meter.bytes);
+    sum.size += size;
+    sum.datagrams += report::GameLoad::datagrams_of(meter.players, *meter.game);
+    if (const auto authority = role == Role::kStandingBy ? heir_to(seat) : std::nullopt)
+      game.heir_to[*authority] += size;
+    if (!whole_period) return;
+    sum.timed += size;
+    sum.joined += size * seat.playing_share(now);
+    const double saved = replay > Duration{} ? share(replay) * budget.saving(*meter.game) : 0;
+    sum.time += share(turns + replay) - saved;
+    game.replaying += saved;
+  });
+  load.memory_booked = matches.memory_booked();
+}
+
+}  // namespace tw

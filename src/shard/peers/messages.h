@@ -1,0 +1,209 @@
+// What shards say to each other on trunks.
+#pragma once
+
+#include <variant>
+
+#include "game/game.h"
+#include "group/messages.h"
+#include "mesh/mesh.h"
+#include "protocol/link.h"
+#include "shard/peers/checkpoint_messages.h"
+
+namespace tw::between {
+
+struct ToSeat {
+  SeatToken to{};
+  seat::Message message;
+
+  void fields(auto& io) { io(Fixed<kSeatTokenBytes>(to), message); }
+};
+
+/// A part of a ToSeat's records: see slices.h.
+struct Slice {
+  static constexpr std::size_t kBytesMax = 1024;
+  static constexpr std::size_t kCountMax = 128;
+
+  SeatToken to{};
+  std::uint64_t hash = 0;  ///< Of all the records, like the next.
+  std::uint32_t total_bytes = 0;
+  std::uint8_t index = 0;
+  ByteView message;  ///< The seat::Message without them.
+  ByteView bytes{};
+
+  [[nodiscard]] std::size_t offset() const { return index * kBytesMax; }
+  [[nodiscard]] std::size_t size() const { return std::min(total_bytes - offset(), kBytesMax); }
+
+  void fields(auto& io) {
+    io(Fixed<kSeatTokenBytes>(to), Fixed<8>(hash), total_bytes, index, message, Rest{bytes});
+    io.require(total_bytes <= kCountMax * kBytesMax && offset() < total_bytes && bytes.size() == size());
+  }
+};
+
+/// An authority asks a relay to take a seat. One that has a seat in the match already offers that.
+struct Invite {
+  MatchId match;
+  SeatToken from{};
+  GameVersion game{};
+  std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
+
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site); }
+};
+
+struct Reply {
+  SeatToken to{};
+  bool accepted = false;
+  SeatToken seat{};
+
+  void fields(auto& io) { io(Fixed<kSeatTokenBytes>(to), accepted, Fixed<kSeatTokenBytes>(seat)); }
+};
+
+/// A player's up::Message, from the relay where its link ends.
+struct Up {
+  MatchId match;
+  PlayerIndex player = 0;
+  TicketNumber ticket = 0;  ///< Whose key opened the link.
+  ConnectionId connection{};
+  std::uint32_t handle = 0;
+  ByteView message;
+
+  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), Rest{message}); }
+};
+
+/// One down::Message in a Down. Its first part may be one that an earlier item carried.
+struct DownItem {
+  std::uint32_t handle = 0;
+  TicketNumber ticket = 0;
+  std::uint8_t shared_index = 0;  ///< If it is one past the last, `shared` is that part.
+  ByteView shared;
+  ByteView own;
+
+  void fields(auto& io) { io(Fixed<4>(handle), ticket, shared_index, shared, own); }
+};
+
+/// Messages for players whose links end at the receiver.
+struct Down {
+  static constexpr Duration kLeaseUnit = 4ms;
+
+  MatchId match;
+  /// For frames, what was left of their lease, in units and rounded down; 0 for anything else. Clocks differ,
+  /// so the receiver counts it from their arrival, less what TrunkDelays finds.
+  std::uint8_t lease_left = 0;
+  ByteView items;
+  std::uint32_t sent_ms = 0;  ///< For frames, the authority's clock.
+
+  [[nodiscard]] static std::uint32_t stamp_of(Instant time) {
+    return static_cast<std::uint32_t>(to_ms(time.time_since_epoch()));
+  }
+  [[nodiscard]] Instant not_after(Instant arrival) const {
+    return lease_left > 0 ? arrival + lease_left * kLeaseUnit : kNever;
+  }
+
+  void fields(auto& io) {
+    io(match, lease_left);
+    if (lease_left > 0) io(Fixed<4>(sent_ms));
+    io(Rest{items});
+  }
+};
+
+/// Calls `visit(item, shared)` for each item. False if one is malformed. `parts` is scratch space.
+bool for_each_item(const Down& down, std::vector<ByteView>& parts, const auto& visit) {
+  parts.clear();
+  for (Reader reader(down.items); !reader.empty();) {
+    const auto item = reader.read<DownItem>();
+    if (!reader.ok() || item.shared_index > parts.size()) return false;
+    if (item.shared_index == parts.size()) parts.push_back(item.shared);
+    visit(item, parts[item.shared_index]);
+  }
+  return true;
+}
+
+/// An Up or a Down between two relays that cannot reach each other. Any other relay passes it to its target.
+struct Bypass {
+  RelayId source{};
+  RelayId target{};
+  PortIndex port = 0;  ///< Of the shard that has the players' links: an Up's source, or a Down's target.
+  std::variant<Up, Down> message;
+
+  void fields(auto& io) { io(source, target, port, message); }
+};
+
+/// From an entry relay to the authority: this client keeps a link here.
+struct Way {
+  MatchId match;
+  PlayerIndex player = 0;
+  TicketNumber ticket = 0;
+  ConnectionId connection{};
+  std::uint32_t handle = 0;
+  bool closing = false;  ///< The relay is draining. It is answered by Spared if the client can do without it.
+
+  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), closing); }
+};
+
+struct Spared {
+  Way way;
+
+  void fields(auto& io) { io(way); }
+};
+
+/// A spectate::Letter. It waits for spare time to be read.
+struct Spectating {
+  ByteView letter;
+
+  void fields(auto& io) { io(Rest{letter}); }
+};
+
+/// This shard of the sender's relay is alive, but held up by a game.
+struct Vouch {
+  PortIndex port = 0;
+
+  void fields(auto& io) { io(port); }
+};
+
+/// Tries a way to a shard, which answers by the same way.
+struct Knock {
+  std::uint8_t number = 0;
+  bool answers = false;
+
+  void fields(auto& io) { io(number, answers); }
+};
+
+/// Any other message, on its way round a dead trunk. The courier passes it straight to its target.
+struct Carried {
+  /// The most that it adds to that message.
+  static constexpr std::size_t kOverheadBytes = 12;
+
+  Peer source;
+  Peer target;
+  bool can_wait = false;  ///< It is dropped if the courier's trunk has no room.
+  ByteView message;
+
+  void fields(auto& io) { io(source.relay, source.port, target.relay, target.port, can_wait, Rest{message}); }
+};
+
+/// From a seat that has lost its group: what does the receiver hold of the match?
+struct Call {
+  MatchId match{};
+  SeatToken from{};
+  std::int64_t called_ms = 0;  ///< The sender's clock.
+
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), called_ms); }
+};
+
+struct Present {
+  SeatToken to{};
+  std::int64_t called_ms = 0;
+  SeatToken seat{};  ///< Zero if it holds none.
+  Position end{};    ///< Of that seat's log.
+  std::optional<Seating> seating{};
+  std::uint64_t roll = 0;         ///< A digest of the relays that can hold a seat, by the sender's mesh file.
+  std::uint64_t joined_roll = 0;  ///< And of the joined ones that it knows of.
+
+  void fields(auto& io) {
+    io(Fixed<kSeatTokenBytes>(to), called_ms, Fixed<kSeatTokenBytes>(seat), end, seating, roll, joined_roll);
+  }
+};
+
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass,
+                             Vouch, Way, Spared, Knock, Carried, Call, Present, Slice>;
+
+}  // namespace tw::between

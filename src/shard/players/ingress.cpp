@@ -1,0 +1,183 @@
+#include "shard/players/ingress.h"
+
+namespace tw {
+namespace {
+
+/// A stalled line releases several seconds' datagrams at once.
+constexpr Rate kLinkRate{600, 400};
+
+/// Only up::Inputs is longer, and the rest want an answer at once.
+bool is_urgent(std::size_t message_bytes) {
+  return message_bytes <= 9;
+}
+
+bool is_urgent(const Received& datagram) {
+  return datagram.bytes.size() < UpHeader::datagram_bytes(0) ||
+         is_urgent(datagram.bytes.size() - UpHeader::datagram_bytes(0));
+}
+
+/// As it lies in an inbox.
+struct Answer {
+  RelayId from{};
+  seat::Ack ack;
+};
+
+}  // namespace
+
+void Ingress::expect(std::span<const Received> batch) {
+  const Links& links = context_.egress.links;
+  expected_.clear();
+  for (const Received& datagram : batch) {
+    if (const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes))
+      links.prefetch_slot(header->link);
+  }
+  for (const Received& datagram : batch) {
+    const Links::Slot* const slot = links.slot_for(datagram.bytes);
+    if (slot == nullptr || slot->local == nullptr) continue;
+    expected_.emplace_back(slot, is_urgent(datagram));
+    prefetch_object(slot->local->inbox);
+  }
+  for (const auto& [slot, urgent] : expected_) {
+    if (slot->local->inbox.open && !urgent) {
+      slot->local->inbox.prefetch_end();
+      continue;
+    }
+    // No turn will fetch this link, and opening would miss its lines one after another.
+    for (const ByteView part : slot->link->opener.hot_parts(slot->link.get())) prefetch_elements(part);
+    slot->local->prefetch_for_forwarding();
+  }
+}
+
+void Ingress::receive_up(const Received& datagram) {
+  const Links::Slot* const slot = context_.egress.links.slot_for(datagram.bytes);
+  if (slot == nullptr) return void(++context_.counters.bad_datagrams);
+  if (!is_urgent(datagram) && slot->local->inbox.put(slot->player, datagram)) return;
+  empty_inbox(*slot->local);
+  open_up(datagram.bytes, datagram.from, datagram.arrival);
+}
+
+bool Ingress::put_aside(LocalMatch& local, RelayId from, const seat::Ack& ack, Instant arrival) {
+  Answer answer{from, ack};
+  const ByteSpan bytes{reinterpret_cast<std::uint8_t*>(&answer), sizeof answer};
+  return !ack.gap && local.inbox.put(Inbox::kFromStandby, {bytes, {}, arrival});
+}
+
+void Ingress::empty_inbox(LocalMatch& local) {
+  if (local.inbox.empty()) return;
+  local.inbox.drain([&](const Inbox::Label& label, ByteSpan letter) {
+    context_.egress.lookahead.sip();
+    if (label.relayed) {
+      Origin origin;
+      std::memcpy(&origin, letter.data(), sizeof origin);
+      return take_relayed(local, origin, letter.subspan(sizeof origin));
+    }
+    if (label.sender != Inbox::kFromStandby) return open_up(letter, label.from, label.arrival);
+    Answer answer;
+    std::memcpy(&answer, letter.data(), sizeof answer);
+    local.seat->receive(answer.from, answer.ack, label.arrival, moment_);
+  });
+}
+
+void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
+  ShardCounters& counters = context_.counters;
+  const std::optional<UpHeader> header = UpHeader::peek(datagram);
+  Link* const link = header ? context_.egress.links.find(header->link) : nullptr;
+  if (link == nullptr) return void(++counters.bad_datagrams);
+  if (link->opener.is_duplicate(header->number)) return void(++counters.duplicate_datagrams);
+
+  const auto lost = static_cast<std::int32_t>(
+      std::clamp<std::int64_t>(header->number - static_cast<std::int64_t>(link->opener.end()), -1, 1 << 16));
+  const std::optional<ByteView> payload = link->opener.open(header->number, datagram, UpHeader::kBytes);
+  const std::optional<up::Message> message = payload ? decode_hot<up::Message>(*payload) : std::nullopt;
+  if (!message) return void(++counters.bad_datagrams);
+  if (!link->datagrams.take(kLinkRate, arrival)) return void(++counters.throttled_datagrams);
+  ++counters.player_datagrams_in;
+
+  link->heard = arrival;
+  if (!std::exchange(link->proven, true)) {
+    link->local->links_counted = kLongAgo;
+    // It might as well have come after we had gone, and newcomers may never stop coming.
+    if (context_.draining) WaysIn::spare(*link, arrival);
+  }
+  if (const auto* const response = std::get_if<up::Response>(&*message))
+    return Links::respond(*link, response->token);
+  if (from != link->address && lost >= 0)
+    context_.egress.links.challenge(*link, from, datagram.size(), arrival);
+  if (const auto* const shrink = std::get_if<up::Shrink>(&*message))
+    return context_.egress.links.shrink(*link, *shrink);
+  if (const auto* const where = std::get_if<up::Where>(&*message))
+    return directions_.answer_where(*link, *where, arrival);
+  // Late frames have every client probe every path. Answers would take the time or the bytes that the frames
+  // lack, and each would have a client try that path again.
+  if (std::holds_alternative<up::Probe>(*message) &&
+      (context_.egress.flooded || context_.transport.liveness.starvation() > Duration{}))
+    return void(++counters.throttled_datagrams);
+
+  take(*link->local,
+       {link->hello.player,
+        link->hello.connection,
+        {.handle = link->handle, .ticket = link->ticket},
+        arrival,
+        lost,
+        link->ticket},
+       *message);
+  if (link->local->authority() == nullptr) forwarder_.pass_on(*link, *message, *payload, arrival);
+}
+
+/// Any relay but an entry may come to lead the match, even if it has no seat yet.
+[[gnu::always_inline]] inline void Ingress::take(LocalMatch& local, const Origin& origin,
+                                                 const up::Message& message) const {
+  if (Authority* const authority = local.authority()) return authority->receive(origin, message);
+  const auto* const inputs = std::get_if<up::Inputs>(&message);
+  if (inputs != nullptr && (local.seat || !context_.view->me().entry)) local.kept.keep(origin, *inputs);
+}
+
+void Ingress::receive_relayed(Peer via, RelayId go_between, const between::Up& up, Instant arrival) {
+  LocalMatch* const local = matches_.find(up.match);
+  if (local == nullptr || !local->seat) return;
+  const Origin origin{
+      up.player, up.connection, {via.relay, go_between, up.handle, up.ticket, via.port}, arrival,
+      0,         up.ticket};
+  if (!is_urgent(up.message.size()) && up.player < TW_PLAYERS_MAX) {
+    encoded_.resize(sizeof origin + up.message.size());
+    std::memcpy(encoded_.data(), &origin, sizeof origin);
+    copy_bytes(up.message, &encoded_[sizeof origin]);
+    if (local->inbox.put(up.player, {encoded_, {}, arrival}, true)) return;
+  }
+  empty_inbox(*local);
+  take_relayed(*local, origin, up.message);
+}
+
+void Ingress::receive_unproven(const between::Up& up, Instant arrival) {
+  LocalMatch* const local = matches_.find(up.match);
+  const std::optional<up::Message> message = decode_hot<up::Message>(up.message);
+  const auto* const inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
+  if (local == nullptr || !local->seat || inputs == nullptr) return;
+  empty_inbox(*local);
+  const Origin origin{
+      .player = up.player, .connection = up.connection, .arrival = arrival, .ticket = up.ticket};
+  if (Authority* const authority = local->authority()) return authority->receive_run(origin, *inputs);
+  local->kept.keep_run(origin, *inputs);
+}
+
+void Ingress::take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes) {
+  const std::optional<up::Message> message = decode_hot<up::Message>(bytes);
+  if (!message) return void(++context_.counters.bad_datagrams);
+  const auto* const where = std::get_if<up::Where>(&*message);
+  if (where == nullptr) return take(local, origin, *message);
+  directions_.answer_where(local, origin, *where);
+}
+
+void Ingress::receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival) {
+  const bool ours = bypass.target == context_.view->self;
+  if (const auto* const up = std::get_if<between::Up>(&bypass.message)) {
+    if (ours) return receive_relayed({bypass.source, bypass.port}, from, *up, arrival);
+    return context_.egress.send(bypass.target, up->match, Traffic::kLog, bypass);
+  }
+  const auto& down = std::get<between::Down>(bypass.message);
+  if (ours) return forwarder_.receive_down(bypass.source, from, down, arrival);
+  const Peer target{bypass.target, bypass.port};
+  context_.egress.send_down(target, bypass.source, target, down, down.not_after(arrival));
+}
+
+}  // namespace tw

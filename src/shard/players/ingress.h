@@ -1,0 +1,47 @@
+// Opens what players send, at once or in their match's next turn, and hands each message to its taker.
+#pragma once
+
+#include "shard/players/forwarder.h"
+
+namespace tw {
+
+class Ingress {
+ public:
+  Ingress(ShardContext& context, MatchTable& matches, Directions& directions, Forwarder& forwarder,
+          const Moment& moment)
+      : context_(context),
+        matches_(matches),
+        directions_(directions),
+        forwarder_(forwarder),
+        moment_(moment) {}
+
+  /// Asks for the memory that receive_up() will touch, for a whole batch at once.
+  void expect(std::span<const Received> batch);
+  void receive_up(const Received& datagram);
+  /// The same from a link that ends at another shard.
+  void receive_relayed(Peer via, RelayId go_between, const between::Up& up, Instant arrival);
+  /// Likewise, in a datagram that may be a recording. Only inputs are taken, which count once however often
+  /// they come. It is no sign of life, and shows no way to the player.
+  void receive_unproven(const between::Up& up, Instant arrival);
+  void receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival);
+
+  /// Whether a standby's answer can wait in the inbox, and now does.
+  [[nodiscard]] static bool put_aside(LocalMatch& local, RelayId from, const seat::Ack& ack, Instant arrival);
+  /// Comes before anything else that is done with the match's seat, so that arrivals keep their order.
+  void empty_inbox(LocalMatch& local);
+
+ private:
+  void open_up(ByteSpan datagram, const Address& from, Instant arrival);
+  void take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes);
+  void take(LocalMatch& local, const Origin& origin, const up::Message& message) const;
+
+  ShardContext& context_;
+  MatchTable& matches_;
+  Directions& directions_;
+  Forwarder& forwarder_;
+  const Moment& moment_;
+  Bytes encoded_;
+  std::vector<std::pair<const Links::Slot*, bool>> expected_;  ///< And whether it is urgent.
+};
+
+}  // namespace tw

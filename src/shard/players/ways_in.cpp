@@ -1,0 +1,96 @@
+#include "shard/players/ways_in.h"
+
+#include "mesh/cells.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kReviewPeriod = 250ms;
+/// The other way may fail while this relay waits for somebody else.
+constexpr Duration kSparedFor = 2s;
+constexpr std::size_t kWaysPerPlayerMax = 8;
+
+}  // namespace
+
+void WaysIn::report(const Link& link) {
+  const RelayId authority = link.local->forwarding.authority();
+  if (authority == kNoRelay) return;
+  const Hello& hello = link.hello;
+  context_.egress.send(
+      authority, hello.match, Traffic::kLog,
+      between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle, context_.draining});
+}
+
+std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match, RelayId authority) const {
+  const MeshView& view = *context_.view;
+  const Relay& me = view.me();
+  std::vector<Cells::WayIn> all = view.cells->entries(match, authority);
+  std::ranges::stable_sort(all, {}, [&](const Cells::WayIn& way) {
+    return std::tuple{way.relay != &me, way.relay->site != me.site, view.rtt_ms(me.site, way.relay->site)};
+  });
+  std::vector<down::SeatAddress> ways;
+  if (!context_.draining) ways.push_back({me.id, me.address.plus_ports(context_.egress.self().port)});
+
+  const auto offer_nearest = [&](const Relay* not_beside) -> const Relay* {
+    for (const auto& [relay, address] : all) {
+      if (relay == &me || (not_beside != nullptr && relay->site == not_beside->site) ||
+          !view.of(*relay).well())
+        continue;
+      ways.push_back({relay->id, address});
+      return relay;
+    }
+    return nullptr;
+  };
+  // Two, on two sites, since the client may have one of them already.
+  offer_nearest(offer_nearest(nullptr));
+  return ways;
+}
+
+void WaysIn::review_drain(const Moment& moment) {
+  if (!context_.view->me().entry || moment.now < reviewed_at_ + kReviewPeriod) return;
+  reviewed_at_ = moment.now;
+  // Links that we slept through may be alive.
+  const bool has_heard = moment.heard_until - context_.awake_since >= kLinkFresh;
+  context_.last_ways_in = 0;
+  context_.egress.links.for_each([&](const Link& link) {
+    if (!link.proven || (has_heard && moment.heard_until - link.heard > kLinkFresh)) return;
+    report(link);
+    // A client that has closed is no longer spoken for, and no longer heard.
+    if (link.heard >= link.spared_at + kSparedFor) ++context_.last_ways_in;
+  });
+}
+
+void WaysIn::hear(const between::Spared& spared, Instant arrival) {
+  Link* const link = context_.egress.links.find(spared.way.handle);
+  if (link != nullptr && link->hello.match == spared.way.match &&
+      link->hello.connection == spared.way.connection)
+    spare(*link, arrival);
+}
+
+void WaysIn::hear(Peer from, const between::Way& way, Instant arrival) {
+  LocalMatch* const local = matches_.find(way.match);
+  if (local == nullptr || local->authority() == nullptr || way.player >= TW_PLAYERS_MAX) return;
+  std::vector<LocalMatch::WayIn>& ways = local->ways_in;
+  const auto is_its = [&](const LocalMatch::WayIn& known) {
+    return known.player == way.player && known.connection == way.connection;
+  };
+  std::erase_if(ways, [&](const LocalMatch::WayIn& known) {
+    return arrival - known.heard > kLinkFresh || (is_its(known) && known.relay == from.relay);
+  });
+
+  const bool admitted = local->seat->pass(way.player).admits(way.ticket);
+  if (!way.closing) {
+    const auto count = std::ranges::count(ways, way.player, &LocalMatch::WayIn::player);
+    if (admitted && std::cmp_less(count, kWaysPerPlayerMax))
+      ways.push_back({way.player, way.connection, from.relay, arrival});
+    return;
+  }
+  const auto is_open = [&](const LocalMatch::WayIn& known) {
+    const Relay* const relay = context_.mesh().find(known.relay);
+    return is_its(known) && relay != nullptr && context_.view->of(*relay).well();
+  };
+  if (!admitted || std::ranges::any_of(ways, is_open))
+    context_.egress.send(from, Traffic::kLog, between::Spared{way});
+}
+
+}  // namespace tw

@@ -1,0 +1,52 @@
+#include "shard/seat/checkpoint_fetch.h"
+
+namespace tw {
+namespace {
+
+using checkpoint::Part;
+
+/// With the time that a checkpoint takes to come, a first heir's is about half a second old at most. When a
+/// relay dies, its heirs catch up one after another, so their players wait for the sum.
+constexpr Duration kFirstHeirWait = 400ms;
+constexpr Duration kOtherWait = 2s;
+/// From the first request.
+constexpr Duration kFirstHeirPatience = 600ms;
+constexpr Duration kOtherPatience = 2s;
+/// Beyond a round trip. The authority answers at its next tick, or a few later if it has many to answer.
+constexpr Duration kRepeatAfter = 60ms;
+
+}  // namespace
+
+std::optional<checkpoint::Ask> CheckpointFetch::ask(LogIndex held, bool first_heir, Duration round_trip,
+                                                    Instant now) {
+  const bool due = now - since_ >= (first_heir ? kFirstHeirWait : kOtherWait);
+  if (!due || is_whole() || now < active_at_ + round_trip + kRepeatAfter) return std::nullopt;
+  active_at_ = now;
+  first_asked_ = std::min(first_asked_, now);
+  return count_ > 0 ? checkpoint::Ask{held, name_.index, parts_held_} : checkpoint::Ask{held};
+}
+
+bool CheckpointFetch::is_overdue(bool first_heir, Instant now) const {
+  return now - first_asked_ > (first_heir ? kFirstHeirPatience : kOtherPatience);
+}
+
+void CheckpointFetch::receive(const Part& part, LogIndex held, Instant now) {
+  const bool usable = part.name.index > held && (part.name.base == LogIndex{} || part.name.base == held);
+  if (!usable || (count_ > 0 && part.name < name_)) return;
+  if (part.name != name_ || part.count != count_) {
+    name_ = part.name;
+    count_ = missing_ = part.count;
+    parts_held_.assign((count_ + 7) / 8, 0);
+    frame_.resize(count_ * Part::kBytesMax);
+  }
+  const auto bit = static_cast<std::uint8_t>(1U << part.number % 8);
+  if ((parts_held_[part.number / 8] & bit) != 0) return;
+  parts_held_[part.number / 8] |= bit;
+  --missing_;
+  active_at_ = now;
+  const std::size_t offset = part.number * Part::kBytesMax;
+  if (part.number + 1 == part.count) frame_.resize(offset + part.bytes.size());
+  std::ranges::copy(part.bytes, frame_.data() + offset);
+}
+
+}  // namespace tw

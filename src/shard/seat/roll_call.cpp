@@ -1,0 +1,89 @@
+#include "shard/seat/roll_call.h"
+
+#include <set>
+
+#include "mesh/scatter.h"
+
+namespace tw {
+namespace {
+
+/// Answers must show the whole mesh at about one time, and a few may have to be asked for again.
+constexpr Duration kAnswerLife = 4s;
+
+std::int64_t stamp_of(Instant time) {
+  return to_ms(time.time_since_epoch());
+}
+
+std::uint64_t roll_of(std::span<const Relay> relays) {
+  std::uint64_t digest = 0;
+  for (const Relay& relay : relays) {
+    if (!relay.entry) digest = scatter(digest, static_cast<std::uint64_t>(relay.id));
+  }
+  return digest;
+}
+
+}  // namespace
+
+between::Present RollCall::answer(const between::Call& call, const Mesh& mesh, const Group* group) {
+  between::Present present{.to = call.from,
+                           .called_ms = call.called_ms,
+                           .roll = roll_of(mesh.listed()),
+                           .joined_roll = roll_of(mesh.joined())};
+  if (group == nullptr) return present;
+  present.seat = group->self().token;
+  present.end = group->log().end();
+  if (!group->log().seating().seats.empty()) present.seating = group->log().seating();
+  return present;
+}
+
+void RollCall::hear(RelayId from, const between::Present& present) {
+  between::Present& known = answers_.try_emplace(from, present).first->second;
+  if (present.called_ms > known.called_ms) known = present;
+}
+
+bool RollCall::could_win_with_us(const between::Present& candidate, bool awaits_joined) const {
+  const auto could_vote = [&](SeatId seat) {
+    const auto found = answers_.find(seat.relay);
+    if (found == answers_.end())
+      return context_.mesh().find(seat.relay) != nullptr || (awaits_joined && is_joined(seat.relay));
+    return found->second.seat == seat.token && found->second.end <= candidate.end;
+  };
+  return candidate.seating && candidate.seating->has(group_.self()) &&
+         candidate.seating->is_quorum(could_vote);
+}
+
+void RollCall::review(Instant now) {
+  if (spare_) return;
+  std::erase_if(answers_,
+                [&](const auto& entry) { return entry.second.called_ms < stamp_of(now - kAnswerLife); });
+  const between::Present& own = answers_[group_.self().relay] =
+      answer({.called_ms = stamp_of(now)}, context_.mesh(), &group_);
+
+  const bool awaits_joined = now < std::max(began_at_, context_.awake_since) + kJoinedForgottenAfter;
+  std::set<RelayId> to_call;
+  for (const auto& [relay, present] : answers_) {
+    if (!could_win_with_us(present, awaits_joined)) continue;
+    for (const SeatId seat : present.seating->members()) to_call.insert(seat.relay);
+  }
+  // The whole mesh is troubled only when that could settle the matter.
+  if (to_call.empty()) {
+    for (const Relay& relay : awaits_joined ? std::span(context_.mesh().relays) : context_.mesh().listed()) {
+      if (relay.entry || answers_.contains(relay.id)) continue;
+      if (!context_.view->of(relay).up) return;
+      to_call.insert(relay.id);
+    }
+    spare_ = to_call.empty() && std::ranges::all_of(answers_, [&](const auto& entry) {
+               return entry.second.roll == own.roll &&
+                      (!awaits_joined || entry.second.joined_roll == own.joined_roll);
+             });
+  }
+  for (const RelayId relay : to_call) call(relay, now);
+}
+
+void RollCall::call(RelayId relay, Instant now) {
+  if (relay == group_.self().relay) return;
+  context_.egress.send(relay, match_, Traffic::kLog,
+                       between::Call{match_, group_.self().token, stamp_of(now)});
+}
+
+}  // namespace tw

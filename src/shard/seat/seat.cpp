@@ -1,0 +1,265 @@
+#include "shard/seat/seat.h"
+
+#include "group/timing.h"
+#include "mesh/renaming.h"
+
+namespace tw {
+namespace {
+
+/// How much later than the quickest a datagram on a trunk is looked for.
+constexpr Duration kTrunkJitter = 1200us;
+/// A player that has been silent for longer makes no packets, and no rewinds.
+constexpr Duration kPlayingSilenceMax = 250ms;
+
+}  // namespace
+
+Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links, KeptInputs& kept,
+           std::shared_ptr<const Game> game, SeatToken token, Instant now)
+    : context_(context),
+      group_({context.view->self, token}, match, context.transport, game->table().tick_rate),
+      mesh_(context.view->mesh),
+      now_(now),
+      role_(std::in_place_type<Standby>, group_, MatchClock{now, game->table().tick_rate}, Epoch{}, now),
+      state_(context, charter_, group_),
+      kept_(kept),
+      invited_at_(now),
+      links_(links),
+      charter_{.id = match, .game = std::move(game)} {}
+
+void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment) {
+  now_ = moment.now;
+  charter_.spec = std::move(spec);
+  state_.found(std::move(state));
+  group_.found();
+  note_condition();
+  start_tape(true);
+  role_ = std::make_unique<Authority>(
+      context_, charter_, group_,
+      Authority::Inheritance{state_.replica(), clock, kept_, {}, false, tape_.get()}, state_, moment);
+}
+
+void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment) {
+  now_ = moment.now;
+  if (state_.broken() || group_.turns_away(from, message, now_)) return;
+  if (Authority* const office = authority()) {
+    if (!office->leader().is_deposed_by(message)) return office->receive(from, message, moment);
+    step_down({});
+  }
+
+  const LogIndex last = group_.log().last();
+  note_condition();
+  const Follower::Received received = standby()->follower.receive(from, message, arrival, now_);
+  if (received.snapshot) {
+    state_.adopt(*received.snapshot, now_);
+    note_condition();
+    start_tape(false);
+  }
+  if (tape_) tape_->follow(group_.log(), false);
+  if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
+  if (!received.wants_poll || state_.broken()) return;
+  reconsidering_ = is_candidate();  // It may have won, and taking office is too long to do while reading.
+  if (!reconsidering_) poll(moment);
+}
+
+void Seat::wanted_again(Instant now) {
+  group_.wanted_again(now);
+  invited_at_ = now;
+  set_linked_players(0);
+}
+
+void Seat::note_condition() {
+  group_.condition.fit = state_.fit();
+  group_.condition.diverged = state_.seeded() && !state_.fit();
+  group_.condition.leaving = context_.draining || state_.is_overwhelmed(now_);
+}
+
+void Seat::start_tape(bool leading) {
+  if (tape_ || state_.broken() || !recording::is_recorded(charter_.id)) return;
+  tape_ = std::make_unique<recording::Tape>(
+      charter_.id, recording::Opening::of(charter_.spec, *charter_.game), group_.log(), leading,
+      [&host = context_.host](recording::Cut cut) { host.report(std::move(cut)); });
+}
+
+void Seat::trim_log() {
+  if (tape_) tape_->follow(group_.log(), authority() != nullptr);
+  group_.log().cut_through(state_.spent(authority() != nullptr ? &authority()->leader() : nullptr));
+}
+
+void Seat::leave(Instant now) {
+  if (Authority* const office = authority()) {
+    kept_.keep(office->uncommitted());
+    static_cast<void>(office->leave_office({}, now));
+  }
+  if (tape_) tape_->flush(group_.log());
+}
+
+/// A record is written when its head is due, so the earliest of their arrivals gives the clock.
+void Seat::follow_clock(Instant arrival) {
+  const Record record = group_.log().record(group_.log().last());
+  if (record.kind != Record::Kind::kPlay || record.payload.empty()) return;
+  Standby& role = *standby();
+  const auto summary = Reader(record.payload).read<Summary>();
+  if (role.knows_clock_of(group_.log())) {
+    role.clock.see(summary.head + record.lag, arrival);
+  } else {
+    role.clock.see_afresh(summary.head + record.lag, arrival);
+    role.clock_epoch = record.epoch;
+    role.clock_slip = group_.log().last_slip();
+  }
+  role.awaited = holds_next_frame(summary) ? role.clock.at(arrival).due(summary.head + 1) : kNever;
+}
+
+/// While a silent player keeps the whole window open, each frame waits for the record before it to commit. An
+/// answer that left only on our next beat would then be late, at a distance at which a prompt one is not.
+bool Seat::holds_next_frame(const Summary& summary) const {
+  const auto tick_rate = static_cast<std::uint32_t>(standby()->clock.at(now_).tick_rate);
+  if (summary.head - summary.sealed < window_ticks(tick_rate)) return false;
+  const Duration spare = Duration{1s} / tick_rate - standby()->follower.distance();
+  return spare > Duration{} && spare < kBeats.due(Tick{1}).time_since_epoch() + 2 * kTrunkJitter;
+}
+
+Instant Seat::next_run() const {
+  if (const Authority* const office = authority()) return office->next_tick();
+  return reconsidering_ ? kLongAgo
+                        : std::min(on_the_beat(standby()->follower.next_poll()), standby()->awaited);
+}
+
+bool Seat::reconsider() {
+  reconsidering_ = standby() != nullptr && (reconsidering_ || standby()->follower.wants_poll());
+  return reconsidering_;
+}
+
+void Seat::run(const Moment& moment) {
+  if (state_.broken()) return;
+  now_ = moment.now;
+  if (mesh_ != context_.view->mesh && state_.seeded()) {
+    follow_renaming(charter_.spec, *std::exchange(mesh_, context_.view->mesh), context_.mesh());
+    for (const auto& before : context_.before_moves) follow_renaming(charter_.spec, *before, context_.mesh());
+  }
+  if (Standby* const role = standby()) {
+    if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);
+    poll(moment);
+    if (group_.log().closed()) trim_log();  // No batch will fill now, and the tape needs its end.
+  }
+  if (now_ >= next_review_) review_stay();
+  Authority* const office = authority();
+  if (office == nullptr) return;
+  if (const std::optional<StepDown> decision = office->tick(moment)) {
+    step_down(*decision);
+    poll(moment);
+  }
+  trim_log();
+}
+
+void Seat::poll(const Moment& moment) {
+  reconsidering_ = false;
+  note_condition();
+  Follower& follower = standby()->follower;
+  follower.poll(moment);
+  if (std::exchange(standby()->announced, group_.epoch()) != group_.epoch() && !follower.is_following()) {
+    context_.stay_alert(now_ + timing::kElectionAlert);
+    if (follower.is_candidate()) announce_candidacy();
+  }
+  if (follower.is_elected()) take_office(moment);
+}
+
+/// Players who are told at once are there for its first frame.
+void Seat::announce_candidacy() {
+  const Bytes message = encode(down::Message{route().with_numbers()});
+  for (Link* const link : links_) {
+    if (link->proven && pass(link->hello.player).admits(link->ticket))
+      context_.egress.links.send(*link, message);
+  }
+}
+
+/// The log's head was due before this moment, though perhaps not before the shard last read its socket.
+MatchClock Seat::inherit_clock(Tick head) {
+  // Records that came with a vote do not say when they were written.
+  const Log& log = group_.log();
+  const Tick reached = head + (log.last() > log.base() ? log.record(log.last()).lag : 0);
+  if (!standby()->knows_clock_of(log)) standby()->clock.see_afresh(reached, now_);
+  const MatchClock known = standby()->clock.at(now_);
+  // Any tick will do for the beat; the origin itself may be before this machine's clock began.
+  const Tick lately = std::max(known.tick_at(now_), head);
+  const Instant due = std::min(known.due(lately), now_);
+  return MatchClock::with(lately, context_.beat_loads.for_inherited_match(due - 10us), known.tick_rate);
+}
+
+void Seat::take_office(const Moment& moment) {
+  std::optional<Replica> replica = state_.inherit(now_);
+  if (!replica) return;
+  note_condition();
+  group_.condition.fit = replica->fit;
+  const MatchClock clock = inherit_clock(replica->ledger.head());
+  role_ = std::make_unique<Authority>(
+      context_, charter_, group_,
+      Authority::Inheritance{*std::move(replica), clock, kept_, standby()->follower.shortest_log(),
+                             standby()->follower.is_sole_heir(), tape_.get()},
+      state_, moment);
+  trim_log();
+}
+
+void Seat::step_down(const StepDown& decision) {
+  Authority& office = *authority();
+  const Leader::Standby* const heir = decision.heir ? office.leader().find(*decision.heir) : nullptr;
+  const LogIndex heir_holds = heir != nullptr ? heir->held : LogIndex{};
+  const MatchClock clock = office.clock();
+  kept_.keep(office.uncommitted());
+  group_.note(office.leave_office(decision, now_));
+  Standby& role = role_.emplace<Standby>(group_, clock, group_.epoch(), now_);
+  if (decision.heir) role.follower.hand_over(*decision.heir, heir_holds, now_);
+}
+
+bool Seat::catch_up(std::int64_t records_max) {
+  if (standby() == nullptr || state_.broken()) return false;
+  const bool more =
+      is_candidate() ? state_.replay_some(records_max, now_) : state_.catch_up(records_max, now_);
+  note_condition();
+  trim_log();
+  return more;
+}
+
+void Seat::finish_replay(CommittedState::Reading& reading) {
+  state_.finish_replay(reading, now_);
+  note_condition();
+  trim_log();
+}
+
+double Seat::playing_share(Instant now) const {
+  const std::span<const Ledger::Player> players = ledger().players();
+  if (players.empty()) return 0;
+  // The ledger calls a player present for seconds after it has fallen silent.
+  const std::size_t playing =
+      authority() != nullptr
+          ? authority()->players_heard_since(now - kPlayingSilenceMax)
+          : std::ranges::count(players, Ledger::Presence::kPresent, &Ledger::Player::presence);
+  return static_cast<double>(playing) / static_cast<double>(players.size());
+}
+
+void Seat::trace(Footprint& footprint) {
+  footprint.add(this, state_.cold_part() - reinterpret_cast<const char*>(this));
+  group_.log().trace(footprint);
+  if (standby() != nullptr) footprint.add_object(state_.replica().fit);
+  if (is_behind()) state_.trace(footprint);
+  if (const Authority* const office = authority()) office->trace(footprint);
+}
+
+std::vector<RelayId> Seat::relays() const {
+  const std::vector<SeatId> members = group_.log().seating().members();
+  std::vector<RelayId> relays(members.size());
+  std::ranges::transform(members, relays.begin(), &SeatId::relay);
+  return relays;
+}
+
+RelayId Seat::leading_relay() const {
+  return standby() != nullptr ? standby()->follower.authority() : group_.self().relay;
+}
+
+/// A candidate's route has the least revision, so that the winner's replaces it.
+down::Route Seat::route() const {
+  const bool decided = standby() == nullptr || standby()->follower.is_following();
+  return context_.route(charter_.id, group_.epoch(), decided ? group_.log().seating().revision.value : 0,
+                        leading_relay(), relays());
+}
+
+}  // namespace tw

@@ -1,0 +1,107 @@
+// How long a seat stays, and what it makes sure of in case its group never finishes the job.
+
+#include "shard/seat/seat.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kAdriftAfter = 1s;
+/// A seat that nobody needs stays this long, unless its relay drains. It may have a result to save.
+constexpr Duration kOrphanWait = 5min;
+/// Homes place a match only by word that is newer than this, and so from after the seat's silence began.
+constexpr Duration kSightingAgeMax = 3 * report::kRefreshPeriod + 2s;
+constexpr Duration kSnapshotWait = 10s;
+/// As long as its authority may linger, whose last verdicts still need a majority.
+constexpr Duration kClosedWait = 3s;
+
+constexpr Duration kReviewPeriod = 1s;
+/// Both outlast a takeover, and any save that has homes to go to.
+constexpr Duration kOrphanedAfter = 5s;
+constexpr Duration kUnsavedAfter = 5s;
+/// It asks the homes at each review for this long, and then less often.
+constexpr Duration kEagerFor = 30s;
+constexpr int kReviewsPerQuestion = 5;
+
+}  // namespace
+
+bool Seat::adrift(Instant now) const {
+  return !state_.seeded() || now - in_touch_at(now) > kAdriftAfter;
+}
+
+Duration Seat::silence(Instant now) const {
+  return now - std::max(in_touch_at(now), context_.awake_since);
+}
+
+bool Seat::holds_up_drain(Instant now) const {
+  return (state_.seeded() || relieves_) && !finished(now);
+}
+
+bool Seat::finished(Instant now) const {
+  if (state_.broken() || (copies_ && context_.draining)) return true;
+  if (authority() != nullptr) return authority()->done();
+  if (standby()->follower.dismissed()) return true;
+  if (silence(now) <= kClosedWait) return false;
+  if (group_.log().closed() || left_over_) return true;
+  // Once it has a snapshot, a recruit may be in a seating that has not reached it.
+  if (!state_.seeded()) return context_.draining || silence(now) > kSnapshotWait;
+  if (!roll_call_ || !roll_call_->is_spare()) return false;
+  // The shorter wait gives this relay time to feed the loss, if it is the only home that knows of the match.
+  const bool hurries = context_.draining && !state_.replica().ledger.outcome();
+  return silence(now) > (hurries ? kSightingAgeMax : kOrphanWait);
+}
+
+bool Seat::wants_to_go(Instant now) const {
+  return context_.draining || silence(now) > kOrphanWait;
+}
+
+void Seat::hear(const order::Sighting& sighting, Instant now) {
+  if (!roll_call_) return;
+  const bool is_fresh = silence(now) > kSightingAgeMax;
+  if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
+    left_over_ |= is_fresh && where->revision >= group_.log().seating().revision.value &&
+                  std::ranges::count(where->seats, context_.view->self) == 0;
+    return;
+  }
+  // Seats that are presumed lost may only be apart. A match is unknown once its result has expired.
+  const down::Closed::Why why = std::get<down::Closed>(sighting.answer).why;
+  left_over_ |= why == down::Closed::Why::kSaved ||
+                (is_fresh && wants_to_go(now) && why == down::Closed::Why::kNoSuchMatch);
+}
+
+void Seat::review_stay() {
+  next_review_ = now_ + kReviewPeriod;
+  slices_.expire(now_);
+  if (!state_.seeded() || group_.log().closed()) return;
+  for (const SeatId seat : group_.log().seating().seats) {
+    if (seat != group_.self()) context_.transport.keep_in_touch(*group_.reach(seat).peer, now_);
+  }
+  if (silence(now_) <= kOrphanedAfter) {
+    roll_call_.reset();
+  } else if (!roll_call_) {
+    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_, now_);
+    if (!copies_) context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
+  }
+  if (roll_call_) roll_call_->review(now_);
+  // It may have missed its dismissal, and those who could repeat it may have gone. By the time of a drain the
+  // homes may have gone too.
+  if (roll_call_ && (context_.draining || silence(now_) < kEagerFor ||
+                     silence(now_) / kReviewPeriod % kReviewsPerQuestion == 0))
+    context_.host.report(report::Seeking{charter_.id});
+  if (copies_) return;
+
+  if (adrift(now_) && standby() != nullptr) {  // No batch will fill now, and no checkpoint will come.
+    state_.catch_up_fully(now_);
+    note_condition();
+    trim_log();
+  }
+
+  if (state_.broken() || !state_.replica().ledger.outcome()) return;
+  concluded_at_ = std::min(concluded_at_, now_);
+  const bool overdue = now_ - concluded_at_ >= kUnsavedAfter;
+  if (tape_ && (overdue || adrift(now_))) tape_->conclude(group_.log());
+  if (!overdue) return;
+  context_.host.report(report::Unsaved{
+      result_of(charter_.id, charter_.spec, *charter_.game, state_.replica().ledger), relays()});
+}
+
+}  // namespace tw
