@@ -99,3 +99,23 @@ A client that follows `Route`s as 0.5.0's page says then sends its `Inputs` ther
 
 While the homes still name the old seats, a client that sends only to seats waits about 3 s for the relay to give them up.
 `Closing.ComesByAWayBackIfNoSeatIsEverHeardAgain` and `ReleasedClients.AreLedToTheSaveByAWayBackOnlyIfTheyCanReportAGap` both failed before.
+
+## F372: a gap for events that were on their way
+
+The audit (`--seed 370606 --io xdp --throng`) found a client that closed with the final frame, and without that frame's events. Its record shows the order. A diverging game's authority crashed
+just after handing over its result. A standby with a wrong state took over, and so did not know the events. It called them gone in its first end mark. The dead authority's final frame came 0.35 s late, and by then the client had passed them.
+
+The first guess was `SavedEnd`, the relay that has only the result. But the record has a takeover, and the client had heard `Closed` 0.3 s after the crash, long before a standby asks the homes.
+
+A client gives an authority's last frames 2 s. Now relays give them the same 2 s: a successor from taking office, and any other relay from hearing of a save whose seats may still be there.
+
+| Option | Why not |
+|---|---|
+| The client holds the gap back until it closes | It does nothing for 0.5.0's library. Its acknowledgement would also stop a living authority's events. |
+| The client ignores the mark until frames have stopped for 2 s | The same library. |
+
+**Cost.** A player whose last events really are lost closes up to 2 s later.
+`Closing.NoRelayCallsEventsGoneThatADeadAuthoritysLastFramesStillBring` failed in both cases with a successor. Its third passed before, since that client had not yet chosen the standby's path.
+
+**A match that diverged in its last 12 ticks,** amid a partition, was saved with `diverged` and `checked` both false, though standbys logged the divergence later. That is the documented "neither is known":
+a result waits 1 s for standbys that it can reach, and never changes afterwards.

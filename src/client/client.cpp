@@ -15,8 +15,6 @@ constexpr Duration kSearchAfter = 500ms;
 constexpr Duration kUnreachableAfter = 120s;
 /// A relay that says the match is gone is believed once none has said otherwise for this long.
 constexpr Duration kDenialStands = 3s;
-/// After a saved result, how long the authority may be silent before the last frames are given up.
-constexpr Duration kLastFrameWait = 2s;
 /// Each comes with a Reckoning. So many without one are no loss, but relays of a release that sends none.
 constexpr unsigned kSavedWithoutReckoningMax = 32;
 constexpr Duration kFinishWait = 1s;
@@ -173,7 +171,7 @@ std::optional<tw_close_cause> Client::cause_once_saved(Instant now) const {
   const bool stateless = ending_->reason == EndReason::kNondeterministic;
   const Instant owed_at = play_.confirmed() == ending_->final_tick ? kLongAgo : served_at_;
   const Instant hoped_at = stateless ? alive_at_ : std::max({ending_at_, alive_at_, owed_at});
-  if (is_exchanging() && now < hoped_at + kLastFrameWait) return std::nullopt;
+  if (is_exchanging() && now < hoped_at + down::Closed::kLastFrameWait) return std::nullopt;
   return was_replaced() ? TW_CLOSE_REPLACED : TW_CLOSE_SAVED;
 }
 

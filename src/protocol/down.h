@@ -231,6 +231,8 @@ struct Closed {
   enum class Why : std::uint8_t { kSaved, kPresumedLost, kNoSuchMatch, kLast = kNoSuchMatch };
   /// It is repeated no more often, since the outcome may be as large as many frames.
   static constexpr Duration kPeriod = 120ms;
+  /// How long an authority may be silent before its last frames, and the events in them, are given up.
+  static constexpr Duration kLastFrameWait = 2s;
 
   Why why = Why::kSaved;
   EndReason reason = EndReason::kFinished;  ///< This and the rest, if it was saved.

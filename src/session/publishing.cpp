@@ -5,6 +5,8 @@
 namespace tw {
 namespace {
 
+/// News of a successor reaches any player who is listening, and its answer comes back, within this.
+constexpr Duration kExpectedFor = 250ms;
 /// A client that is held or searching sends more often than this.
 constexpr Duration kHeardForHold = 300ms;
 /// Most clients that were told of the end are heard for less than this afterwards.
@@ -108,7 +110,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     }
   }
   downlink_.finish(match_);
-  if (now >= expected_until_) expected_ = 0;
+  if (now >= began_at_ + kExpectedFor) expected_ = 0;
   return bytes;
 }
 
@@ -274,8 +276,11 @@ void Sessions::tell_result(PlayerIndex player, Instant now) {
   Session& session = sessions_[player];
   session.told_end_at = now;
   tell(session.path, down::Reckoning::of(ledger.settlement(), player));
-  if (!session.may_close)
-    return tell(session.path, down::EndMark(ledger.settlement().event_count).message(!lacks_events(player)));
+  if (!session.may_close) {
+    // A predecessor knew the events, and its last frames may be on their way.
+    const bool gone = !referee_.knows_the_events() && now >= began_at_ + down::Closed::kLastFrameWait;
+    return tell(session.path, down::EndMark(ledger.settlement().event_count).message(gone));
+  }
   tell(session.path,
        down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
 }

@@ -20,8 +20,6 @@ constexpr Rate kCommandRate{4, 8};
 constexpr Rate kJoinRate{2, 8};
 /// Any player gets this long to find a new authority.
 constexpr Duration kGraceAfterMove = 2s;
-/// News of a successor reaches any player who is listening, and its answer comes back, within this.
-constexpr Duration kExpectedFor = 250ms;
 /// A player may have been heard this long after its last sign in the log. Any later, and that is logged.
 constexpr Duration kSignSlack = 500ms;
 /// One who joins this soon after the birth was never away.
@@ -43,7 +41,7 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
       downlink_(downlink),
       scratch_(scratch),
       sessions_(setup.players.size()),
-      expected_until_(now + kExpectedFor),
+      began_at_(now),
       bodies_(referee, setup, epoch, scratch),
       streams_(bodies_, setup.players.size(), referee.game().table().tick_rate) {
   // A silence goes on across a change of authority, or a match that moved often would time nobody out.

@@ -186,7 +186,7 @@ class Sessions {
   bool standing_awaited_ = false;  ///< By any of them.
   std::uint32_t expected_ = 0;     ///< One bit for each player.
   bool ran_out_of_time_ = false;   ///< For the last frame's views.
-  Instant expected_until_;
+  Instant began_at_;
   Instant published_at_ = kLongAgo;
   Instant saved_at_ = kNever;  ///< When the end was first told.
   std::optional<FrameNumber> first_final_frame_;

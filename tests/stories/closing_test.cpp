@@ -128,6 +128,38 @@ TEST(Closing, NoVerdictWaitsForAnAuthorityThatIsLostAsTheResultIsSaved) {
   }
 }
 
+/// A successor whose state is wrong does not know the events, and nor does a standby that has only the
+/// result.
+TEST(Closing, NoRelayCallsEventsGoneThatADeadAuthoritysLastFramesStillBring) {
+  const QuirkyGame game(kTalkative);
+  for (const auto& [has_successor, delay] : {std::pair{true, 500ms}, {true, 1500ms}, {false, 1900ms}}) {
+    SCOPED_TRACE(to_ms(delay));
+    Story story;
+    Fixture& match = story.play(wired(2));
+    const Player& player = *match.players[1];
+    const Node authority = match.authority();
+    if (has_successor) fault::diverge(story);
+    story.run_for(1500ms);
+    story.network.degrade(authority, player.node(), {.delay = delay}, true);
+    for (const RelayId seat : match.roll().newest().seats) {
+      if (node_of(seat) != authority) fault::cut(story, player.node(), node_of(seat), 170ms);
+    }
+    // The result has left by the first of these, and the log is closed by the second.
+    const Duration lives = has_successor ? 5ms : 40ms;
+    story.on_report = [&](Node relay, const Report& report) {
+      if (relay == authority && std::holds_alternative<report::Finished>(report))
+        story.timeline.after(lives, [&] { fault::crash(story, authority, kForGood); });
+    };
+    match.end();
+    EXPECT_TRUE(await_close(story, player, 6s));
+    story.on_report = nullptr;
+    EXPECT_EQ(match.authority() != authority, has_successor);
+    story.conclude();
+    EXPECT_EQ(player.experience().gaps, 0U);
+    EXPECT_EQ(player.experience().game_events, match.result().value().final_tick.value);
+  }
+}
+
 /// It has no lease for frames, and never hears the player's last inputs.
 TEST(Closing, AnAuthorityThatIsCutOffAfterTheSaveStillGivesTheFinalStateAndEveryEvent) {
   const QuirkyGame game(kTalkative);

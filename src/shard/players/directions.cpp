@@ -107,7 +107,8 @@ void Directions::relay_sighting(const order::Sighting& sighting) {
   }
   const auto& closed = std::get<down::Closed>(sighting.answer);
   if (closed.why == down::Closed::Why::kSaved) {
-    local->saved = std::make_unique<SavedEnd>(closed);
+    const Instant heard_at = local->saved ? local->saved->served_until() : moment_.now;
+    local->saved = std::make_unique<SavedEnd>(closed, sighting.lingering ? heard_at : kLongAgo);
     if (!sighting.lingering) local->forwarding = {};
     if (sighting.lingering && !local->seat) relay_sighting({sighting.match, *sighting.lingering});
   } else if (local->seat) {

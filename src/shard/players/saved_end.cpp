@@ -21,7 +21,8 @@ void SavedEnd::answer(Links& links, Link& link, const up::Message& message, bool
   const down::EndMark mark(result_.settlement.event_count);
   if (inputs != nullptr && !mark.is_acknowledged_by(inputs->next_event) && !revokes(link)) {
     // A client that prefers another path may be getting its events there.
-    return tell(links, link, mark.message(deserted && inputs->primary));
+    const bool gone = deserted && inputs->primary && now >= served_until_ + down::Closed::kLastFrameWait;
+    return tell(links, link, mark.message(gone));
   }
   if (now < link.told_saved_at + down::Closed::kPeriod) return;
   link.told_saved_at = now;

@@ -7,7 +7,12 @@ namespace tw {
 
 class SavedEnd {
  public:
-  explicit SavedEnd(down::Closed result) : result_(std::move(result)) {}
+  /// `served_until` is the latest that an authority which has since fallen silent is taken to have sent
+  /// frames.
+  SavedEnd(down::Closed result, Instant served_until)
+      : result_(std::move(result)), served_until_(served_until) {}
+
+  [[nodiscard]] Instant served_until() const { return served_until_; }
 
   /// The answer to a Where, which does not show what the client lacks.
   void tell_reckoning(Links& links, Link& link) const;
@@ -21,6 +26,7 @@ class SavedEnd {
   }
 
   down::Closed result_;
+  Instant served_until_;
 };
 
 }  // namespace tw
