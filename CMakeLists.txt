@@ -17,6 +17,7 @@ add_subdirectory(src/base)
 add_subdirectory(src/crypto)
 add_subdirectory(src/congestion)
 add_subdirectory(src/protocol)
+add_subdirectory(src/state)
 add_subdirectory(src/game)
 add_subdirectory(src/spec)
 add_subdirectory(src/trunk)
@@ -47,7 +48,7 @@ add_subdirectory(games/skyline_brawl)
 
 include(cmake/Layers.cmake)
 tidewater_check_layers(LOGIC
-  base crypto congestion protocol spec trunk mesh group match recording session spectate exchange shard control client)
+  base crypto congestion protocol state spec trunk mesh group match recording session spectate exchange shard control client)
 
 # The lab.
 add_subdirectory(lab/api_burst)

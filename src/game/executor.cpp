@@ -1,9 +1,9 @@
 #include "game/executor.h"
 
 #include "game/calls.h"
-#include "game/state_changes.h"
-#include "game/state_copies.h"
 #include "game/warm_up.h"
+#include "state/state_changes.h"
+#include "state/state_copies.h"
 
 namespace tw {
 namespace {
@@ -126,9 +126,9 @@ class Executor::Calls {
   void begin_run() {
     StateBytes first = std::exchange(only_, StateBytes());
     if (trusts_marks_) {
-      run_ = std::make_unique<StateChanges>(game_, first);
+      run_ = std::make_unique<StateChanges<Game>>(game_, first);
     } else {
-      run_ = std::make_unique<StateCopies>(game_, std::move(first));
+      run_ = std::make_unique<StateCopies<Game>>(game_, std::move(first));
     }
   }
 

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "game/state_memory.h"
+#include "state/game_table.h"
 #include "tidewater/game.h"
 
 namespace tw {
@@ -47,14 +48,17 @@ struct Build {
 
 /// Safe to share between threads. Each call returns false, or nothing, if the game crashed, hung or
 /// broke a limit of game.h in it; whatever it was writing is then garbage.
-class Game {
+class Game : public GameTable {
  public:
+  template <class Item>
+  using Vector = StateVector<Item>;
+  using State = StateBytes;
+
   /// `table` has been validated, and outlives this.
   /// So does `build`. A game that has one cannot be called in this process.
   Game(const tw_game& table, const GameVersion& version, Build* build = nullptr)
-      : table_(table), version_(version), build_(build) {}
+      : GameTable(table), version_(version), build_(build) {}
 
-  [[nodiscard]] const tw_game& table() const { return table_; }
   [[nodiscard]] const GameVersion& version() const { return version_; }
   [[nodiscard]] Build* build() const { return build_; }
   /// The module's file and options, from which load_build() makes the same game. Empty without a build.
@@ -64,11 +68,6 @@ class Game {
   }
   [[nodiscard]] std::size_t process_bytes() const {
     return build_ != nullptr ? build_->process_bytes.load() : 0;
-  }
-
-  [[nodiscard]] bool marks_writes() const { return table_.marking_step != nullptr; }
-  [[nodiscard]] std::size_t block_count() const {
-    return (table_.state_bytes + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES;
   }
 
   /// Replaces `state` with that of tick 0. Returns what is wrong, if anything.
@@ -98,7 +97,6 @@ class Game {
   [[nodiscard]] bool step(ByteSpan state, bool has_spare, const tw_tick& tick,
                           std::vector<tw_game_event>& events, ByteSpan marks) const;
 
-  tw_game table_;
   GameVersion version_;
   Build* build_;
 };

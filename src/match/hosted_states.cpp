@@ -1,6 +1,6 @@
 #include "match/hosted_states.h"
 
-#include "game/state_hash.h"
+#include "state/state_hash.h"
 
 namespace tw {
 namespace {

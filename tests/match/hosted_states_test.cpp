@@ -4,9 +4,9 @@
 #include <random>
 
 #include "game/executor.h"
-#include "game/state_hash.h"
 #include "lab/sim/fallible_host.h"
 #include "match/rollback.h"
+#include "state/state_hash.h"
 
 namespace tw {
 namespace {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "game/module.h"
-#include "game/state_hash.h"
+#include "state/state_hash.h"
 
 namespace tw {
 namespace {

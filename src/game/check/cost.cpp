@@ -8,9 +8,9 @@
 #include <limits>
 
 #include "game/check/stage.h"
-#include "game/state_changes.h"
-#include "game/state_copies.h"
 #include "protocol/delta.h"
+#include "state/state_changes.h"
+#include "state/state_copies.h"
 
 namespace tw::rehearsal {
 namespace {

@@ -1,8 +1,8 @@
 #include "shard/seat/committed_state.h"
 
-#include "game/state_hash.h"
 #include "group/timing.h"
 #include "mesh/placement.h"
+#include "state/state_hash.h"
 
 namespace tw {
 namespace {

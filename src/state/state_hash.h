@@ -4,7 +4,8 @@
 #include <bit>
 #include <vector>
 
-#include "game/game.h"
+#include "base/bytes.h"
+#include "state/game_table.h"
 
 namespace tw {
 
@@ -29,11 +30,11 @@ void prefetch_marked(ByteView marks, const void* state);
 class StateHash {
  public:
   /// A byte for each block, which whoever changes the block must set. Empty unless the game marks.
-  [[nodiscard]] ByteSpan marks(const Game& game);
+  [[nodiscard]] ByteSpan marks(const GameTable& game);
   /// It clears the marks.
-  [[nodiscard]] std::uint32_t of(const Game& game, ByteView state);
+  [[nodiscard]] std::uint32_t of(const GameTable& game, ByteView state);
   /// The same hash, from every byte.
-  [[nodiscard]] static std::uint32_t of_whole(const Game& game, ByteView state);
+  [[nodiscard]] static std::uint32_t of_whole(const GameTable& game, ByteView state);
 
  private:
   Bytes marks_;

@@ -1,7 +1,15 @@
-#include "game/state_hash.h"
+#include "state/state_hash.h"
 
+#ifdef __x86_64__
 #include <emmintrin.h>
-#include <xxh_x86dispatch.h>
+#endif
+
+#ifdef TW_LINKS_XXHASH
+#include <xxh_x86dispatch.h>  // It has XXH3_64bits choose its instructions by the processor.
+#else
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+#endif
 
 #include "base/prefetch.h"
 
@@ -9,7 +17,7 @@ namespace tw {
 namespace {
 
 std::uint64_t hash(ByteView bytes) {
-  return XXH3_64bits_dispatch(bytes.data(), bytes.size());
+  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 /// Blocks that change places must change the sum. Recordings hold these hashes, so this is fixed for good.
@@ -25,12 +33,14 @@ std::uint32_t hash_block(ByteView state, std::uint64_t number) {
 std::uint64_t marked_among(ByteView marks) {
   std::uint64_t bits = 0;
   std::size_t at = 0;
+#ifdef __x86_64__
   for (; at + sizeof(__m128i) <= marks.size(); at += sizeof(__m128i)) {
     const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&marks[at]));
     const auto clear =
         static_cast<std::uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(some, _mm_setzero_si128())));
     bits |= (clear ^ 0xffff) << at;
   }
+#endif
   for (; at < marks.size(); ++at) bits |= std::uint64_t{marks[at] != 0} << at;
   return bits;
 }
@@ -45,7 +55,7 @@ void prefetch_marked(ByteView marks, const void* state) {
   });
 }
 
-ByteSpan StateHash::marks(const Game& game) {
+ByteSpan StateHash::marks(const GameTable& game) {
   if (game.marks_writes() && marks_.empty()) {
     marks_.assign(game.block_count(), 1);
     blocks_.resize(marks_.size());
@@ -53,7 +63,7 @@ ByteSpan StateHash::marks(const Game& game) {
   return marks_;
 }
 
-std::uint32_t StateHash::of(const Game& game, ByteView state) {
+std::uint32_t StateHash::of(const GameTable& game, ByteView state) {
   if (!game.marks_writes()) return of_whole(game, state);
   for_each_marked(marks(game), [&](std::size_t block) {
     sum_ -= blocks_[block];
@@ -63,7 +73,7 @@ std::uint32_t StateHash::of(const Game& game, ByteView state) {
   return sum_;
 }
 
-std::uint32_t StateHash::of_whole(const Game& game, ByteView state) {
+std::uint32_t StateHash::of_whole(const GameTable& game, ByteView state) {
   if (!game.marks_writes()) return static_cast<std::uint32_t>(hash(state));
   std::uint32_t sum = 0;
   for (std::size_t block = 0; block < game.block_count(); ++block) sum += hash_block(state, block);

@@ -4,18 +4,21 @@
 #include <cstring>
 
 #include "base/recycler.h"
-#include "game/state_hash.h"
-#include "game/state_run.h"
+#include "state/state_hash.h"
+#include "state/state_run.h"
 
 namespace tw {
 
+template <class Rules>
 class StateCopies final : public StateRun {
  public:
-  StateCopies(const Game& game, StateBytes state) : game_(game) { states_.push_back() = std::move(state); }
+  using State = typename Rules::State;
+
+  StateCopies(const Rules& game, State state) : game_(game) { states_.push_back() = std::move(state); }
 
   std::optional<std::uint32_t> step(std::size_t at, const tw_tick& tick,
                                     std::vector<tw_game_event>& events) override {
-    StateBytes& next = at == states_.size() ? states_.push_back() : states_[at];
+    State& next = at == states_.size() ? states_.push_back() : states_[at];
     next.resize(game_.table().state_bytes);
     std::memcpy(next.data(), states_[at - 1].data(), next.size());
     if (!game_.step(next, tick, events)) return std::nullopt;
@@ -27,8 +30,8 @@ class StateCopies final : public StateRun {
   ByteView state(std::size_t at) override { return states_[at]; }
 
  private:
-  const Game& game_;
-  Recycler<StateBytes> states_;
+  const Rules& game_;
+  Recycler<State> states_;
 };
 
 }  // namespace tw

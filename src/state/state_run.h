@@ -1,6 +1,10 @@
 #pragma once
 
-#include "game/game.h"
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "tidewater/game.h"
 
 namespace tw {
 

@@ -1,0 +1,6 @@
+tidewater_component(state tw_base)
+if(NOT TIDEWATER_SDK_ONLY)
+  pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+  target_link_libraries(tw_state PUBLIC PkgConfig::xxhash)
+  set_source_files_properties(state_hash.cpp PROPERTIES COMPILE_DEFINITIONS TW_LINKS_XXHASH)
+endif()
