@@ -160,7 +160,8 @@ void Shard::Parts::obey(Order order) {
                    if (Authority* const authority = authority_of(obey.match)) authority->obey(obey);
                  },
                  [&](const order::Saved& saved) {
-                   if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
+                   if (Authority* const authority = authority_of(saved.match))
+                     authority->duties().saved(moment_.now);
                  },
                  [&](const order::SeatCopy& copy) {
                    if (Seat* const seat = seat_of(copy.match)) seat->copy();
@@ -197,7 +198,7 @@ void Shard::Parts::describe(const order::Describe& question) {
   Seat* const seat = seat_of(question.match);
   if (seat != nullptr && seat->authority() != nullptr &&
       context_.host.now() < seat->authority()->leader().lease_end())
-    details.live = seat->authority()->details();
+    details.live = seat->authority()->duties().details();
   context_.host.report(std::move(details));
 }
 
@@ -326,7 +327,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
           [&](const between::Reply& reply) {
             LocalMatch* const local = matches_.find(reply.to);
             if (local == nullptr || local->seat->authority() == nullptr) return;
-            local->seat->authority()->hear_reply(from, reply, moment_.now);
+            local->seat->authority()->duties().hear_reply(from, reply, moment_.now);
             scheduler_.tend(*local);
           },
           [&](const between::Up& up) { ingress_.receive_relayed(sender.peer(), kNoRelay, up, arrival); },

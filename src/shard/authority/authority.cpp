@@ -55,11 +55,10 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
                  succession_of(group, state, {}).published_max.value_or(Tick{})),
       last_due_(std::max(referee_.clock().tick_at(moment.heard_until), referee_.ledger().head())),
       last_frame_(last_due_),
-      state_(state),
-      tape_(inheritance.tape),
+      office_{group, referee_, leader_, sessions_, will_, publisher_, state, inheritance.tape},
+      seeder_(context, office_),
       orders_(context, charter, referee_, sessions_),
-      duties_(context, charter, {group, referee_, leader_, sessions_, will_, publisher_, state, tape_},
-              moment.now) {
+      duties_(context, charter, office_, moment.now) {
   referee_.date_by(context.wall_clock);
   do {
     write_record(moment);
@@ -72,12 +71,12 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
 
 seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
   duties_.announce_leaving(decision, now);
-  if (!done()) {
+  if (!duties_.done()) {
     // A frame that waited could follow the release.
     context_.egress.trunks.flush_perishable();
     context_.host.flush();
   }
-  state_.leave_office(referee_.ledger().sealed());
+  office_.state.leave_office(referee_.ledger().sealed());
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});
   return {epoch_, publisher_.published_max(), decision.cause};
@@ -159,7 +158,7 @@ Referee::Progress Authority::write_record(const Moment& moment) {
                                         progress.holds_gate, progress.slipped, referee_.lag());
   holds_gate_ = progress.holds_gate;
   referee_.written(index);
-  state_.written(referee_, index);
+  office_.state.written(referee_, index);
   return progress;
 }
 
@@ -179,34 +178,10 @@ bool Authority::at_ease() const {
 
 void Authority::take_commits(Instant now) {
   if (!referee_.commit_through(group_.log().committed())) return;
-  state_.take_commits();
+  office_.state.take_commits();
   if (!duties_.is_serving()) duties_.begin_serving(accession_, now);
   sessions_.answer_settled(now);
   if (orders_.owes_answers()) orders_.answer(duties_.whereabouts().seats);
-}
-
-bool Authority::has_its_seats() const {
-  const auto is_silent = [](const Leader::Standby& standby) { return standby.peer->is_silent(); };
-  return duties_.membership().whole() && std::ranges::none_of(leader_.standbys(), is_silent);
-}
-
-bool Authority::wants_snapshot() const {
-  return leader_.wants_snapshot() && context_.egress.budgets.admits(Traffic::kBulk);
-}
-
-bool Authority::wants_packing(Instant now) const {
-  return context_.packer.is_free(now) && (state_.owes_checkpoint() || wants_snapshot());
-}
-
-void Authority::pack(Instant now) {
-  if (!wants_packing(now)) return;
-  if (!wants_snapshot()) return state_.send_checkpoint(referee_);
-  std::optional<Snapshot> snapshot = state_.snapshot(leader_.saw_divergence());
-  if (!snapshot) return;
-  ++context_.counters.snapshots_sent;
-  const auto skips = [](const Leader::Standby& one) { return one.needs_snapshot && one.is_member(); };
-  if (tape_ != nullptr && std::ranges::any_of(leader_.standbys(), skips)) tape_->flush(group_.log());
-  leader_.send_snapshot(*std::move(snapshot), now);
 }
 
 }  // namespace tw

@@ -4,6 +4,7 @@
 #include "session/sessions.h"
 #include "shard/authority/backend_orders.h"
 #include "shard/authority/duties.h"
+#include "shard/authority/seeder.h"
 #include "shard/authority/tally.h"
 #include "shard/load/pace.h"
 #include "shard/seat/committed_state.h"
@@ -38,9 +39,6 @@ class Authority {
   }
   /// Any message that does not depose it.
   void receive(RelayId from, const seat::Message& message, const Moment& moment);
-  void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
-    duties_.hear_reply(from, reply, now);
-  }
 
   /// Puts the steps of a due tick in the game host's next batch. Once that has run, tick() is next.
   void prepare(const Moment& moment);
@@ -53,16 +51,6 @@ class Authority {
   /// The frames of the tick that was due then have left, too late.
   void left_late(Instant due) { tally_.late(1, due); }
 
-  /// A standby is waiting for a snapshot or a checkpoint, and the shard has room to make one.
-  [[nodiscard]] bool wants_packing(Instant now) const;
-  /// Makes one of those, between ticks.
-  void pack(Instant now);
-
-  /// The group is whole, and none of it is silent.
-  [[nodiscard]] bool has_its_seats() const;
-  [[nodiscard]] bool lacks_a_seat() const {
-    return !duties_.is_saved() && duties_.membership().lacks_a_seat();
-  }
   /// As of its last record, the gate lets no frame through until the record before that frame has committed.
   [[nodiscard]] bool holds_gate() const { return holds_gate_; }
   /// Nothing that a player or a standby can say would make it act before its next tick.
@@ -78,19 +66,14 @@ class Authority {
 
   void end(EndReason reason) { referee_.end(reason); }
   void obey(const order::Obey& obey) { orders_.obey(obey, group_.log().last()); }
-  void saved(Instant now) { duties_.saved(now); }
-  /// The result is saved, and the players have had time to hear so.
-  [[nodiscard]] bool done() const { return duties_.done(); }
 
-  /// True once, if its predecessor's word of the handoff had a bad line to cross.
-  [[nodiscard]] bool should_announce_itself() { return duties_.should_announce_itself(); }
-
+  [[nodiscard]] Duties& duties() { return duties_; }
+  [[nodiscard]] Seeder& seeder() { return seeder_; }
   [[nodiscard]] const Leader& leader() const { return leader_; }
   [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
   [[nodiscard]] const Ledger& ledger() const { return referee_.ledger(); }
   [[nodiscard]] bool aborted() const { return referee_.aborted(); }
   [[nodiscard]] std::span<const Referee::Offer> uncommitted() const { return referee_.uncommitted(); }
-  [[nodiscard]] report::Details::Live details() const { return duties_.details(); }
   [[nodiscard]] std::size_t players_heard_since(Instant since) const {
     return sessions_.attendance(since).count;
   }
@@ -105,7 +88,6 @@ class Authority {
   void make_frame(const Moment& moment);
   Referee::Progress write_record(const Moment& moment);
   void take_commits(Instant now);
-  [[nodiscard]] bool wants_snapshot() const;
 
   ShardContext& context_;
   const Charter& charter_;
@@ -125,8 +107,8 @@ class Authority {
   bool holds_gate_ = false;
   bool measured_for_the_end_ = false;
 
-  CommittedState& state_;
-  recording::Tape* tape_;
+  Office office_;
+  Seeder seeder_;
   BackendOrders orders_;
   Duties duties_;
 };

@@ -11,13 +11,8 @@ constexpr Duration kDutiesPeriod = 200ms;
 constexpr Duration kUrgentDutiesPeriod = 30ms;
 /// What was measured since is lost with the authority.
 constexpr Duration kMeasurementPeriod = 2s;
-constexpr Duration kFinishedPeriod = 1s;
-constexpr int kRouteRepeats = 3;
 /// A smaller state has no progress worth waking the control plane for.
 constexpr std::size_t kOneBurstBytes = 64 << 10;
-
-constexpr Duration kLingerMin = 300ms;
-constexpr Duration kLingerWhileHeard = 3s;
 
 /// The mean over its recruits, or nothing unless a snapshot is on its way.
 std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
@@ -32,10 +27,12 @@ std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
 }  // namespace
 
 Duties::Duties(ShardContext& context, const Charter& charter, const Office& office, Instant now)
-    : membership_(context, charter, office.group, office.leader, now),
+    : closing_(context, charter, office, announcer_),
+      membership_(context, charter, office.group, office.leader, now),
       handoff_(context, office.group, office.leader, membership_, office.referee, office.sessions,
                office.state),
       verification_(context, charter, office.group, office.leader, office.referee, office.state),
+      announcer_(context, charter, office, membership_),
       context_(context),
       charter_(charter),
       group_(office.group),
@@ -44,8 +41,6 @@ Duties::Duties(ShardContext& context, const Charter& charter, const Office& offi
       sessions_(office.sessions),
       will_(office.will),
       publisher_(office.publisher),
-      tape_(office.tape),
-      epoch_(office.group.epoch()),
       next_measurements_(now) {}
 
 void Duties::begin_serving(const Accession& accession, Instant now) {
@@ -53,7 +48,7 @@ void Duties::begin_serving(const Accession& accession, Instant now) {
   if (referee_.needs_heir()) membership_.await_a_fit_seat(now);
   context_.counters.takeovers += accession.kind == Kind::kTookOver ? 1 : 0;
   context_.counters.handoffs += accession.kind == Kind::kInherited ? 1 : 0;
-  announce(accession.kind, accession.kind == Kind::kBorn ? kNoRelay : accession.predecessor, now);
+  announcer_.announce(accession.kind, accession.kind == Kind::kBorn ? kNoRelay : accession.predecessor, now);
   if (accession.kind == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
     membership_.note_troubled(accession.predecessor, now);
     handoff_.note_troubled_predecessor(now);
@@ -64,50 +59,44 @@ void Duties::begin_serving(const Accession& accession, Instant now) {
 
 std::optional<StepDown> Duties::attend(const Moment& moment, Duration behind) {
   const Instant now = moment.now;
-  if (!saved_at_) {
+  if (!is_saved()) {
     membership_.review(moment);
     report_whereabouts(now);
   }
   const bool is_slow_birth =
-      reported_.seats.size() == 1 && charter_.game->table().state_bytes > kOneBurstBytes;
+      announcer_.reported().seats.size() == 1 && charter_.game->table().state_bytes > kOneBurstBytes;
   if (const auto share = is_slow_birth ? share_seeded(leader_.standbys()) : std::nullopt)
     context_.host.report(report::Seeding{charter_.id, *share});
   verification_.review(now);
-  if (routes_owed_ > 0) {
-    --routes_owed_;
-    sessions_.tell_all(
-        context_.route(charter_.id, epoch_, reported_.revision, group_.self().relay, reported_.seats), now);
-  }
+  announcer_.repeat_route(now);
   if (now >= next_measurements_) {
     next_measurements_ = now + kMeasurementPeriod;
     sessions_.log_measurements();
   }
-  if (referee_.gate().committed().concluded) see_to_the_end(now);
+  if (referee_.gate().committed().concluded) closing_.attend(now);
 
   const std::optional<StepDown> decision =
-      saved_at_ ? std::nullopt : handoff_.review(moment, now - *serving_since_, behind);
+      is_saved() ? std::nullopt : handoff_.review(moment, now - *serving_since_, behind);
   publisher_.note_poor_line(handoff_.is_line_poor());
   revise_will();
-  const bool urgent = !membership_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
+  const bool urgent = !membership_.whole() || announcer_.owes_routes() || referee_.ledger().ending() ||
                       context_.draining || referee_.aborted();
   next_duties_ = handoff_.is_restless() ? now : now + (urgent ? kUrgentDutiesPeriod : kDutiesPeriod);
   return decision;
 }
 
 void Duties::follow_reseating(const Moment& moment) {
-  if (!serving_since_ || saved_at_ || !membership_.busy()) return;
+  if (!serving_since_ || is_saved() || !membership_.busy()) return;
   membership_.review(moment);
   report_whereabouts(moment.now);
 }
 
 void Duties::announce_leaving(const StepDown& decision, Instant now) {
-  if (decision.heir) membership_.dismiss_recruits(now);
   if (decision.heir) {
-    announce(Kind::kHandingOff, decision.heir->relay, now);
-    sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),
-                       now);
-  } else if (!done_) {
-    announce(Kind::kSteppedDown, kNoRelay, now);
+    membership_.dismiss_recruits(now);
+    announcer_.announce_heir(decision.heir->relay, now);
+  } else if (!closing_.done()) {
+    announcer_.announce(Kind::kSteppedDown, kNoRelay, now);
   }
 }
 
@@ -129,70 +118,17 @@ void Duties::revise_will() {
   will_.bequeath(membership_.lacks_a_third() && leader_.may_change_seats());
 }
 
-Whereabouts Duties::whereabouts() const {
-  const Seating& seating = group_.log().seating_at(group_.log().committed());
-  Whereabouts here{.match = charter_.id,
-                   .epoch = epoch_,
-                   .revision = seating.revision.value,
-                   .seats = {group_.self().relay},
-                   .whole = membership_.whole(),
-                   .ending = referee_.ledger().ending().has_value(),
-                   .head = referee_.ledger().head()};
-  for (const SeatId seat : seating.members()) {
-    if (std::ranges::count(here.seats, seat.relay) == 0) here.seats.push_back(seat.relay);
-  }
-  return here;
-}
-
 void Duties::report_whereabouts(Instant now) {
-  const bool reseated =
-      reported_.epoch != epoch_ ||
-      reported_.revision != group_.log().seating_at(group_.log().committed()).revision.value;
-  const bool changed = reseated || reported_.whole != membership_.whole() ||
-                       reported_.ending != referee_.ledger().ending().has_value();
-  if (!changed && now < next_refresh_) return;
-  if (membership_.whole() && !reported_.whole) announce(Kind::kWhole, kNoRelay, now);
-  if (reseated) {
-    routes_owed_ = kRouteRepeats;
-    next_duties_ = kLongAgo;
-  }
-  reported_ = whereabouts();
-  next_refresh_ = now + report::kRefreshPeriod - 2 * kDutiesPeriod;
-  context_.host.report(report::Leading{reported_, !changed, charter_.spec.ways_back});
-}
-
-void Duties::see_to_the_end(Instant now) {
-  const Ledger& ledger = referee_.ledger();
-  if (saved_at_) {
-    if (context_.egress.admits_frames(now - next_finished_)) {
-      next_finished_ = now;
-      sessions_.tell_end(now, publisher_.time_for_views(context_.host.now()));
-    }
-    const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
-    done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? report::kLingerMax
-                                : listened_to               ? kLingerWhileHeard
-                                                            : kLingerMin);
-  } else if (now >= next_finished_) {
-    if (next_finished_ == kLongAgo && ledger.ending()->reason == EndReason::kGameFault) {
-      ++context_.counters.game_faults;
-      announce(Kind::kGameFault, kNoRelay, now);
-    }
-    next_finished_ = now + kFinishedPeriod;
-    // The last piece comes first, since it is saved with the result.
-    if (tape_ != nullptr) tape_->conclude(group_.log());
-    context_.host.report(report::Finished{result_of(charter_.id, charter_.spec, *charter_.game, ledger)});
-  }
+  if (announcer_.report_whereabouts(now, 2 * kDutiesPeriod)) next_duties_ = kLongAgo;
 }
 
 void Duties::saved(Instant now) {
-  if (saved_at_ || !referee_.gate().committed().concluded) return;
-  saved_at_ = next_finished_ = now;
-  leader_.append(Record::Kind::kClosed, encode(group_.log().committed()), now);
-  next_duties_ = kLongAgo;
+  if (closing_.note_saved(now)) next_duties_ = kLongAgo;
 }
 
-void Duties::announce(Kind kind, RelayId other, Instant now) {
-  context_.host.report(report::Activity{kind, now, charter_.id, epoch_, other});
+bool Duties::has_its_seats() const {
+  const auto is_silent = [](const Leader::Standby& standby) { return standby.peer->is_silent(); };
+  return membership_.whole() && std::ranges::none_of(leader_.standbys(), is_silent);
 }
 
 report::Details::Live Duties::details() const {

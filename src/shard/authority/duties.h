@@ -1,26 +1,14 @@
-// What an authority sees to between frames: its seats, its homes and its end.
+// Runs, each at its time, what an authority sees to between frames: its seats, its homes and its end.
 #pragma once
 
-#include "recording/tape.h"
+#include "shard/authority/closing.h"
 #include "shard/authority/handoff.h"
-#include "shard/authority/publisher.h"
 #include "shard/authority/verification.h"
 
 namespace tw {
 
 class Duties {
  public:
-  struct Office {
-    Group& group;
-    Referee& referee;
-    Leader& leader;
-    Sessions& sessions;
-    Will& will;
-    Publisher& publisher;
-    CommittedState& state;
-    recording::Tape* tape;  ///< Null unless the match is recorded.
-  };
-
   /// How the authority came to office, and after whom.
   struct Accession {
     report::Activity::Kind kind{};
@@ -46,49 +34,43 @@ class Duties {
   void announce_leaving(const StepDown& decision, Instant now);
 
   void saved(Instant now);
-  [[nodiscard]] bool is_saved() const { return saved_at_.has_value(); }
+  [[nodiscard]] bool is_saved() const { return closing_.is_saved(); }
   /// The result is saved, and the players have had time to hear so.
-  [[nodiscard]] bool done() const { return done_; }
+  [[nodiscard]] bool done() const { return closing_.done(); }
   /// True once, if its predecessor's word of the handoff had a bad line to cross.
   [[nodiscard]] bool should_announce_itself() { return std::exchange(unannounced_, false); }
 
+  /// The group is whole, and none of it is silent.
+  [[nodiscard]] bool has_its_seats() const;
+  [[nodiscard]] bool lacks_a_seat() const { return !is_saved() && membership_.lacks_a_seat(); }
   [[nodiscard]] const Membership& membership() const { return membership_; }
-  [[nodiscard]] Whereabouts whereabouts() const;
+  [[nodiscard]] Whereabouts whereabouts() const { return announcer_.whereabouts(); }
   [[nodiscard]] report::Details::Live details() const;
   /// An ordinary tick touches nothing of this object from here on.
   [[nodiscard]] const char* cold_part() const { return reinterpret_cast<const char*>(&handoff_); }
 
  private:
   void report_whereabouts(Instant now);
-  void see_to_the_end(Instant now);
-  void announce(report::Activity::Kind kind, RelayId other, Instant now);
 
   std::optional<Instant> serving_since_;
   Instant next_duties_ = kLongAgo;
-  std::optional<Instant> saved_at_;
-  bool done_ = false;
   bool unannounced_ = false;
+  Closing closing_;
   Membership membership_;
 
   HandoffPolicy handoff_;
   Verification verification_;
+  Announcer announcer_;
   ShardContext& context_;
   const Charter& charter_;
-  Group& group_;
+  const Group& group_;
   Referee& referee_;
   Leader& leader_;
   Sessions& sessions_;
   Will& will_;
   Publisher& publisher_;
-  recording::Tape* tape_;
-  Epoch epoch_;
   Instant next_measurements_;
-  Instant next_refresh_ = kLongAgo;
-  /// When to report the result again or, once it is saved, to tell the players.
-  Instant next_finished_ = kLongAgo;
-  Whereabouts reported_;
   std::vector<SeatId> willed_;
-  int routes_owed_ = 0;
 };
 
 }  // namespace tw

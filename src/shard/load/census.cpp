@@ -38,7 +38,7 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     if (role == Role::kNone) return;
 
     ++(role == Role::kLeading ? load.leading : load.standing_by);
-    if (role == Role::kLeading && seat.authority()->lacks_a_seat()) ++load.lacking_a_seat;
+    if (role == Role::kLeading && seat.authority()->duties().lacks_a_seat()) ++load.lacking_a_seat;
     report::GameLoad& game = load.of(meter.game->version());
     report::GameLoad::Role& sum = role == Role::kLeading ? game.leading : game.standing_by;
     // It stays only to tell absent players of the end, so it is not booked for their return.

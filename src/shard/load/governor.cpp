@@ -126,7 +126,8 @@ void Governor::weigh_time(double busy, double junk, Duration period) {
   const std::uint64_t late = context_.counters.late_ticks;
   const bool punctual = std::exchange(late_before_, late) == late;
   const double tolerated = punctual && time_excess_ == 0 ? kBusyMaxIfPunctual : kBusyMax;
-  const Duration rush = std::ranges::all_of(led_, &Authority::has_its_seats) ? kRushMax : kRegroupingMax;
+  const auto has_its_seats = [](Authority* led) { return led->duties().has_its_seats(); };
+  const Duration rush = std::ranges::all_of(led_, has_its_seats) ? kRushMax : kRegroupingMax;
   const bool lasts = time_excess_ > 0 || time_too_busy_ >= rush;
   time_excess_ = lasts && time_demand_ > tolerated ? time_demand_ - kBusyRelieved : 0;
 }

@@ -211,7 +211,7 @@ void Scheduler::replay_with_others(LocalMatch& first, Instant until) {
 
 void Scheduler::pack(LocalMatch& local) {
   const Instant start = moment_.now;
-  local.seat->authority()->pack(start);
+  local.seat->authority()->seeder().pack(start);
   read_clock();
   local.meter.turns += moment_.now - start;
   tend(local);
@@ -290,8 +290,8 @@ void Scheduler::finish_turn(LocalMatch& local, Duration spent) {
   if (Authority* const authority = local.seat->authority()) {
     authority->pace.charge(moment_.now - start);
     local.stormy = authority->pace.stormy();
-    if (authority->should_announce_itself()) directions_.tell_route(local);
-    if (!authority->has_its_seats()) local.unsettled_until = moment_.now + kSettlingTime;
+    if (authority->duties().should_announce_itself()) directions_.tell_route(local);
+    if (!authority->duties().has_its_seats()) local.unsettled_until = moment_.now + kSettlingTime;
   } else {
     count_linked_players(local, moment_.now);
   }
@@ -310,7 +310,7 @@ void Scheduler::tend(LocalMatch& local) {
     nearly_behind_.push_back(seat.group().self().token);
   local.trace(context_.egress.links);
   local.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
-  if (seat.authority() != nullptr ? seat.authority()->wants_packing(moment_.now) : seat.is_behind())
+  if (seat.authority() != nullptr ? seat.authority()->seeder().wants_packing(moment_.now) : seat.is_behind())
     wait_for_spare_time(local, local.chore_deadline, kWaitMax);
   if (!local.is_passed_over() || seat.authority() == nullptr) schedule(local, seat.next_run());
 }

@@ -38,7 +38,7 @@ bool Seat::holds_up_drain(Instant now) const {
 
 bool Seat::finished(Instant now) const {
   if (state_.broken() || (copies_ && context_.draining)) return true;
-  if (authority() != nullptr) return authority()->done();
+  if (authority() != nullptr) return authority()->duties().done();
   if (standby()->follower.dismissed()) return true;
   if (silence(now) <= kClosedWait) return false;
   if (group_.log().closed() || left_over_) return true;
