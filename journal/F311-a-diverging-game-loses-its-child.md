@@ -4,7 +4,7 @@
 the confirmed state, the match ends as `nondeterministic`. Once a match is known to diverge, the relay keeps each state of up to 256 KiB, so only the time before that and larger states are left.
 
 **The verdict is true.** It needs two runs of the same ticks that differ, the second with no other match in its process. A sound game is never given it (`SignalsFromOutsideConvictNobody`). What the kill costs is the rest of a
-match whose game is broken, as the death of its authority would. **It is not mended.** These options were weighed, and none was built.
+match whose game is broken, as the death of its authority would. In 0.5.0 the process that held the state was the relay, and killing it ended such a match at any time and size. **It is not mended.** These options were weighed, and none was built.
 
 | Option | Price |
 |---|---|

@@ -11,7 +11,7 @@ Now such a game has a fresh process for each copy of a match. One that is given 
 | Keep one process for all a match's copies on a relay | A recruit, or a standby that only fetches checkpoints, has still stepped nothing. |
 | Rehearse in the spawner, and fork from that | Free for each match, but it has no setup, and the game's calls would run unconfined. |
 | Fork from a child that has played, or use it again | One match's writes would reach another. |
-| **Have the bots play the match's setup first** | Built. None of about 100 broke, in one run. |
+| Have the bots play the match's setup first | Built, and later replaced. None of about 100 broke, in one run. |
 
 Outside a relay, 50 fresh processes each took up a match at tick 200:
 
@@ -25,5 +25,21 @@ The bots play for a second of the game's time, or 5 ms of the processor's, and s
 matches to `game_fault` when a relay was killed, and all four were saved as diverged. Now the child says that it is warming up, and if it dies there the job is run
 again without. That is remembered for the match alone, so that one unlucky setup does not cost a version's other matches their warm-up.
 
-**Left.** It is a likelihood, as it was on a relay of 0.5.0 that had just started. A table that only later play fills is missed, and spectators' copies have no setup. `game check` does not yet find such a table.
-`ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild` has both cases.
+## A match carries its own history
+
+The warm-up was only a likelihood. It missed a table that later play fills, one that `init` fills and the first tick reads, any game that marks its writes, and spectators' copies, which have no setup. It is deleted.
+
+| Option | Why not |
+|---|---|
+| Replay the whole match before convicting it | A log of 45 minutes is about 24 MB and 4 s of Box2D's steps. An unfilled table can also give a wrong state with no crash. |
+| Send the globals with the state | They hold addresses, which differ between relays. |
+| Lend a new process the history of the build's other matches, as 0.5.0 in effect did | One match's stray write would reach another, and a fresh relay has none to lend. |
+| **Keep only the passages in which a global first changed** | Built. |
+
+The globals are read-only at first, so a fault shows which pages a game writes. After each job the child compares those pages with how it last saw them, and counts the words that have changed for the first time.
+Words and not pages, because a counter that every step raises often shares a page with the table. For such a job the relay keeps the checkpoint and the ticks since, or the call of `init`. That *primer*
+goes with the state into snapshots, spectators' keys and, if the standby lacks it, checkpoints. A new process plays it first. A game that keeps the rules has none, and pays three bytes in a snapshot.
+If a process dies in a primer, the primer is dropped and nobody is blamed.
+
+**Left.** A game that uses its globals as scratch memory keeps changing new words, so there are limits: 16 passages, three states' worth or 1 MiB, and 32 pages. A table that is first filled after those are spent is missed, and so is one in
+thread-local data. 0.5.0 missed every table on a relay where no match had yet filled it.

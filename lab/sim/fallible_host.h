@@ -18,8 +18,9 @@ struct GameProcesses {
 
 class FallibleHost final : public GameHost {
  public:
-  FallibleHost(GameProcesses& processes, std::function<Instant()> now)
-      : processes_(processes), direct_(std::move(now)) {}
+  FallibleHost(GameProcesses& processes, std::function<Instant()> now,
+               DirectHost::MakeGlobals make_globals = nullptr)
+      : processes_(processes), direct_(std::move(now), make_globals) {}
 
   std::unique_ptr<Slot> open(const Game& game, Group /*group*/) override {
     return std::make_unique<FallibleSlot>(*this, game);

@@ -373,7 +373,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
   Instant finished_ = kLongAgo;
   Duration meant_to_sleep_{};
   std::vector<std::byte> will_memory_ = std::vector<std::byte>(Wills::bytes_for(kWillsMax));
-  FallibleHost game_host_{machine_.game_processes, [this] { return clock_after_steps(); }};
+  FallibleHost game_host_{machine_.game_processes, [this] { return clock_after_steps(); },
+                          make_witness_globals};
   Shard shard_;
   std::size_t relays_known_;
 };

@@ -26,8 +26,7 @@ struct Load {
   StateNumber number = 0;
   ByteView state;
   bool doubts_marks = false;  ///< The states that follow are hashed whole, whatever the game marks.
-  ByteView setup{};           ///< The match's, as in Init, if it is known.
-  void fields(auto& io) { io(number, state, doubts_marks, setup); }
+  void fields(auto& io) { io(number, state, doubts_marks); }
 };
 
 /// Comes before any other use of a state that an earlier job made.
@@ -77,7 +76,15 @@ struct Yield {
   void fields(auto& /*io*/) {}
 };
 
-using Any = std::variant<Init, Load, Check, Step, View, IsOver, Outcome, Save, ForgetBefore, Yield>;
+/// Comes before a Load. Makes a Primer's calls, with no answers, unless so many words of the globals have
+/// changed already. If they are needed and were left out, the job is lost.
+struct Prime {
+  std::uint32_t words = 0;
+  ByteView calls;
+  void fields(auto& io) { io(words, calls); }
+};
+
+using Any = std::variant<Init, Load, Check, Step, View, IsOver, Outcome, Save, ForgetBefore, Yield, Prime>;
 
 }  // namespace call
 
@@ -88,9 +95,15 @@ struct Stepping {
   void fields(auto& /*io*/) {}
 };
 
-/// If it is a job's last, the game failed in a throwaway match, which says nothing of this one.
-struct WarmingUp {
+/// If it is a job's last, the game failed in a Prime, which says nothing of the match's states.
+struct Priming {
   void fields(auto& /*io*/) {}
+};
+
+/// Ends a job that was the first to change so many words of the globals.
+struct ChangedGlobals {
+  std::uint32_t words = 0;
+  void fields(auto& io) { io(words); }
 };
 
 struct Stepped {
@@ -129,7 +142,7 @@ struct Refused {
   void fields(auto& io) { io(complaint); }
 };
 
-using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refused, WarmingUp>;
+using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refused, Priming, ChangedGlobals>;
 
 /// What one call's answers take, beyond the events, view, text or state in them.
 inline constexpr std::size_t kOverheadBytes = 16;

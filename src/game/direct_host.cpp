@@ -8,7 +8,10 @@ namespace tw {
 
 class DirectHost::DirectSlot final : public Slot {
  public:
-  DirectSlot(DirectHost& host, const Game& game) : executor(game), host_(host) {}
+  DirectSlot(DirectHost& host, const Game& game)
+      : executor(game),
+        globals(host.make_globals_ != nullptr ? host.make_globals_() : nullptr),
+        host_(host) {}
   ~DirectSlot() override {
     std::erase_if(host_.queued_, [this](const Queued& job) { return job.slot == this; });
   }
@@ -21,6 +24,7 @@ class DirectHost::DirectSlot final : public Slot {
   void distrust() override {}
 
   Executor executor;
+  std::unique_ptr<Executor::Globals> globals;
 
  private:
   DirectHost& host_;
@@ -42,8 +46,11 @@ void DirectHost::run() {
     if (answers_.size() < job.answer_bytes_max) answers_.resize(job.answer_bytes_max);
     std::atomic<std::uint32_t> answered = 0;
     const Executor::Result result =
-        job.slot->executor.execute({ByteView{calls_}.subspan(job.calls_at, job.call_bytes),
-                                    ByteSpan{answers_}.first(job.answer_bytes_max), answered, now_});
+        job.slot->executor.execute({.calls = ByteView{calls_}.subspan(job.calls_at, job.call_bytes),
+                                    .answers = ByteSpan{answers_}.first(job.answer_bytes_max),
+                                    .answered = answered,
+                                    .now = now_,
+                                    .globals = job.slot->globals.get()});
     const std::string cause = result == Executor::Result::kFailed ? Game::last_failure() : std::string();
     const Fate fate = result == Executor::Result::kDone    ? Fate::kDone
                       : result == Executor::Result::kEmpty ? Fate::kLost

@@ -3,14 +3,19 @@
 
 #include <functional>
 
+#include "game/executor.h"
 #include "game/game_host.h"
 
 namespace tw {
 
 class DirectHost : public GameHost {
  public:
-  /// Jobs are timed by `now`.
-  explicit DirectHost(std::function<Instant()> now = [] { return Instant{}; }) : now_(std::move(now)) {}
+  using MakeGlobals = std::unique_ptr<Executor::Globals> (*)();
+
+  /// Jobs are timed by `now`. A simulated game can have globals for each slot.
+  explicit DirectHost(
+      std::function<Instant()> now = [] { return Instant{}; }, MakeGlobals make_globals = nullptr)
+      : now_(std::move(now)), make_globals_(make_globals) {}
   DirectHost(const DirectHost&) = delete;
   DirectHost& operator=(const DirectHost&) = delete;
 
@@ -31,6 +36,7 @@ class DirectHost : public GameHost {
   };
 
   std::function<Instant()> now_;
+  MakeGlobals make_globals_;
   std::vector<Queued> queued_;
   Bytes calls_;
   Bytes answers_;

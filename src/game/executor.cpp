@@ -1,7 +1,6 @@
 #include "game/executor.h"
 
 #include "game/calls.h"
-#include "game/warm_up.h"
 #include "state/state_changes.h"
 #include "state/state_copies.h"
 
@@ -32,7 +31,17 @@ class Executor::Calls {
     answered_ = 0;
     yields_at_ = kNever;
     job.answered.store(0, std::memory_order_release);
-    for (Reader calls(job.calls); !calls.empty();) {
+    if (job.globals != nullptr) job.globals->enter();
+    const Result result = make_all(job.calls);
+    if (result != Result::kDone || job.globals == nullptr) return result;
+    const std::uint32_t words = job.globals->count_first_changes();
+    job.globals->primed_words += words;
+    return words > 0 ? give(answer::ChangedGlobals{words}) : result;
+  }
+
+ private:
+  Result make_all(ByteView list) {
+    for (Reader calls(list); !calls.empty();) {
       const auto next = calls.read<call::Any>();
       if (std::holds_alternative<call::Yield>(next) && is_out_of_time()) break;
       const Result result =
@@ -46,7 +55,6 @@ class Executor::Calls {
     return Result::kDone;
   }
 
- private:
   bool is_out_of_time() {
     const Instant now = job_->now();
     yields_at_ = std::min(yields_at_, now + call::Yield::kAfter);
@@ -64,6 +72,21 @@ class Executor::Calls {
 
   static Result make_if_held(const call::Yield& /*yield*/) { return Result::kDone; }
 
+  Result make_if_held(const call::Prime& prime) {
+    Globals* const globals = job_->globals;
+    if (globals == nullptr || globals->primed_words >= prime.words) return Result::kDone;
+    if (prime.calls.empty()) return Result::kEmpty;
+    if (is_priming_ || give(answer::Priming{}) != Result::kDone) return Result::kDamaged;
+    is_priming_ = true;
+    const Result result = make_all(prime.calls);
+    is_priming_ = false;
+    if (result != Result::kDone) return result;
+    static_cast<void>(globals->count_first_changes());
+    globals->primed_words = prime.words;
+    job_->answered.store(answered_ = 0, std::memory_order_release);
+    return result;
+  }
+
   Result make_if_held(const call::Init& init) {
     const std::optional<GameSetup> setup = decode<GameSetup>(init.setup);
     if (!setup) return Result::kDamaged;
@@ -80,8 +103,6 @@ class Executor::Calls {
     only_hash_ = {};
     trusts_marks_ = game_.marks_writes() && job_->trusts_marks && !load.doubts_marks;
     oldest_ = newest_ = load.number;
-    if (job_->is_first_in_process && !has_stepped_ && !game_.marks_writes())
-      setup_ = decode<GameSetup>(load.setup);
     return Result::kDone;
   }
 
@@ -95,10 +116,6 @@ class Executor::Calls {
     std::vector<tw_game_event>& events = scratch().events;
     const std::optional<tw_tick> tick = scratch().ticks.read(step.tick);
     if (!tick || (step.in_place && run_)) return Result::kDamaged;
-    if (!std::exchange(has_stepped_, true) && setup_ && tick->number > 1) {
-      if (give(answer::WarmingUp{}) != Result::kDone) return Result::kDamaged;
-      warm_up(game_, *setup_, tick->number);
-    }
     if (give(answer::Stepping{}) != Result::kDone) return Result::kDamaged;
     std::optional<std::uint32_t> hash;
     if (step.in_place) {
@@ -172,6 +189,7 @@ class Executor::Calls {
   }
 
   Result give(ByteView start, ByteView rest) {
+    if (is_priming_) return Result::kDone;
     if (answered_ + start.size() + rest.size() > job_->answers.size()) return Result::kDamaged;
     copy_bytes(rest, copy_bytes(start, job_->answers.data() + answered_));
     answered_ += static_cast<std::uint32_t>(start.size() + rest.size());
@@ -187,11 +205,10 @@ class Executor::Calls {
   std::uint32_t answered_ = 0;
   std::uint32_t checked_hash_ = 0;  ///< Of the state that the job goes on from.
   bool trusts_marks_ = false;
-  bool has_stepped_ = false;
+  bool is_priming_ = false;
   Instant yields_at_;
   StateBytes only_;  ///< Until there is a run.
   StateHash only_hash_;
-  std::optional<GameSetup> setup_;
 };
 
 Executor::Executor(const Game& game) : calls_(std::make_unique<Calls>(game)) {}

@@ -19,6 +19,18 @@ class Executor {
     kFailed,   ///< A call into the game did. Game::last_failure() says why.
   };
 
+  /// The module's, as a slot's jobs find them.
+  class Globals {
+   public:
+    virtual ~Globals() = default;
+    /// At the start of a job, for a host whose slots take turns with one set.
+    virtual void enter() {}
+    /// The words that have changed since it was last asked, and never before.
+    [[nodiscard]] virtual std::uint32_t count_first_changes() = 0;
+
+    std::uint32_t primed_words = 0;  ///< As call::Prime counts them.
+  };
+
   struct Job {
     ByteView calls;
     ByteSpan answers;  ///< Room for the most that the job's owner expects.
@@ -31,8 +43,7 @@ class Executor {
     /// Only the blocks that the game marks are hashed and kept. It is the same for all of a game's jobs, or a
     /// write that is not marked would give one state two hashes.
     bool trusts_marks = true;
-    /// No other match has run in this process, and the game may write its globals.
-    bool is_first_in_process = false;
+    Globals* globals = nullptr;  ///< If they are watched.
   };
 
   explicit Executor(const Game& game);

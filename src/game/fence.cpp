@@ -12,7 +12,6 @@
 namespace tw {
 namespace {
 
-constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kAlignment = 16;
 constexpr std::size_t kStateAlignment = 64;
 constexpr std::uint8_t kCanary = 0xc5;

@@ -5,6 +5,8 @@
 
 namespace tw {
 
+inline constexpr std::size_t kPageBytes = 4096;
+
 /// Memory at a random address that ends at pages which fault. The few bytes left by alignment are watched
 /// instead.
 class Fenced {

@@ -12,7 +12,7 @@ bool FirstState::poll() {
   while (state.empty() && !refusal) {
     if (!std::exchange(is_busy_, true)) {
       if (std::exchange(is_distrusted_, false)) slot_->distrust();
-      slot_->queue(calls_, answer::kOverheadBytes + room, *this);
+      slot_->queue(calls_, 2 * answer::kOverheadBytes + room, *this);
     }
     hosted_.host->poll(*slot_);
     if (is_busy_) return false;
@@ -22,7 +22,9 @@ bool FirstState::poll() {
 
 void FirstState::take(const GameHost::Reply& reply) {
   is_busy_ = false;
-  const answer::Any given = decode<answer::Any>(reply.answers).value_or(answer::Any{});
+  Reader answers(reply.answers);
+  auto given = answers.read<answer::Any>();
+  if (!answers.ok()) given = {};
   const auto* const first = std::get_if<answer::Saved>(&given);
   if (reply.fate == GameHost::Fate::kConvicted) {
     refusal = Refusal{std::string(reply.cause)};
@@ -30,6 +32,9 @@ void FirstState::take(const GameHost::Reply& reply) {
     refusal = Refusal{std::string(text_of(refused->complaint))};
   } else if (first != nullptr && first->state.size() == hosted_.game->table().state_bytes) {
     state.assign(first->state.begin(), first->state.end());
+    const auto last = answers.read<answer::Any>();
+    if (const auto* const changed = std::get_if<answer::ChangedGlobals>(&last))
+      primer.add(calls_, changed->words, state.size());
   } else if (++tries_ == GameHost::kLossesMax) {
     refusal = Refusal{"the relay cannot start a process for the game", false};
   } else {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/hosted_game.h"
+#include "match/primer.h"
 
 namespace tw {
 
@@ -19,6 +20,7 @@ class FirstState final : GameHost::Receiver {
   [[nodiscard]] bool poll();
 
   Bytes state;
+  Primer primer;
   std::optional<Refusal> refusal;
 
  private:

@@ -9,9 +9,8 @@ struct HostedGame {
   /// Outside a relay, a game stands for itself on the caller's thread.
   // NOLINTNEXTLINE(google-explicit-constructor)
   HostedGame(const Game& rules, GameHost& place = DirectHost::of_this_thread(),
-             GameHost::Group among = GameHost::kOffBeat, const MatchId& its_match = {},
-             const GameSetup* its_setup = nullptr)
-      : game(&rules), host(&place), group(among), match(its_match), setup(its_setup) {}
+             GameHost::Group among = GameHost::kOffBeat, const MatchId& its_match = {})
+      : game(&rules), host(&place), group(among), match(its_match) {}
 
   [[nodiscard]] std::unique_ptr<GameHost::Slot> open() const {
     std::unique_ptr<GameHost::Slot> slot = host->open(*game, group);
@@ -24,8 +23,7 @@ struct HostedGame {
   const Game* game;
   GameHost* host;
   GameHost::Group group;
-  MatchId match;           ///< If the calls are a seat's.
-  const GameSetup* setup;  ///< Null if it is not known.
+  MatchId match;  ///< If the calls are a seat's.
 };
 
 }  // namespace tw

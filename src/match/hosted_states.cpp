@@ -26,7 +26,9 @@ bool is_well_formed(const tw_game_event& event) {
 /// A thread writes one job at a time.
 class HostedStates::JobWriter {
  public:
-  explicit JobWriter(StateNumber first) : first_step(first) { calls.clear(); }
+  explicit JobWriter(StateNumber first, Bytes& room = buffer()) : calls(room), first_step(first) {
+    calls.clear();
+  }
 
   void add(const call::Any& call, std::size_t answer_bytes = 0) {
     Writer{calls}(call);
@@ -39,8 +41,8 @@ class HostedStates::JobWriter {
   /// It can take a few more states.
   [[nodiscard]] bool has_room() const { return answer_bytes_max < GameHost::kJobBytesMax / 2; }
 
-  Bytes& calls = buffer();
-  std::size_t answer_bytes_max = 0;
+  Bytes& calls;
+  std::size_t answer_bytes_max = answer::kOverheadBytes;
   StateNumber first_step;
   bool holds_all = true;  ///< If not, the slot has only the state that the job has reached.
 
@@ -57,13 +59,13 @@ void HostedStates::run_in(const HostedGame& hosted) {
   await();
   hosted_ = hosted;
   slot_.reset();
-  is_resident_ = false;
+  is_resident_ = is_primed_ = false;
 }
 
 HostedStates HostedStates::copy_of(std::size_t at) const {
   HostedStates copy(history_.of(number(at)));
   copy.hosted_ = hosted_;
-  copy.warm_up_fails_ = warm_up_fails_;
+  copy.primer_ = primer_;
   return copy;
 }
 
@@ -86,25 +88,26 @@ void HostedStates::drop_after(std::size_t at) {
 
 HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
   JobWriter job((is_resident_ ? made_ : history_.checkpoint().number) + 1);
+  if (primer_.words() > 0 && (!is_resident_ || has_every_state()))
+    job.add(call::Prime{primer_.words(), is_primed_ ? ByteView{} : primer_.calls()});
   if (has_every_state()) {
     job.first_step = made_ + 1;
     job.holds_all = false;
-    job.add(call::Load{used, *history_.saved(used), true, encoded_setup()});
+    job.add(call::Load{used, *history_.saved(used), true});
   } else if (is_resident_) {
     job.add(call::ForgetBefore{history_.oldest()});
     job.add(call::Check{used, history_.facts(used).hash});
   } else {
-    write_restoration(job);
+    write_restoration(job, history_.oldest());
   }
   return job;
 }
 
-void HostedStates::write_restoration(JobWriter& job) const {
+void HostedStates::write_restoration(JobWriter& job, StateNumber first_kept) const {
   const auto& [first, state] = history_.checkpoint();
-  job.add(call::Load{first, *state, false, encoded_setup()});
+  job.add(call::Load{first, *state});
   Reader ticks(history_.ticks_after(first));
-  for (StateNumber next = first + 1; next <= made_; ++next)
-    job.add_step(next, next <= history_.oldest(), ticks);
+  for (StateNumber next = first + 1; next <= made_; ++next) job.add_step(next, next <= first_kept, ticks);
 }
 
 void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* questions) const {
@@ -245,18 +248,21 @@ void HostedStates::take(const GameHost::Reply& reply) {
   since_saved_ += reply.took;
   Verdict verdict = Verdict::kSound;
   bool in_step = false;
-  bool in_warm_up = false;
+  bool in_priming = false;
+  std::uint32_t changed_words = 0;
   for (Reader answers(reply.answers); !answers.empty() && verdict == Verdict::kSound;) {
     const auto given = answers.read<answer::Any>();
     verdict = answers.ok() ? accept(given, reply.alone) : Verdict::kMalformed;
     in_step = std::holds_alternative<answer::Stepping>(given) && job_->next_step > made_;
-    in_warm_up = std::holds_alternative<answer::WarmingUp>(given);
+    in_priming = std::holds_alternative<answer::Priming>(given);
+    if (const auto* const changed = std::get_if<answer::ChangedGlobals>(&given))
+      changed_words = changed->words;
   }
   if (verdict != Verdict::kSound) made_ = made_before;
 
   last_job_failed_ = false;
-  if (in_warm_up) {
-    warm_up_fails_ = true;
+  if (in_priming) {
+    primer_ = {};
   } else if (reply.fate == GameHost::Fate::kConvicted) {
     fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
   } else if (reply.alone && verdict == Verdict::kMalformed) {
@@ -267,6 +273,8 @@ void HostedStates::take(const GameHost::Reply& reply) {
   is_distrusted_ = verdict != Verdict::kSound && !reply.alone;
   const bool is_done = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
   is_resident_ = is_done && job_->holds_all;
+  is_primed_ = is_done;
+  if (is_done && changed_words > 0) extend_primer(changed_words);
   losses_ = is_done || last_job_failed_ ? 0 : losses_ + 1;
   if (verdict != Verdict::kSound) history_.unsave_after(made_);
   if (!job_->keeps_plan) history_.drop_after(made_);
@@ -301,7 +309,8 @@ HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone)
   return std::visit(
       Overloaded{
           [&](const answer::Stepping& /*stepping*/) { return Verdict::kSound; },
-          [&](const answer::WarmingUp& /*warming*/) { return Verdict::kSound; },
+          [&](const answer::Priming& /*priming*/) { return Verdict::kSound; },
+          [&](const answer::ChangedGlobals& /*changed*/) { return Verdict::kSound; },
           [&](const answer::Stepped& stepped) { return accept(stepped); },
           [&](const answer::Viewed& viewed) {
             return about(viewed.number, viewed.view.size() == game().table().view_bytes, [&](Facts& facts) {
@@ -332,6 +341,13 @@ HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone)
           [&](const answer::Refused& /*refused*/) { return Verdict::kMalformed; },
       },
       given);
+}
+
+void HostedStates::extend_primer(std::uint32_t words) {
+  Bytes calls;
+  JobWriter passage(0, calls);
+  write_restoration(passage, made_);
+  primer_.add(calls, words, state_bytes());
 }
 
 /// The first that says something of the game stands until it is taken.

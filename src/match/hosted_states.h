@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/hosted_game.h"
+#include "match/primer.h"
 #include "match/state_history.h"
 
 namespace tw {
@@ -34,7 +35,7 @@ class HostedStates final : GameHost::Receiver {
   using Patience = GameHost::Patience;
 
   // NOLINTNEXTLINE(google-explicit-constructor)
-  HostedStates(Bytes state) : history_(std::move(state)) {}
+  HostedStates(Bytes state, Primer primer = {}) : history_(std::move(state)), primer_(std::move(primer)) {}
   HostedStates() : HostedStates(Bytes()) {}
   /// A copy has the newest state alone, and takes nothing of the host until it is used.
   HostedStates(const HostedStates& other) : HostedStates(other.copy_of(other.newest())) {}
@@ -51,6 +52,8 @@ class HostedStates final : GameHost::Receiver {
   /// and each job brings the one that it uses. A large state would cost too much, and has a process to
   /// itself.
   void keep_every_state();
+  /// It goes with any state that is sent elsewhere.
+  [[nodiscard]] const Primer& primer() const { return primer_; }
 
   /// Of those that have been made.
   [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
@@ -108,9 +111,6 @@ class HostedStates final : GameHost::Receiver {
   explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}
 
   [[nodiscard]] const Game& game() const { return *hosted_->game; }
-  [[nodiscard]] Bytes encoded_setup() const {
-    return hosted_->setup != nullptr && !warm_up_fails_ ? encode(*hosted_->setup) : Bytes();
-  }
   [[nodiscard]] StateNumber number(std::size_t at) const {
     return history_.oldest() + static_cast<StateNumber>(at);
   }
@@ -120,7 +120,8 @@ class HostedStates final : GameHost::Receiver {
 
   /// Starts a job that will use that state.
   JobWriter begin_job(StateNumber used);
-  void write_restoration(JobWriter& job) const;
+  /// States before `first_kept` are stepped in place.
+  void write_restoration(JobWriter& job, StateNumber first_kept) const;
   void write_steps(JobWriter& job, bool in_place, const Questions* questions) const;
   [[nodiscard]] bool wants_checkpoint() const;
   [[nodiscard]] bool has_every_state() const;
@@ -133,6 +134,7 @@ class HostedStates final : GameHost::Receiver {
   enum class Verdict : std::uint8_t { kSound, kMalformed, kDiffers };
   Verdict accept(const answer::Stepped& stepped);
   Verdict accept(const answer::Any& given, bool alone);
+  void extend_primer(std::uint32_t words);
   void fail(Failure failure);
 
   std::optional<HostedGame> hosted_;
@@ -144,11 +146,12 @@ class HostedStates final : GameHost::Receiver {
   bool is_distrusted_ = false;  ///< The slot has yet to be told that its last answers were wrong.
   bool last_job_failed_ = false;
   bool was_left_asking_ = false;  ///< The last job is a question that nobody waited for.
-  bool warm_up_fails_ = false;    ///< So later processes are given no setup to warm up with.
+  bool is_primed_ = false;        ///< The slot is thought to need none of the primer's calls.
   int losses_ = 0;
   Duration took_{};
   Duration since_saved_{};  ///< What jobs have taken.
   std::optional<Failure> failure_;
+  Primer primer_;
   StateNumber outcome_of_ = 0;
   std::optional<std::string> outcome_;  ///< On its way from a reply to whoever asked.
 };

@@ -153,6 +153,7 @@ class Referee {
   [[nodiscard]] std::optional<ByteView> sealed_state() const {
     return fit_ && !rollback_.is_delayed() ? rollback_.state(ledger_.sealed()) : std::nullopt;
   }
+  [[nodiscard]] const Primer& primer() const { return rollback_.primer(); }
   /// Its host keeps losing the states, so the match stands still here.
   [[nodiscard]] bool cannot_run_game() const { return rollback_.is_unavailable(); }
   /// The player's last join, leave or command is committed.

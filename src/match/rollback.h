@@ -23,6 +23,7 @@ class Rollback {
 
   /// See HostedStates.
   void keep_every_state() { states_.keep_every_state(); }
+  [[nodiscard]] const Primer& primer() const { return states_.primer(); }
 
   [[nodiscard]] Tick oldest() const { return oldest_; }
   /// The first tick that a replay would step.

@@ -19,6 +19,11 @@ inline std::int64_t states_max(const tw_game& table) {
                     kStatesMax);
 }
 
+/// See Primer. Its passages take about 50 ns a byte to play, at the most.
+constexpr std::size_t primer_bytes_max(std::size_t state_bytes) {
+  return std::min<std::size_t>((128 << 10) + 3 * state_bytes, 1 << 20);
+}
+
 /// What an authority holds while its commits stall and all its standbys need a state. A standby is booked at
 /// the same, since it cannot refuse to take over: so no run of failures takes a relay past its memory.
 inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {

@@ -10,7 +10,8 @@ Bytes Key::pack(const MatchSpec& spec, const Replica& replica, const std::vector
   const ByteView state = replica.state.state().value();
   Bytes zeros;
   StateCodec codec;
-  ByteView frame = codec.pack(encode(spec.game, teams, replica.ledger, earlier), zeros, state);
+  ByteView frame =
+      codec.pack(encode(spec.game, teams, replica.ledger, earlier, replica.state.primer()), zeros, state);
   return encode(state.size(), Rest{frame});
 }
 
@@ -23,10 +24,11 @@ std::optional<Key> Key::unpack(ByteView packed) {
   if (!contents) return std::nullopt;
   Bytes state(state_bytes);
   contents->delta.apply(state);
-  Key key{.replica = {.state = std::move(state)}};
+  Key key;
   Reader header(contents->header);
   std::vector<Ledger::Event> earlier;
   header(key.game, key.teams, key.replica.ledger, earlier);
+  key.replica.state = {std::move(state), header.read<Primer>()};
   if (!header.ok()) return std::nullopt;
   key.replica.ledger.recall(earlier);
   return key;

@@ -35,12 +35,11 @@ class Batch {
   explicit Batch(GameHost& host) : host_(host) {}
 
   Match& add(const Game& game, std::uint64_t seed, std::string_view setup = "") {
-    const GameSetup& whole = setups_.emplace_back(GameSetup{seed, {setup.begin(), setup.end()}, {{}}});
-    FirstState first({game, host_}, whole);
+    FirstState first({game, host_}, {seed, {setup.begin(), setup.end()}, {{}}});
     while (!first.poll()) std::this_thread::sleep_for(100us);
     EXPECT_FALSE(first.refusal);
-    Match& match = matches.emplace_back(Match{first.state});
-    match.states.run_in({game, host_, 0, {}, &whole});
+    Match& match = matches.emplace_back(Match{{first.state, first.primer}});
+    match.states.run_in({game, host_, 0});
     return match;
   }
 
@@ -88,7 +87,6 @@ class Batch {
   }
 
   GameHost& host_;
-  std::deque<GameSetup> setups_;
 };
 
 std::vector<pid_t> processes_named(std::string_view name, pid_t under = getpid()) {
@@ -322,25 +320,34 @@ TEST(ProcessHost, AMatchCannotTellOneChildFromTheNext) {
 }
 
 TEST(ProcessHost, ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild) {
-  ProcessHost host;
-  Batch batch(host);
-  const Batch::Match& at_once = batch.add(*load_build(VANDAL_MODULE, "1010").game, 1, "lazy 1");
-  const Batch::Match& later = batch.add(*load_build(VANDAL_MODULE, "1010").game, 1, "lazy 100");
-  batch.play_until(300);  // Past a checkpoint.
-  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
-  batch.play_until(310);
-  EXPECT_EQ(at_once.fault, std::nullopt);
-  KNOWN_BUG("F355") EXPECT_EQ(later.fault, std::nullopt);
+  for (const char* const options : {"1010", "20010 marks", "1010 runtime"}) {
+    ProcessHost host;
+    Batch batch(host);
+    for (const char* const setup : {"lazy-init 1", "lazy 1", "lazy 100", "lazy-counted 140"})
+      batch.add(*load_build(VANDAL_MODULE, options).game, 1, setup);
+    batch.play_until(300);  // Past a checkpoint.
+    for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+    batch.play_until(310);
+    for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt) << options;
+  }
 }
 
-TEST(ProcessHost, AMatchIsNotBlamedForItsWarmUp) {
+TEST(ProcessHost, AMatchIsNotBlamedForItsPrimer) {
+  const auto game = load_build(VANDAL_MODULE, "1011").game;
   ProcessHost host;
   Batch batch(host);
-  const Batch::Match& match = batch.add(*load_build(VANDAL_MODULE, "1000 bot").game, 1, "scratch 1");
-  batch.play_until(300);  // Past a checkpoint.
-  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
-  batch.play_until(310);
+  const ByteView doomed = *batch.add(*game, 1, "crash 1").states.state();
+  Encoder tick;
+  Primer fatal;
+  fatal.add(encode(call::Any{call::Load{0, doomed}}, call::Any{call::Step{1, true, write_tick({1}, tick)}}),
+            1, doomed.size());
+  batch.matches.clear();
+  Batch::Match& match = batch.add(*game, 1);
+  match.states = {Bytes(match.states.state()->begin(), match.states.state()->end()), fatal};
+  match.states.run_in({*game, host, 0});
+  batch.play_until(10);
   EXPECT_EQ(match.fault, std::nullopt);
+  EXPECT_GT(host.counters().lost, 0U);
 }
 
 /// Its steps read a clock, so no other child can make its states again.

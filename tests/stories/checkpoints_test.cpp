@@ -141,5 +141,19 @@ TEST_F(Checkpoints, ServeSpectatorsThroughATakeover) {
   story_.conclude();
 }
 
+TEST_F(Checkpoints, BringAGlobalTableAsSnapshotsAndSpectatorsKeysDo) {
+  const QuirkyGame lazy({.fills_table_at = 300});
+  crowd_standbys();
+  story_.run_for(8s);
+  Onlookers onlookers(story_, match_, {14, 8});
+  const Onlookers::One& one = onlookers.add(onlookers.ticket());
+  fault::crash(story_, seat(0), 1s);
+  story_.run_for(6s);
+  EXPECT_GT(one.states, 10);
+  story_.conclude();
+  EXPECT_EQ(match_.result().value().reason, EndReason::kEndedByBackend);
+  EXPECT_FALSE(match_.result().value().diverged);
+}
+
 }  // namespace
 }  // namespace tw::sim

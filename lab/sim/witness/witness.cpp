@@ -23,6 +23,17 @@ thread_local Glitch glitch;
 thread_local std::uint32_t noise = 0;
 thread_local std::int64_t step_count = 0;
 thread_local Quirks quirks_now;
+thread_local bool* has_table = nullptr;
+
+class WitnessGlobals final : public Executor::Globals {
+  void enter() override { has_table = &has_table_; }
+  std::uint32_t count_first_changes() override {
+    return std::exchange(had_table_, has_table_) != has_table_ ? 1 : 0;
+  }
+
+  bool has_table_ = false;
+  bool had_table_ = false;
+};
 
 std::uint32_t mix(std::uint32_t hash, std::uint32_t word) {
   return static_cast<std::uint32_t>(((std::uint64_t{hash} << 32 | word) + 1) * 0x9e3779b97f4a7c15 >> 29) ^
@@ -59,6 +70,10 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   auto& witness = *static_cast<Witness*>(state);
   ++step_count;
   if (tick->number == witness.fails_at) return TW_EVENTS_PER_TICK_MAX + 1;
+  if (quirks_now.fills_table_at != 0 && tick->number >= quirks_now.fills_table_at) {
+    *has_table |= tick->number == quirks_now.fills_table_at;
+    if (!*has_table) return TW_EVENTS_PER_TICK_MAX + 1;
+  }
   if (tick->number == glitch.tick && glitch.right_steps-- == 0) {
     glitch = {};
     ++witness.audience;
@@ -167,6 +182,10 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
                                         .marking_step = rules.marks_writes ? marking_step : nullptr});
   TW_CHECK(loaded.game != nullptr);
   return loaded.game;
+}
+
+std::unique_ptr<Executor::Globals> make_witness_globals() {
+  return std::make_unique<WitnessGlobals>();
 }
 
 void plant_glitch(std::uint32_t tick, unsigned right_steps) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "game/executor.h"
 #include "game/game.h"
 
 namespace tw::sim {
@@ -68,6 +69,7 @@ struct WitnessRules {
 };
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);
+std::unique_ptr<Executor::Globals> make_witness_globals();
 
 /// Makes one step of `tick` come out wrong, at whichever seat makes it after `right_steps` others. Only the
 /// state's hash shows it.
@@ -83,6 +85,7 @@ struct Quirks {
   /// A step fails if it is given this input, as a player and a seq.
   std::optional<std::pair<std::uint8_t, std::uint32_t>> poison{};
   std::uint32_t view_fails_from = 0;  ///< A tick, if not 0.
+  std::uint32_t fills_table_at = 0;   ///< Likewise. Later steps fail without that global.
 };
 class QuirkyGame {
  public:

@@ -11,6 +11,7 @@
 #include "crypto/keys.h"
 #include "game/check/apart.h"
 #include "game/check/cost.h"
+#include "game/fence.h"
 #include "game/hang_watch.h"
 #include "game/module.h"
 #include "game/surroundings.h"
@@ -148,7 +149,6 @@ void take_the_usual_addresses() {
 /// The C library chooses among its versions of a function when a module that calls it is loaded. This is
 /// what the tunable glibc.cpu.hwcaps does, which is read only when a program starts.
 void mask_optional_instructions() {
-  constexpr std::uintptr_t kPageBytes = 4096;
   constexpr unsigned kBits = 32;
   constexpr unsigned kBitsPerLeaf = 4 * kBits;
   for (const unsigned feature :

@@ -21,7 +21,6 @@ extern "C" void* __tls_get_addr(std::size_t* module_and_offset);  // NOLINT: the
 namespace tw::child {
 namespace {
 
-constexpr std::size_t kPageBytes = 4096;
 /// Zeroing more costs as much as a process for each match.
 constexpr std::size_t kWipedBytesMax = 512 * 1024;
 #ifdef TW_SANITIZED  // They have a heap of their own, and keep records about the stack.
@@ -81,8 +80,24 @@ GameMemory::GameMemory() {
   programs_mappings_ = writable_mappings();
 }
 
+void GameMemory::find_globals() {
+  for (const dl_phdr_info& library : loaded_libraries()) {
+    if (programs_own_.contains(library.dlpi_addr)) continue;
+    const std::span segments(library.dlpi_phdr, library.dlpi_phnum);
+    const auto fixed = std::ranges::find(segments, PT_GNU_RELRO, &Elf64_Phdr::p_type);
+    const std::uintptr_t fixed_until = fixed != segments.end() ? fixed->p_vaddr + fixed->p_memsz : 0;
+    for (const Elf64_Phdr& segment : segments) {
+      const std::uintptr_t from = std::max(segment.p_vaddr, fixed_until);
+      const std::uintptr_t until = segment.p_vaddr + segment.p_memsz;
+      if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_W | PF_X)) == PF_W && from < until)
+        globals_.push_back(pages(library.dlpi_addr + from, library.dlpi_addr + until));
+    }
+  }
+}
+
 void GameMemory::note_loaded() {
-  if (kSanitized) return;
+  find_globals();
+  if (kSanitized) return void(sealed_ = globals_);
   for (ByteSpan rest : writable_mappings()) {
     // The kernel joins mappings that touch.
     for (const ByteSpan own : programs_mappings_) {
@@ -110,9 +125,6 @@ void GameMemory::survey() {
     call_heap::hide_blocks(false);
     if (programs_own_.contains(library.dlpi_addr)) continue;
     for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
-      const std::uintptr_t from = library.dlpi_addr + segment.p_vaddr;
-      if (kSanitized && segment.p_type == PT_LOAD && (segment.p_flags & (PF_W | PF_X)) == PF_W)
-        sealed_.push_back(pages(from, from + segment.p_memsz));
       if (segment.p_type == PT_TLS && local != nullptr)
         locals_.push_back({{local, segment.p_memsz}, Bytes(local, local + segment.p_memsz)});
     }
@@ -135,6 +147,25 @@ void GameMemory::seal() const {
 
 void GameMemory::unseal() const {
   protect(PROT_READ | PROT_WRITE);
+}
+
+bool GameMemory::open_global(std::uintptr_t address, WatchedGlobals& watched) const {
+  const ByteSpan page = pages(address, address + 1);
+  if (!covers(globals_, address) || !watched.watch(page.data())) return false;
+  set_access(page, PROT_READ | PROT_WRITE);
+  return true;
+}
+
+/// Large arrays seldom lie at either end.
+void GameMemory::watch_globals(WatchedGlobals& watched) const {
+  for (std::size_t depth = 0, deepest = 1; depth < deepest; depth += kPageBytes) {
+    for (const ByteSpan part : globals_) {
+      deepest = std::max(deepest, part.size());
+      if (depth < part.size() &&
+          !(watched.watch(&part[depth]) && watched.watch(&part[part.size() - kPageBytes - depth])))
+        return;
+    }
+  }
 }
 
 bool GameMemory::is_sealed(std::uintptr_t address) const {

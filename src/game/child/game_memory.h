@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "game/child/watched_globals.h"
 
 namespace tw::child {
 
@@ -19,6 +20,8 @@ class GameMemory {
   GameMemory();
   /// Once it has, on the same thread.
   void note_loaded();
+  /// In its place, where nothing will be sealed.
+  void find_globals();
 
   /// After that, on the thread that will make the calls. It must be another, so as to have a heap of its own.
   void survey();
@@ -26,6 +29,10 @@ class GameMemory {
 
   void seal() const;
   void unseal() const;
+  /// Unseals one page, if it holds globals and can be watched.
+  [[nodiscard]] bool open_global(std::uintptr_t address, WatchedGlobals& watched) const;
+  /// For when faults will no longer show which pages to watch.
+  void watch_globals(WatchedGlobals& watched) const;
   [[nodiscard]] bool is_sealed(std::uintptr_t address) const;
 
   /// Gives calls the lower part of this thread's stack, behind a fence. If that is `followed`, it starts
@@ -48,6 +55,7 @@ class GameMemory {
   std::uintptr_t heap_start_;
   std::vector<ByteSpan> programs_mappings_;
   std::vector<ByteSpan> sealed_;
+  std::vector<ByteSpan> globals_;
   bool shares_heap_ = false;
   std::vector<Local> locals_;
   std::uintptr_t stack_bottom_ = 0;

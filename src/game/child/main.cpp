@@ -210,7 +210,10 @@ class Spawner {
     offer_to_die_first();
     const bool was_loaded = game_.has_value();
     try {
-      if (!was_loaded) load();
+      if (!was_loaded) {
+        load();
+        memory_.find_globals();
+      }
       limit_memory(was_loaded ? loaded_bytes_ : own_bytes("VmData"));
       filter_.apply();
       shown_id = relay_;
@@ -219,8 +222,7 @@ class Spawner {
       _exit(EXIT_FAILURE);
     }
     // Not on the stack, which the game may overrun.
-    std::make_unique<Worker>(*game_, was_loaded ? &memory_ : nullptr, was_loaded ? tenancy : Tenancy::kAlone,
-                             files)
+    std::make_unique<Worker>(*game_, memory_, was_loaded, was_loaded ? tenancy : Tenancy::kAlone, files)
         ->serve();
     std::abort();
   }

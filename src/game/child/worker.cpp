@@ -32,12 +32,12 @@ mailbox::Shared& map_mailbox(int file) {
 
 }  // namespace
 
-Worker::Worker(const Game& game, GameMemory* memory, spawning::Tenancy tenancy,
+Worker::Worker(const Game& game, GameMemory& memory, bool seals, spawning::Tenancy tenancy,
                const spawning::ChildFiles& files)
     : game_(game),
-      memory_(memory),
+      memory_(seals ? &memory : nullptr),
       is_shared_(tenancy == spawning::Tenancy::kShared),
-      keeps_memory_(memory == nullptr),
+      keeps_memory_(!seals),
       files_(files),
       shared_(map_mailbox(files.mailbox)),
       inbox_(kBoxBytes),
@@ -47,10 +47,13 @@ Worker::Worker(const Game& game, GameMemory* memory, spawning::Tenancy tenancy,
   supervise(*this);
   keep_states_apart();
   if (tenancy == spawning::Tenancy::kSuspect) fence_every_state();
-  if (memory == nullptr) return;
-  call_heap::open([] { only->keep_memory(); });
-  memory->set_stack_apart(is_shared_);
-  memory->seal();
+  if (!seals) {
+    memory.watch_globals(globals_);
+    return;
+  }
+  call_heap::open([] { only->give_up_process(); });
+  memory.set_stack_apart(is_shared_);
+  memory.seal();
 }
 
 void Worker::serve() {
@@ -86,7 +89,7 @@ void Worker::run_job(const mailbox::Parcel& job) {
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
   Executor& executor = executors_.try_emplace(*slot_, game_).first->second;
-  switch (executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, !is_shared_})) {
+  switch (executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, &globals_})) {
     case Executor::Result::kDone:
       return answer(Kind::kDone);
     case Executor::Result::kEmpty:
@@ -159,8 +162,14 @@ bool Worker::admit(std::uintptr_t address) {
   }
   if (!memory_->is_sealed(address)) return false;
   keep_memory();
-  memory_->unseal();
+  if (!memory_->open_global(address, globals_)) give_up_process();
   return true;
+}
+
+void Worker::give_up_process() {
+  keep_memory();
+  memory_->watch_globals(globals_);
+  memory_->unseal();
 }
 
 void Worker::keep_memory() {

@@ -17,8 +17,9 @@ namespace tw::child {
 /// own.
 class Worker final : private Supervisor {
  public:
-  /// Without `memory`, the game has the run of the process from the start.
-  Worker(const Game& game, GameMemory* memory, spawning::Tenancy tenancy, const spawning::ChildFiles& files);
+  /// Unless it `seals` the memory, the game has the run of the process from the start.
+  Worker(const Game& game, GameMemory& memory, bool seals, spawning::Tenancy tenancy,
+         const spawning::ChildFiles& files);
 
   [[noreturn]] void serve();
 
@@ -29,6 +30,8 @@ class Worker final : private Supervisor {
   void fail(std::string_view cause) override;
 
   void keep_memory();
+  /// The game may now have threads, and they may block the signals of faults.
+  void give_up_process();
   void run_job(const mailbox::Parcel& job);
   void answer(mailbox::Kind kind, std::string_view cause = {});
   [[noreturn]] void give_last_answer(mailbox::Kind kind, std::string_view cause = {});
@@ -37,7 +40,8 @@ class Worker final : private Supervisor {
   void deliver(mailbox::Notice::Kind last);
 
   const Game& game_;
-  GameMemory* memory_;
+  GameMemory* memory_;  ///< If it was sealed.
+  WatchedGlobals globals_;
   const bool is_shared_;
   bool keeps_memory_;
   const spawning::ChildFiles files_;

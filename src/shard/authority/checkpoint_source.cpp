@@ -22,6 +22,7 @@ void CheckpointSource::receive(SeatId from, const checkpoint::Ask& ask, Instant 
     standby = standbys_.insert(standby, {from, now});
   }
   standby->asked_at = now;
+  standby->primed_words = ask.primed_words;
   const checkpoint::Name& last = standby->name;
   if (standby->wants_new) return;
   if (ask.held < last.index && (last.base == LogIndex{} || ask.held <= last.base)) {
@@ -58,7 +59,8 @@ void CheckpointSource::send_one(const Referee& referee) {
   Standby& standby = *std::ranges::find_if(standbys_, [&](const Standby& each) { return is_owed_one(each); });
   standby.name = {epoch_, index_, standby.state.empty() ? LogIndex{} : standby.name.index};
   ByteView ledger = ledger_;
-  const ByteView frame = context_.packer.pack(context_.host, standby.state, *state, Rest{ledger});
+  const auto primer = referee.primer().words() > standby.primed_words ? referee.primer() : Primer{};
+  const ByteView frame = context_.packer.pack(context_.host, standby.state, *state, primer, Rest{ledger});
   standby.frame.assign(frame.begin(), frame.end());
   standby.wants_new = false;
   owe(standby, {});

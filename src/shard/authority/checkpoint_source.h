@@ -31,6 +31,7 @@ class CheckpointSource {
     SeatId id;
     Instant asked_at;
     bool wants_new = false;
+    std::uint32_t primed_words = 0;
     checkpoint::Name name{};            ///< Of the last that was made for it.
     Bytes state{};                      ///< As of that. Empty if the standby cannot build on it.
     Bytes frame{};                      ///< And as it travels.

@@ -11,10 +11,11 @@ namespace tw::checkpoint {
 /// Asks for a state newer than `held`. It is repeated until one has come whole.
 struct Ask {
   LogIndex held;
-  LogIndex receiving;  ///< Of the checkpoint that `parts` is about.
-  ByteView parts;      ///< A bit for each part that has come.
+  LogIndex receiving;              ///< Of the checkpoint that `parts` is about.
+  ByteView parts;                  ///< A bit for each part that has come.
+  std::uint32_t primed_words = 0;  ///< A later Primer than this comes with the state.
 
-  void fields(auto& io) { io(held, receiving, Rest{parts}); }
+  void fields(auto& io) { io(held, receiving, primed_words, Rest{parts}); }
 };
 
 /// Tells one checkpoint from another.

@@ -34,7 +34,7 @@ double lot_of(SeatToken token) {
 
 }  // namespace
 
-void CommittedState::found(Bytes state) {
+void CommittedState::found(HostedStates state) {
   replica_ = {Ledger(charter_.spec.setup.players.size(), charter_.game->table().tick_rate), std::move(state)};
   note_seeded();
 }
@@ -53,7 +53,9 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   charter_.spec = reader.read<MatchSpec>();
   Bytes state(table.state_bytes);
   if (contents) contents->delta.apply(state);
-  replica_ = {.ledger = reader.read<Ledger>(), .state = std::move(state), .fit = reader.read<bool>()};
+  replica_ = {.ledger = reader.read<Ledger>(),
+              .state = {std::move(state), reader.read<Primer>()},
+              .fit = reader.read<bool>()};
   if (reader.read<bool>()) hot_until_ = kNever;
   const std::size_t players = charter_.spec.setup.players.size();
   broken_ = !reader.ok() || replica_.ledger.players().size() != players || players > table.players_max;
@@ -213,7 +215,8 @@ bool CommittedState::keep_warm(Instant now) {
     if (checked_after_ < replica_.ledger.sealed()) testify();
   }
   const SeatId authority = group_.last_authority().id;
-  if (const auto ask = fetch_->ask(index_, first_heir, round_trip_to(*context_.view, authority.relay), now)) {
+  if (auto ask = fetch_->ask(index_, first_heir, round_trip_to(*context_.view, authority.relay), now)) {
+    ask->primed_words = replica_.state.primer().words();
     context_.egress.send(authority.relay, charter_.id, Traffic::kLog,
                          checkpoint::Message{authority.token, self.token, *ask});
   }
@@ -228,7 +231,10 @@ bool CommittedState::take_checkpoint() {
   const Record record = log().record(name.index);
   if (record.epoch != name.epoch) return false;
   const auto contents = context_.packer.codec.unpack(fetch_->frame(), replica_.state.state_bytes());
-  std::optional<Ledger> ledger = contents ? decode<Ledger>(contents->header) : std::nullopt;
+  Reader header(contents ? contents->header : ByteView{});
+  auto primer = header.read<Primer>();
+  if (primer.words() == 0) primer = replica_.state.primer();
+  std::optional<Ledger> ledger = decode<Ledger>(header.rest());
   const auto summary = Reader(record.payload).read<Summary>();
   if (!ledger || ledger->sealed() != summary.sealed ||
       ledger->players().size() != replica_.ledger.players().size())
@@ -240,7 +246,7 @@ bool CommittedState::take_checkpoint() {
   state.resize(replica_.state.state_bytes());
   contents->delta.apply(state);
   if (StateHash::of_whole(*charter_.game, state) != summary.state_hash) return false;
-  replica_ = {*std::move(ledger), std::move(state)};
+  replica_ = {*std::move(ledger), {std::move(state), primer}};
   index_ = name.index;
   begin_checking_after(summary.sealed);
   return true;
@@ -333,8 +339,9 @@ std::optional<Snapshot> CommittedState::snapshot(bool diverged) {
     return std::nullopt;
   // If the game cannot make the state again, the ledger is still of use.
   Bytes zeros(replica_.state.state_bytes());
-  const ByteView content = context_.packer.pack(context_.host, zeros, state.value_or(zeros), charter_.spec,
-                                                replica_.ledger, replica_.fit && state, diverged);
+  const ByteView content =
+      context_.packer.pack(context_.host, zeros, state.value_or(zeros), charter_.spec, replica_.ledger,
+                           replica_.state.primer(), replica_.fit && state, diverged);
   return Snapshot{index_, log().epoch_at(index_), log().seating_at(index_), {content.begin(), content.end()}};
 }
 

@@ -34,7 +34,7 @@ class CommittedState {
       : context_(context), charter_(charter), group_(group) {}
 
   /// The start of a new match, whose spec is in the charter.
-  void found(Bytes state);
+  void found(HostedStates state);
   /// The log now continues from this snapshot.
   void adopt(const Snapshot& snapshot, Instant now);
 
@@ -104,7 +104,7 @@ class CommittedState {
  private:
   [[nodiscard]] const Log& log() const { return group_.log(); }
   [[nodiscard]] HostedGame hosted_game() const {
-    return {*charter_.game, context_.host.game_host(), GameHost::kOffBeat, charter_.id, &charter_.spec.setup};
+    return {*charter_.game, context_.host.game_host(), GameHost::kOffBeat, charter_.id};
   }
   /// Whether it does without replay for now.
   bool keep_warm(Instant now);

@@ -26,7 +26,7 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
       links_(links),
       charter_{.id = match, .game = std::move(game)} {}
 
-void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment) {
+void Seat::found(MatchSpec spec, HostedStates state, MatchClock clock, const Moment& moment) {
   now_ = moment.now;
   charter_.spec = std::move(spec);
   state_.found(std::move(state));

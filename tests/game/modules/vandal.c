@@ -32,7 +32,8 @@ static tw_game table;
 static uint64_t global_asset[kWords];
 char scratch[32 << 20];
 static uint64_t* heap_asset;
-static volatile int lazy_table;
+static volatile uint64_t lazy_table;
+static volatile uint64_t steps_taken;
 static uint64_t* mapped_asset;
 static _Thread_local uint64_t local_asset = 5;
 static _Thread_local State* last_state;
@@ -108,8 +109,9 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
     if (is(state, "overrun-heap")) memset((char*)block, 0x41, 8000);  // NOLINT(clang-analyzer-*)
   }
   if (is(state, "scratch")) memset(scratch + (tick->number % 32 << 20), 1, 1 << 20);
-  if (is(state, "lazy") && tick->number == state->at) lazy_table = 1;
-  if (is(state, "lazy") && !lazy_table) abort();
+  if (is(state, "lazy-counted")) ++steps_taken;
+  if ((is(state, "lazy") || is(state, "lazy-counted")) && tick->number == state->at) lazy_table = 1;
+  if (strncmp(state->deed, "lazy", 4) == 0 && !lazy_table) abort();
   if (is(state, "pid")) state->words[2] += (uint64_t)getpid();
   if (is(state, "clock")) state->words[2] += __builtin_ia32_rdtsc();
   if (is(state, "unmarked")) state->words[2] += ++((uint8_t*)state)[table.state_bytes - 1];
@@ -146,6 +148,7 @@ static const char* init(void* memory, const tw_setup* setup) {
     memcpy(text, setup->blob.data, setup->blob.size);
   state->dice = setup->seed;
   if (sscanf(text, "%15s %u", state->deed, &state->at) == 1) return "a deed needs a tick";
+  if (is(state, "lazy-init")) lazy_table = 1;
   if (is(state, "sleep-init")) sleep(100);
   return NULL;
 }
@@ -200,12 +203,6 @@ static void* idle(void* unused) {
   return unused;
 }
 
-/* As one does that cannot open its script. */
-static uint32_t failing_bot(const tw_bot_turn* turn, uint8_t* input) {
-  input[0] = turn->player;
-  abort();
-}
-
 const tw_game* tw_game_entry(const char* options) {
   pthread_t loader;
   if (strstr(options, "slow") != NULL) usleep(500000);
@@ -226,7 +223,6 @@ const tw_game* tw_game_entry(const char* options) {
                     .step = step,
                     .view = view,
                     .result = result,
-                    .bot = strstr(options, "bot") != NULL ? failing_bot : NULL,
                     .marking_step = strstr(options, "marks") != NULL ? marking_step : NULL};
   return &table;
 }

@@ -1,0 +1,39 @@
+// Which of a module's globals its calls have changed.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <bitset>
+#include <vector>
+
+#include "base/bytes.h"
+#include "game/executor.h"
+#include "game/fence.h"
+
+namespace tw::child {
+
+/// It compares a few pages with how it last saw them.
+class WatchedGlobals final : public Executor::Globals {
+ public:
+  /// Before that page is first written. It may be called from a signal handler. False if it watches too many.
+  bool watch(std::uint8_t* page);
+  std::uint32_t count_first_changes() override;
+
+ private:
+  using Word = std::uint64_t;
+  static constexpr std::size_t kPagesMax = 32;
+  static constexpr std::size_t kPageWords = kPageBytes / sizeof(Word);
+
+  struct Page {
+    std::array<Word, kPageWords> seen;
+    std::bitset<kPageWords> changed;
+    const Word* live;
+  };
+
+  [[nodiscard]] std::span<Page> pages() const;
+
+  Fenced room_{kPagesMax * sizeof(Page)};
+  std::atomic<std::size_t> count_ = 0;
+};
+
+}  // namespace tw::child
