@@ -27,7 +27,7 @@ The second kind's date only ever makes a read more careful. Expiring by it would
 So whoever sees a majority due first has the young homes take its date, as a register's reader writes back, and says `expired` only when none that answers is young.
 A date is raised only if it is too early whatever the silent homes would say.
 
-**Left.** A result without an agreed date can still come back if most of its homes come to hold a late date: it was late on homes that stayed silent while it expired, *and* other homes then lost their disks and refilled from those. No disk then shows that it ever expired, or those that do are silent.
+**Left, and [since mended](F360-homes-fix-one-date.md).** A result without an agreed date can still come back if most of its homes come to hold a late date: it was late on homes that stayed silent while it expired, *and* other homes then lost their disks and refilled from those. No disk then shows that it ever expired, or those that do are silent.
 One lost disk is enough, if two homes were late and the other two are down (F360).
 
 **Also left (F361),** found by `churn --keys` seed 3520. A copy stored while no calendar is agreed has no date, and nor has a backup of it. Restored after the result has expired, it gets today's date:

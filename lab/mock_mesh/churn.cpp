@@ -29,6 +29,7 @@ class Churn {
         plan_(first_plan(dice_)),
         world_(plan_, seed),
         undated_rounds_(seed % 3 == 0 ? kRounds / 2 : 0),
+        undated_backups_(seed % 9 == 0),
         keys_(keys) {}
 
   ChurnReport run() {
@@ -102,7 +103,14 @@ class Churn {
     tell(disk.copies().empty() ? "empty the disk of" : "restore a backup of", id);
   }
 
-  void back_up(RelayId id) { backups_[id] = world_.machine(id).disk; }
+  void back_up(RelayId id) {
+    backups_[id] = world_.machine(id).disk;
+    if (!undated_backups_) return;
+    backups_[id] = {};
+    for (const auto& [match, copy] : world_.machine(id).disk.copies())
+      backups_[id].execute(
+          {{0, store::Put{copy.expired() ? copy : store::Copy{match, copy.result, copy.settled}}}});
+  }
 
   void partition(double share) {
     std::set<RelayId> island;
@@ -392,7 +400,8 @@ class Churn {
   std::vector<MockMesh::SitePlan> plan_;
   std::vector<MockMesh::SitePlan> before_removal_;  ///< Until the mesh has caught up with it.
   MockMesh world_;
-  int undated_rounds_;  ///< Their results are as those of 0.5.
+  int undated_rounds_;    ///< Their results are as those of 0.5.
+  bool undated_backups_;  ///< As if each was made before its copies had been given dates.
   bool keys_;
   std::vector<std::optional<MatchId>> bound_;  ///< For each key so far.
   std::map<RelayId, State> states_;

@@ -216,11 +216,13 @@ struct Tell {
   bool disputed = false;
   bool due = false;  ///< The copy has expired by its own date, and has not been emptied.
   std::optional<Whereabouts> lingering{};  ///< As they were at the save, while the seats may still be there.
+  bool sure = false;  ///< Whatever copy or date it lacks is with the match's other homes.
 
   [[nodiscard]] bool has_read() const { return disk != Disk::kReading && disk != Disk::kFailed; }
 
   void fields(auto& io) {
-    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, due, lingering);
+    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, due, lingering,
+       sure);
   }
 };
 
@@ -261,7 +263,7 @@ struct Deliver {
 // ---- Expiry ----
 
 struct AskDates {
-  static constexpr std::size_t kIdsMax = 48;  ///< So that the answer fits one datagram.
+  static constexpr std::size_t kIdsMax = 39;  ///< So that the answer fits one datagram.
 
   Question question = 0;
   std::vector<MatchId> ids;
@@ -276,24 +278,17 @@ struct Dates {
   struct Held {
     MatchId match;
     std::int64_t stored_at_s = store::kUndated;
-    bool agreed = false;  ///< It is the result's own, so every copy has it.
+    store::Dating dating = store::Dating::kOpen;
+    std::int64_t ended_s = 0;  ///< Of an open copy: when its result says that it ended.
 
-    void fields(auto& io) { io(match, stored_at_s, agreed); }
+    void fields(auto& io) { io(match, stored_at_s, dating, ended_s); }
   };
 
   Question question = 0;
+  std::optional<std::uint64_t> sure_under{};  ///< The sender's layout, if Tell::sure would hold.
   std::vector<Held> held{};
-  std::vector<MatchId> emptied{};
 
-  void fields(auto& io) { io(question, held, emptied); }
-};
-
-/// Most homes' copies are no younger than this, and the receiver's is to be no younger either.
-struct Backdate {
-  MatchId match;
-  std::int64_t stored_at_s = store::kUndated;
-
-  void fields(auto& io) { io(match, stored_at_s); }
+  void fields(auto& io) { io(question, sure_under, held); }
 };
 
 // ---- The feed of endings ----
@@ -447,8 +442,8 @@ struct Detour {
 using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
                              Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
                              Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
-                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Backdate, Take, Taken,
-                             CellMap, ReadBuild, BuildPart, PutKeyRow, KeyRows, Unwanted>;
+                             report::Obeyed, ReadLog, LogRead, Detour, AskDates, Dates, Take, Taken, CellMap,
+                             ReadBuild, BuildPart, PutKeyRow, KeyRows, Unwanted>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

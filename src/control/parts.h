@@ -92,7 +92,7 @@ class Parts {
                    home_.on(report::Orphaned{match, context.now});
                  }};
   Upkeep upkeep_{context, watch, repair_};
-  Tidying tidying_{context, watch, upkeep_};
+  Tidying tidying_{context, watch, repair_, upkeep_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};
   KeyHome key_home_{context, detours_, repair_};
   HandOver hand_over_{context, watch};

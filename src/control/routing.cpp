@@ -56,7 +56,6 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
                  [&](AskDates& ask) { tidying_.on(from, ask); },
                  [&](Dates& dates) { tidying_.on(from, dates); },
-                 [&](Backdate& backdate) { tidying_.on(backdate); },
                  [&](Take& take) { repair_.on(from, take); },
                  [&](Taken& taken) { hand_over_.on(from, taken); },
                  [&](Inspect& inspect) {

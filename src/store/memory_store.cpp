@@ -1,6 +1,13 @@
 #include "store/memory_store.h"
 
 namespace tw {
+namespace {
+
+std::pair<std::int64_t, MatchId> age_of(const store::Copy& copy) {
+  return {store::is_open(copy) ? store::kUndated : copy.stored_at_s, copy.match};
+}
+
+}  // namespace
 
 std::vector<store::Outcome> MemoryStore::execute(const std::vector<store::Job>& jobs) {
   std::vector<store::Outcome> outcomes;
@@ -36,12 +43,13 @@ store::Answer MemoryStore::keep(const store::Put& put, std::int64_t now_s) {
   if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
   if (const auto held = copies_.find(put.copy.match); held != copies_.end()) {
     held->second.settled |= put.copy.settled;
+    store::learn_date(held->second, put.copy, [this](const auto& task) { perform(task); });
     return store::Done{};
   }
   if (full_) return store::Failed{"the disk is full"};
   store::Copy& kept = copies_.emplace(put.copy.match, put.copy).first->second;
   kept.stored_at_s = store::date_for(kept, now_s);
-  if (!kept.expired()) by_age_.emplace(kept.stored_at_s, kept.match);
+  if (!kept.expired()) by_age_.insert(age_of(kept));
   if (const std::optional<MatchEnding> ending = ending_of(put.copy.result)) endings_.add(*ending, now_s_);
   unfinished_.erase(put.copy.match);
   tally(put.copy.match);
@@ -71,13 +79,19 @@ store::Answer MemoryStore::perform(const store::Get& get) {
 }
 
 store::Answer MemoryStore::perform(const store::Summarize& /*summarize*/) {
-  store::Summary summary{.count = copies_.size(), .space = space_};
+  store::Summary summary{.count = copies_.size(),
+                         .space = space_,
+                         .may_have_open = !by_age_.empty() && by_age_.begin()->first == store::kUndated};
   for (const auto& [slot, digest] : digests_) summary.slots.push_back(digest);
   return summary;
 }
 
 store::Answer MemoryStore::perform(const store::List& list) {
-  return store::Ids{ids_in(list.range)};
+  store::Ids held{ids_in(list.range)};
+  for (const MatchId& match : held.ids) {
+    if (list.with_open && by_age_.contains({store::kUndated, match})) held.open.push_back(match);
+  }
+  return held;
 }
 
 store::Answer MemoryStore::perform(const store::Scrub& /*scrub*/) {
@@ -112,17 +126,17 @@ store::Answer MemoryStore::perform(const store::LogEndings& log) {
 
 store::Answer MemoryStore::perform(const store::Expire& expire) {
   const auto held = copies_.find(expire.match);
-  if (held != copies_.end() && by_age_.erase({held->second.stored_at_s, expire.match}) != 0)
-    held->second = {expire.match, {}, true};
+  if (held != copies_.end() && by_age_.erase(age_of(held->second)) != 0)
+    held->second = {expire.match, {}, true, store::kUndated, expire.date_fixed};
   return store::Done{};
 }
 
 store::Answer MemoryStore::perform(const store::Redate& redate) {
   const auto held = copies_.find(redate.match);
-  if (held != copies_.end() && !end_date_of(held->second.result).agreed &&
-      by_age_.erase({held->second.stored_at_s, redate.match}) != 0) {
+  if (by_age_.erase({store::kUndated, redate.match}) != 0) {
     held->second.stored_at_s = redate.stored_at_s;
-    by_age_.emplace(held->second.stored_at_s, redate.match);
+    held->second.date_fixed = redate.date_fixed;
+    by_age_.insert(age_of(held->second));
   }
   return store::Done{};
 }
@@ -147,7 +161,7 @@ std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {
 }
 
 void MemoryStore::erase(const MatchId& match) {
-  by_age_.erase({copies_.at(match).stored_at_s, match});
+  by_age_.erase(age_of(copies_.at(match)));
   copies_.erase(match);
   tally(match);
 }

@@ -56,7 +56,7 @@ class MemoryStore : public Store {
 
   std::map<MatchId, store::Copy> copies_;
   std::map<Slot, store::SlotDigest> digests_;          ///< Of the slots that are not empty.
-  std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< The copies that have not expired.
+  std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< Those not emptied, the open ones first.
   std::set<MatchId> unfinished_;
   std::map<recording::Label, Bytes> tails_;
   MemoryEndings endings_;

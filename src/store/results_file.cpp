@@ -122,22 +122,24 @@ void ResultsFile::note_tallies() {
 
 void ResultsFile::insert(store::Copy copy, std::int64_t stored_at_s) {
   copy.stored_at_s = stored_at_s;
-  database_.run("INSERT INTO results VALUES(?, ?, ?, ?, ?)", ByteView(copy.match.bytes),
-                std::int64_t{copy.settled}, checksum_of(copy), ByteView(copy.result), stored_at_s);
+  database_.run("INSERT INTO results VALUES(?, ?, ?, ?, ?)", ByteView(copy.match.bytes), flags_of(copy),
+                checksum_of(copy), ByteView(copy.result), stored_at_s);
   if (copy.expired()) return;
+  const std::int64_t date_s = store::is_open(copy) ? store::kUndated : stored_at_s;
   std::int64_t& oldest =
-      blocks_written_.try_emplace(database_.last_rowid() / kRowsPerBlock, stored_at_s).first->second;
-  oldest = std::min(oldest, stored_at_s);
+      blocks_written_.try_emplace(database_.last_rowid() / kRowsPerBlock, date_s).first->second;
+  oldest = std::min(oldest, date_s);
 }
 
 void ResultsFile::rewrite(const store::Copy& copy) {
-  database_.run("UPDATE results SET settled = ?, checksum = ?, stored_at = ? WHERE id = ?",
-                std::int64_t{copy.settled}, checksum_of(copy), copy.stored_at_s, ByteView(copy.match.bytes));
+  database_.run("UPDATE results SET settled = ?, checksum = ?, stored_at = ? WHERE id = ?", flags_of(copy),
+                checksum_of(copy), copy.stored_at_s, ByteView(copy.match.bytes));
 }
 
 void ResultsFile::keep(const store::Copy& copy, std::int64_t now_s) {
-  if (read(copy.match)) {
+  if (const std::optional<store::Copy> held = read(copy.match)) {
     if (copy.settled) perform(store::Settle{copy.match});
+    store::learn_date(*held, copy, [this](const auto& task) { perform(task); });
     return;
   }
   insert(copy, store::date_for(copy, now_s));
@@ -177,6 +179,7 @@ store::Answer ResultsFile::perform(const store::Get& get) {
 
 store::Answer ResultsFile::perform(const store::Summarize& /*summarize*/) {
   store::Summary summary;
+  summary.may_have_open = may_have_open();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (tallies_[slot].count == 0) continue;
     const auto count = static_cast<std::uint64_t>(tallies_[slot].count);
@@ -200,8 +203,10 @@ store::Answer ResultsFile::perform(const store::List& list) {
     held.ids.push_back(*id);
     found = {found.count + 1, found.digest ^ digest_of(*id)};
   }
-  if (list.range.bits != kSlotBits || found == tallies_[list.range.slot()]) return held;
-  fail_as_corrupt("a slot does not match its tally");
+  if (list.range.bits == kSlotBits && found != tallies_[list.range.slot()])
+    fail_as_corrupt("a slot does not match its tally");
+  if (list.with_open) held.open = open_among(held.ids);
+  return held;
 }
 
 store::Answer ResultsFile::perform(const store::Scrub& scrub) {

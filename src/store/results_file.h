@@ -65,6 +65,9 @@ class ResultsFile : public Refuge {
   store::Answer perform(const store::Tidy& tidy);
 
   bool log_older_results();
+  bool may_have_open();
+  std::vector<MatchId> open_among(const std::vector<MatchId>& ids);
+  bool tidy_open_blocks(std::uint32_t retention_s, std::int64_t changed, std::vector<MatchId>& due);
   std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,
                           std::vector<MatchId>& due);
   std::optional<store::Copy> read(const MatchId& match);
@@ -85,6 +88,7 @@ class ResultsFile : public Refuge {
   /// These two are written once, at the end of the transaction. The second holds each block's oldest new row.
   std::set<Slot> tallies_changed_;
   std::map<std::int64_t, std::int64_t> blocks_written_;
+  std::int64_t next_open_block_ = 0;
   bool damaged_ = false;  ///< By the job in hand.
 };
 

@@ -9,7 +9,10 @@ namespace tw::results_format {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
-constexpr std::int64_t kFormatVersion = 3;
+constexpr std::int64_t kFormatVersion = 4;
+/// In the column `settled`.
+constexpr std::int64_t kSettledFlag = 1;
+constexpr std::int64_t kDateFixedFlag = 2;
 
 /// Rows are appended in the order that they come, and only the small index is in the random order of ids.
 /// `slots` holds what repair compares, so that a start reads no results.
@@ -42,9 +45,12 @@ constexpr const char* kFrom2To3 = R"(
   CREATE TABLE probe(number INTEGER PRIMARY KEY, noise BLOB NOT NULL);
 )";
 
+/// Version 4 has kDateFixedFlag, and gives no date to a block that may hold an open copy.
+constexpr const char* kFrom3To4 = "UPDATE blocks SET oldest = 0;";
+
 /// All that versions 1 and 2 had.
 std::uint64_t checksum_without_date(const store::Copy& copy) {
-  const std::uint64_t seed = scatter(digest_of(copy.match), copy.settled ? 1 : 0);
+  const std::uint64_t seed = scatter(digest_of(copy.match), static_cast<std::uint64_t>(flags_of(copy)));
   return XXH3_64bits_withSeed(copy.result.data(), copy.result.size(), seed);
 }
 
@@ -52,7 +58,9 @@ std::optional<store::Copy> checked_copy(const auto& row) {
   const std::optional<MatchId> match = decode<MatchId>(row.blob(0));
   if (!match) return std::nullopt;
   const ByteView result = row.blob(3);
-  store::Copy copy{*match, Bytes(result.begin(), result.end()), row.integer(1) != 0, row.integer(4)};
+  const std::int64_t flags = row.integer(1);
+  store::Copy copy{*match, Bytes(result.begin(), result.end()), (flags & kSettledFlag) != 0, row.integer(4),
+                   (flags & kDateFixedFlag) != 0};
   const std::int64_t checksum = row.integer(kChecksumColumn);
   if (checksum == checksum_of(copy)) return copy;
   if (checksum != static_cast<std::int64_t>(checksum_without_date(copy))) return std::nullopt;
@@ -81,12 +89,17 @@ void bring_up_to_date(sqlite::Database& database) {
   // One transaction: a crash leaves the file as it was. A new file takes the same steps as an old one.
   std::string steps = empty ? kSchemaOf1 : "";
   if (empty || version < 2) steps += std::string(kFrom1To2) + EndingsTables::kSchema;
-  steps += fmt::format(kFrom2To3, kRowsPerBlock);
+  if (empty || version < 3) steps += fmt::format(kFrom2To3, kRowsPerBlock);
+  steps += kFrom3To4;
   // Expiry overwrites what it deletes. A dropped index is not worth the room that this takes in the log.
   database.run_script(
       fmt::format("PRAGMA secure_delete = OFF; BEGIN; {} PRAGMA application_id = {}; "
                   "PRAGMA user_version = {}; COMMIT; PRAGMA secure_delete = ON",
                   steps, kApplicationId, kFormatVersion));
+}
+
+std::int64_t flags_of(const store::Copy& copy) {
+  return (copy.settled ? kSettledFlag : 0) | (copy.date_fixed ? kDateFixedFlag : 0);
 }
 
 std::int64_t checksum_of(const store::Copy& copy) {

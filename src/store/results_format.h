@@ -21,6 +21,8 @@ inline constexpr int kRowidColumn = 5;
 /// Makes the tables in an empty file, and migrates those of an earlier version.
 void bring_up_to_date(sqlite::Database& database);
 
+/// For the column `settled`.
+std::int64_t flags_of(const store::Copy& copy);
 /// SQLite checks its own structure, but not the bytes in a row.
 std::int64_t checksum_of(const store::Copy& copy);
 /// Of a date that an earlier format kept with no checksum: whether Tidewater existed then.

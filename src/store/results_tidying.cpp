@@ -30,8 +30,8 @@ store::Answer ResultsFile::perform(const store::Tidy& tidy) {
   note_blocks();
   std::vector<std::int64_t> blocks;
   for (sqlite::Rows rows =
-           database_.query("SELECT number FROM blocks WHERE oldest <= ? ORDER BY oldest LIMIT ?", horizon_s,
-                           std::int64_t{kPromptBlocksMax + 1});
+           database_.query("SELECT number FROM blocks WHERE oldest BETWEEN 1 AND ? ORDER BY oldest LIMIT ?",
+                           horizon_s, std::int64_t{kPromptBlocksMax + 1});
        rows.next();) {
     blocks.push_back(rows.integer(0));
   }
@@ -44,9 +44,47 @@ store::Answer ResultsFile::perform(const store::Tidy& tidy) {
     more |= changed >= kTidiedPerJob;
     if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s, rest_s, due);
   }
+  more |= tidy_open_blocks(tidy.retention_s, changed, due);
   if (tidy.retention_s != 0)
     more |= endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS), kTidiedPerJob);
   return store::Tidied{more, std::move(due)};
+}
+
+/// They take turns, since a copy stays open while one of its homes is silent. Returns whether to go on at
+/// once, as one of these has no open copy left, and others wait.
+bool ResultsFile::tidy_open_blocks(std::uint32_t retention_s, std::int64_t changed,
+                                   std::vector<MatchId>& due) {
+  std::vector<std::int64_t> blocks;
+  for (const std::int64_t first : {next_open_block_, std::int64_t{0}}) {
+    for (sqlite::Rows rows = database_.query(
+             "SELECT number FROM blocks WHERE oldest = 0 AND number >= ? ORDER BY number", first);
+         blocks.size() <= kBlocksPerJob && rows.next();) {
+      if (std::ranges::count(blocks, rows.integer(0)) == 0) blocks.push_back(rows.integer(0));
+    }
+  }
+  bool closed = false;
+  for (std::size_t nth = 0; nth < blocks.size(); ++nth) {
+    if (nth == kBlocksPerJob || changed >= kTidiedPerJob) return closed;
+    changed += tidy_block(blocks[nth], retention_s, 0, due);
+    closed |= !database_.query("SELECT 1 FROM blocks WHERE number = ? AND oldest = 0", blocks[nth]).next();
+    next_open_block_ = blocks[nth] + 1;
+  }
+  return false;
+}
+
+bool ResultsFile::may_have_open() {
+  note_blocks();
+  return database_.integer("SELECT EXISTS(SELECT 1 FROM blocks WHERE oldest = 0)") != 0;
+}
+
+std::vector<MatchId> ResultsFile::open_among(const std::vector<MatchId>& ids) {
+  std::vector<MatchId> open;
+  if (!may_have_open()) return open;
+  for (const MatchId& match : ids) {
+    if (const std::optional<store::Copy> copy = read(match); copy && store::is_open(*copy))
+      open.push_back(match);
+  }
+  return open;
 }
 
 /// Returns whether there may be more to do.
@@ -67,22 +105,23 @@ bool ResultsFile::log_older_results() {
   return count == kTidiedPerJob;
 }
 
-/// Adds the rows that are due or have no date. Returns how many there are, with those that it rewrote.
+/// Adds the rows that are due or open. Returns how many there are, with those that it rewrote.
 std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,
                                      std::vector<MatchId>& due) {
   const std::int64_t horizon_s = store::horizon_of(now_s_, retention_s);
   const std::int64_t due_before = std::ssize(due);
   std::vector<store::Copy> to_rewrite;
   std::optional<std::int64_t> oldest;
-  bool undated = false;
+  bool any_open = false;
   for (sqlite::Rows rows = database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
                                            "WHERE rowid BETWEEN ? AND ? AND length(result) > 0",
                                            block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
        rows.next();) {
     std::optional<store::Copy> copy = copy_in(rows);
     if (!copy) continue;  // The scrub will find it.
-    undated |= copy->stored_at_s == store::kUndated;
-    if (copy->stored_at_s <= horizon_s) {
+    const bool open = store::is_open(*copy);
+    any_open |= open;
+    if (open || copy->stored_at_s <= horizon_s) {
       due.push_back(copy->match);
       oldest = horizon_s;
       continue;
@@ -93,7 +132,7 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
   for (const store::Copy& copy : to_rewrite) rewrite(copy);
   if (oldest) {
     database_.run("UPDATE blocks SET oldest = ? WHERE number = ?",
-                  undated ? store::kUndated : std::max(*oldest, horizon_s + 1 + rest_s), block);
+                  any_open ? store::kUndated : std::max(*oldest, horizon_s + 1 + rest_s), block);
   } else {
     database_.run("DELETE FROM blocks WHERE number = ?", block);
   }
@@ -105,21 +144,15 @@ store::Answer ResultsFile::perform(const store::Expire& expire) {
     return store::Done{};
   // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
   database_.run("DELETE FROM results WHERE id = ?", ByteView(expire.match.bytes));
-  insert({expire.match, {}, true}, store::kUndated);
+  insert({expire.match, {}, true, store::kUndated, expire.date_fixed}, store::kUndated);
   return store::Done{};
 }
 
 store::Answer ResultsFile::perform(const store::Redate& redate) {
   std::optional<store::Copy> copy = read(redate.match);
-  if (copy && !copy->expired() && !end_date_of(copy->result).agreed) {
-    if (redate.stored_at_s < copy->stored_at_s) {
-      note_blocks();
-      database_.run(
-          "UPDATE blocks SET oldest = min(oldest, ?) WHERE number = (SELECT rowid FROM results WHERE id = ?) "
-          "/ ?",
-          redate.stored_at_s, ByteView(redate.match.bytes), std::int64_t{kRowsPerBlock});
-    }
+  if (copy && store::is_open(*copy)) {
     copy->stored_at_s = redate.stored_at_s;
+    copy->date_fixed = redate.date_fixed;
     rewrite(*copy);
   }
   return store::Done{};

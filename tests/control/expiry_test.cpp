@@ -1,5 +1,4 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -54,6 +53,13 @@ class Aging : public Operator {
     MemoryStore backup = machine(id).disk;
     backup.lineage = {};
     return backup;
+  }
+
+  /// Its copy becomes one from before the date was fixed, and nothing tells the relay so.
+  void turn_back(RelayId id, const MatchId& match, const Bytes& result, std::int64_t date_s) {
+    machine(id).disk.execute(
+        {{0, store::Drop{slot_of(match), digest_of(match)}}, {0, store::Put{{match, result, true, date_s}}}});
+    ASSERT_TRUE(store::is_open(machine(id).disk.copies().at(match)));
   }
 
   void replace_every_disk() {
@@ -435,10 +441,14 @@ TEST(Expiry, OneHomeAloneGivesAYoungResultThatHasADate) {
 /// A result with no date of its own, whose first two homes dated it later than the other three.
 class DatedApart : public Aging {
  public:
-  explicit DatedApart(Duration later) {
+  /// If `fixed`, the late ones are from old disks. If not, all five have just been upgraded.
+  explicit DatedApart(Duration later, bool fixed = false) {
     age(24h);
+    const Bytes result = machine(homes[0]).disk.copies().at(match).result;
+    for (const RelayId home : std::span(homes).last(fixed ? 0 : 3))
+      turn_back(home, match, result, early_s - 1);
     for (const RelayId home : std::span(homes).first(2)) {
-      machine(home).disk.execute({{0, store::Redate{match, early_s + later / 1s}}});
+      turn_back(home, match, result, early_s + later / 1s);
       machine(home).cut_off = true;
     }
   }
@@ -512,7 +522,7 @@ TEST(Expiry, WaitsForADeadHomeForASixteenthOfTheRetention) {
 }
 
 TEST(Expiry, NoCopyThatIsDatedLaterThanThatWaitBringsAResultBack) {
-  DatedApart world(12h);
+  DatedApart world(12h, true);
   world.set_retention(16h);
   ASSERT_TRUE(is<reply::Expired>(world.ask(world.homes.back(), request::ReadResult{world.match})));
   // The late homes never meet the early ones.
@@ -522,7 +532,7 @@ TEST(Expiry, NoCopyThatIsDatedLaterThanThatWaitBringsAResultBack) {
 }
 
 TEST(Expiry, NorDoesOneFromWhichALostDiskIsRefilled) {
-  DatedApart world(12h);
+  DatedApart world(12h, true);
   world.set_retention(16h);
   ASSERT_TRUE(is<reply::Expired>(world.ask(world.homes.back(), request::ReadResult{world.match})));
   world.kill(world.homes[3]);
@@ -531,7 +541,7 @@ TEST(Expiry, NorDoesOneFromWhichALostDiskIsRefilled) {
   for (const RelayId home : world.homes) world.machine(home).cut_off = false;
   world.run_for(5s);
   const std::size_t giving = world.relays_that_give(world.match);
-  KNOWN_BUG("F360") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
 }
 
 TEST(Expiry, ABackupOfAnUndatedCopyBringsNoResultBackWhileTheOtherHomeIsAway) {
@@ -540,6 +550,7 @@ TEST(Expiry, ABackupOfAnUndatedCopyBringsNoResultBackWhileTheOtherHomeIsAway) {
   const std::vector<RelayId> homes = world.homes_of(match);
   store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
   copy.stored_at_s = store::kUndated;
+  copy.date_fixed = false;
   MemoryStore backup;
   backup.execute({{.task = store::Put{copy}}});
   world.age(1h);
@@ -550,7 +561,70 @@ TEST(Expiry, ABackupOfAnUndatedCopyBringsNoResultBackWhileTheOtherHomeIsAway) {
   ASSERT_EQ(world.roll_out({{"london", 2}, {"paris", 2}, {"dublin"}}), 0);
   world.run_for(5s);
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F361") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
+}
+
+TEST(Expiry, WaitsForEveryHomeUntilTheDateIsFixed) {
+  DatedApart world(12h);
+  world.set_retention(16h);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.homes.back(), request::ReadResult{world.match})));
+  for (const RelayId home : world.homes) {
+    EXPECT_FALSE(world.machine(home).disk.copies().at(world.match).expired());
+    world.machine(home).cut_off = false;
+  }
+  world.run_for(5s);
+  EXPECT_TRUE(is<reply::Expired>(world.ask(world.homes[0], request::ReadResult{world.match})));
+}
+
+TEST(Expiry, OneHomeAloneGivesAYoungResultOnceItsDateIsFixed) {
+  Aging world;
+  world.age(24h);
+  const MatchId match = world.play_as_in_0_5();
+  world.set_retention(16h);
+  const std::vector<RelayId> homes = world.homes_of(match);
+  for (const RelayId home : std::span(homes).subspan(1)) world.kill(home);
+  EXPECT_EQ(world.relays_that_give(match), 1U);
+}
+
+TEST(Expiry, OneMarkHoldsAgainstEveryOtherHomeThoughItsRelayIsDown) {
+  for (const bool dated : {true, false}) {
+    Aging world;
+    const MatchId match = world.play_as_in_0_5();
+    const std::vector<RelayId> homes = world.homes_of(match);
+    world.age(24h);
+    const store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
+    world.set_retention(16h);
+    world.kill(homes[0]);
+    for (const RelayId home : std::span(homes).subspan(1))
+      world.turn_back(home, match, copy.result, dated ? copy.stored_at_s + 12h / 1s : store::kUndated);
+    world.run_for(5s);
+    EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[1], request::ReadResult{match})));
+    world.start(homes[0]);
+    world.run_for(5s);
+    EXPECT_TRUE(is<reply::Expired>(world.ask(homes[1], request::ReadResult{match})));
+  }
+}
+
+TEST(Expiry, AFormerHomeHandsItsMarksOnBeforeItDropsThem) {
+  Aging world(Plan{{"london"}, {"paris"}});
+  world.shards().dates_results = false;
+  world.save(20);
+  const RelayId london = world.relay_at("london");
+  const RelayId paris = world.relay_at("paris");
+  const MemoryStore before = world.machine(london).disk;
+  world.age(24h);
+  world.set_retention(16h);
+  world.kill(paris);
+  for (const auto& [match, copy] : before.copies())
+    world.turn_back(london, match, copy.result, store::kUndated);
+  ASSERT_EQ(world.roll_out({{"london"}, {"paris", 2}}), 0);
+  world.run_for(5s);
+  world.start(paris);
+  ASSERT_TRUE(world.all_catch_up());
+  world.run_for(20s);
+  ASSERT_LT(world.machine(paris).disk.copies().size(), before.copies().size());
+  for (const MatchId& match : world.shards().saved())
+    EXPECT_TRUE(is<reply::Expired>(world.ask(london, request::ReadResult{match})));
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {

@@ -43,6 +43,7 @@ class WrongDates : public testing::Test {
     world.run_for(2s);
     store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
     copy.stored_at_s = store::kUndated;
+    copy.date_fixed = false;
     MemoryStore backup;
     backup.execute({{.task = store::Put{copy}}});
     return backup;
@@ -92,9 +93,10 @@ TEST_F(WrongDates, ThoseThatAnEarlierReleaseWroteOnTwoDisksOfFiveExpireNothing) 
   world.finish(homes[0], match);
   world.run_for(2s);
   ASSERT_EQ(world.copies_of(match), homes.size());
-  for (const RelayId home : std::span(homes).first(2)) {
+  for (const RelayId home : homes) {
     store::Copy copy = world.machine(home).disk.copies().at(match);
-    copy.stored_at_s -= kYear / 1s;
+    if (home == homes[0] || home == homes[1]) copy.stored_at_s -= kYear / 1s;
+    copy.date_fixed = false;
     MemoryStore upgraded;
     upgraded.execute({{.task = store::Put{copy}}});
     world.restart(home, upgraded);

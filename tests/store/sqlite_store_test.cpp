@@ -40,7 +40,7 @@ Bytes flatten(const store::Answer& answer) {
                    return bytes;
                  },
                  [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
-                 [](const store::Ids& held) { return encode(4, held.ids); },
+                 [](const store::Ids& held) { return encode(4, held.ids, held.open); },
                  [](const store::Unfinished& found) { return encode(8, found.ids, found.tails); },
                  [](const LogMark& mark) { return encode(5, mark); },
                  [](const EndingsPage& page) { return encode(6, page); },
@@ -72,8 +72,10 @@ class SqliteStore : public testing::Test {
       tidied = std::get<store::Tidied>(run(store::Tidy{retention_s}));
       std::vector<store::Job> jobs;
       for (const MatchId& match : tidied.due) {
-        const bool undated = held(match).stored_at_s == store::kUndated;
-        jobs.push_back({0, undated ? store::Task(store::Redate{match, now_s}) : store::Expire{match}, now_s});
+        const store::Copy copy = held(match);
+        const store::Redate fix{match, store::date_for(copy, now_s), true};
+        tidied.more |= store::is_open(copy);
+        jobs.push_back({0, store::is_open(copy) ? store::Task(fix) : store::Expire{match}, now_s});
       }
       if (!jobs.empty()) store->execute(jobs);
     }
@@ -173,7 +175,7 @@ TEST_F(SqliteStore, AgreesWithTheReferenceAcrossRestarts) {
       case 2:
         return store::Summarize{};
       case 3:
-        return store::List{{slot}};
+        return store::List{{slot}, true};
       case 4:
         return store::List{IdRange{slot}.part(random() % IdRange::kParts)};
       case 5:
@@ -212,11 +214,40 @@ TEST_F(SqliteStore, GoesByAResultsOwnDateOnlyIfThatIsAgreed) {
   const store::Copy unagreed = real_copy(2, {now_s - 100, false});
   for (const store::Copy& copy : {agreed, unagreed}) run(store::Put{copy});
   EXPECT_EQ(held(unagreed.match).stored_at_s, now_s);
-  tidy(50'000);
   for (const store::Copy& copy : {agreed, unagreed}) run(store::Redate{copy.match, now_s - 60'000});
   tidy(50'000);
   EXPECT_EQ(held(agreed.match).stored_at_s, now_s - 100);
   EXPECT_TRUE(held(unagreed.match).expired());
+}
+
+TEST_F(SqliteStore, AnOpenCopyTakesAFixedDateOrItsMarkAndKeepsThat) {
+  for (std::uint64_t number = 0; number < 3; ++number) run(store::Put{real_copy(number)});
+  store::Copy fixed = real_copy(0);
+  fixed.stored_at_s = now_s - 100;
+  fixed.date_fixed = true;
+  const store::Copy mark{.match = real_copy(1).match, .date_fixed = true};
+  const store::Copy old_mark{.match = real_copy(2).match};
+  run(store::PutAll{{fixed, mark, old_mark}});
+  reopen();
+  run(store::Redate{fixed.match, now_s, true});
+  EXPECT_EQ(held(fixed.match).stored_at_s, fixed.stored_at_s);
+  EXPECT_EQ(dating_of(held(mark.match)), store::Dating::kEmptied);
+  EXPECT_EQ(dating_of(held(old_mark.match)), store::Dating::kOpen);
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, ListsEveryCopyOfTheThirdFormatInTurnThoughAllStayOpen) {
+  store::PutAll put;
+  while (put.copies.size() < 1500) put.copies.emplace_back(real_copy(put.copies.size())).stored_at_s = now_s;
+  run(put);
+  alter("UPDATE blocks SET oldest = 1800000000; PRAGMA user_version = 3");
+  std::set<MatchId> listed;
+  for (int turn = 0; turn < 6; ++turn) {
+    const auto tidied = std::get<store::Tidied>(run(store::Tidy{}));
+    EXPECT_FALSE(tidied.more);
+    listed.insert(tidied.due.begin(), tidied.due.end());
+  }
+  EXPECT_EQ(listed.size(), put.copies.size());
 }
 
 std::set<MatchId> due_in(const std::vector<store::Outcome>& outcomes) {
@@ -633,8 +664,8 @@ TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
   EXPECT_THAT(std::get<std::string>(open_sqlite_store(file / "inside")),
               HasSubstr("cannot keep results there"));
   store.reset();
-  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 4");
-  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 4"));
+  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 5");
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 5"));
 }
 
 TEST_F(SqliteStore, ATailOutlivesARestartUntilItIsDropped) {

@@ -26,4 +26,9 @@ MatchDate end_date_of(ByteView packed_result) {
   return result ? result->ended : MatchDate{};
 }
 
+bool lacks_agreed_date(ByteView packed_result) {
+  const std::optional<MatchResult> result = control::unpack_result(packed_result);
+  return result && !result->ended.agreed;
+}
+
 }  // namespace tw

@@ -83,5 +83,7 @@ struct FeedCursor {
 /// Of a result in its stored form. Nothing if it has expired, or is from a later release.
 std::optional<MatchEnding> ending_of(ByteView packed_result);
 MatchDate end_date_of(ByteView packed_result);
+/// False for what is no result.
+bool lacks_agreed_date(ByteView packed_result);
 
 }  // namespace tw

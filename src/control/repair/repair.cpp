@@ -249,6 +249,12 @@ void Repair::release_claims(Pass& pass) {
   });
 }
 
+/// Digests cover only ids, and Tidying asks only homes. So our open copies are fetched again from a relay
+/// that is about to drop the slot, and from all if they may be a backup's.
+bool Repair::needs_dates_from(RelayId peer, Slot slot) const {
+  return context_.custody.is_refilling() || !context_.homes.includes(slot, peer);
+}
+
 /// Begins on the next slot that differs, unless there is enough to do. Returns whether it did.
 bool Repair::open_slot(RelayId peer, Pass& pass) {
   release_claims(pass);
@@ -266,19 +272,25 @@ bool Repair::open_slot(RelayId peer, Pass& pass) {
   claimed_.insert(claim->slot);
 
   ++listing_;
-  context_.on_disk(store::List{{claim->slot}}, [this, peer, claim](store::Answer answer) {
-    --listing_;
-    const auto same = passes_.find(peer);
-    if (same == passes_.end() || std::ranges::count(same->second.claims, claim) == 0) return;
-    auto* const held = std::get_if<store::Ids>(&answer);
-    if (held == nullptr) return end_pass(peer, false);
-    // Another pass may have brought it all since the survey.
-    Digest ours = 0;
-    for (const MatchId& id : held->ids) ours ^= digest_of(id);
-    if (ours != claim->digest)
-      same->second.chores.push_back({claim, IdRange{claim->slot}, std::move(held->ids)});
-    advance(peer);
-  });
+  context_.on_disk(store::List{{claim->slot}, needs_dates_from(peer, claim->slot)},
+                   [this, peer, claim](store::Answer answer) {
+                     --listing_;
+                     const auto same = passes_.find(peer);
+                     if (same == passes_.end() || std::ranges::count(same->second.claims, claim) == 0) return;
+                     auto* const held = std::get_if<store::Ids>(&answer);
+                     if (held == nullptr) return end_pass(peer, false);
+                     for (std::span left(held->open); !left.empty();) {
+                       const std::span some = left.first(std::min(left.size(), Fetch::kIdsMax));
+                       same->second.chores.push_back({claim, std::nullopt, {some.begin(), some.end()}});
+                       left = left.subspan(some.size());
+                     }
+                     // Another pass may have brought it all since the survey.
+                     Digest ours = 0;
+                     for (const MatchId& id : held->ids) ours ^= digest_of(id);
+                     if (ours != claim->digest)
+                       same->second.chores.push_back({claim, IdRange{claim->slot}, std::move(held->ids)});
+                     advance(peer);
+                   });
   return true;
 }
 
@@ -314,7 +326,9 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
           const auto held = std::ranges::lower_bound(ours.slots, theirs.slot, {}, &store::SlotDigest::slot);
           const store::SlotDigest own =
               held != ours.slots.end() && held->slot == theirs.slot ? *held : store::SlotDigest{};
-          if (own.digest != theirs.digest) same.differing.push_back(theirs);
+          if (own.digest != theirs.digest ||
+              (ours.may_have_open && needs_dates_from(errand.peer, theirs.slot)))
+            same.differing.push_back(theirs);
           same.lacking += theirs.count - std::min(own.count, theirs.count);
           if (!context_.homes.includes(theirs.slot, errand.peer)) same.strays.push_back(theirs);
         }

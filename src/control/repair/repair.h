@@ -113,6 +113,7 @@ class Repair {
   void advance_all();
   void advance(RelayId peer);
   void release_claims(Pass& pass);
+  [[nodiscard]] bool needs_dates_from(RelayId peer, Slot slot) const;
   bool open_slot(RelayId peer, Pass& pass);
   void begin(RelayId peer, Chore chore);
   void write_batch();

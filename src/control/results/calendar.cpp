@@ -16,7 +16,6 @@ constexpr std::int64_t kJumpMs = 60'000;
 constexpr std::int64_t kSpreadMaxMs = 3'600'000;
 /// A silent home, whose calendar or date may differ, is waited for until so much more has passed.
 constexpr std::int64_t kGracesPerRetention = 16;
-constexpr std::int64_t kGraceMinS = 60;
 constexpr std::int64_t kCalendarMaxMs = std::int64_t{1} << 42;
 constexpr std::int64_t kForEver = std::numeric_limits<std::uint32_t>::max();
 
@@ -33,7 +32,7 @@ std::int64_t length_of(std::uint32_t retention_s) {
 }
 
 std::int64_t grace_s(std::uint32_t retention_s) {
-  return std::max(kGraceMinS, retention_s / kGracesPerRetention);
+  return std::max(Calendar::kGraceMinS, retention_s / kGracesPerRetention);
 }
 
 }  // namespace
@@ -152,10 +151,13 @@ bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
 
 bool Calendar::is_near_expiry(std::int64_t stored_at_s, Instant now) const {
   const Terms& terms = agreed_ ? agreed_->terms : terms_;
-  const std::int64_t today_s = agreed_ ? date_s(now) : own(now).calendar_ms / 1000;
   const std::int64_t line_s =
-      std::max(store::horizon_of(today_s, terms.retention_s), terms.expired_through_s);
+      std::max(store::horizon_of(best_date_s(now), terms.retention_s), terms.expired_through_s);
   return line_s != store::kUndated && stored_at_s <= line_s + grace_s(terms.retention_s);
+}
+
+bool Calendar::is_to_come(std::int64_t date_s, Instant now) const {
+  return date_s > best_date_s(now) + kGraceMinS;
 }
 
 std::uint32_t Calendar::longest_retention_s() const {

@@ -13,6 +13,9 @@ namespace tw::control {
 
 class Calendar {
  public:
+  /// Dates that differ by less are near expiry together.
+  static constexpr std::int64_t kGraceMinS = 60;
+
   /// As in Mesh.
   struct Terms {
     std::uint32_t retention_s = 0;
@@ -62,6 +65,8 @@ class Calendar {
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
   /// A copy of about this date may have.
   [[nodiscard]] bool is_near_expiry(std::int64_t stored_at_s, Instant now) const;
+  /// By the best calendar that we have, and by more than calendars differ.
+  [[nodiscard]] bool is_to_come(std::int64_t date_s, Instant now) const;
   /// The retention, and the time for which a home that may have a younger copy is waited for.
   [[nodiscard]] std::uint32_t longest_retention_s() const;
   [[nodiscard]] bool is_long_due(std::int64_t stored_at_s, Instant now) const {
@@ -86,6 +91,9 @@ class Calendar {
   };
 
   [[nodiscard]] static Vote vote_of(const Reading& reading, Instant at);
+  [[nodiscard]] std::int64_t best_date_s(Instant now) const {
+    return agreed_ ? date_s(now) : own(now).calendar_ms / 1000;
+  }
   [[nodiscard]] Poll poll(const MeshView& view) const;
   [[nodiscard]] std::optional<Vote> agree(const Poll& poll) const;
 

@@ -30,7 +30,12 @@ void Evidence::add(RelayId from, Tell tell) {
   if (tell.disk != Tell::Disk::kReading)
     vacant_[from] = !tell.leading && tell.disk != Tell::Disk::kHeld && tell.layout == context_.homes.layout();
   if (!context_.homes.includes(slot_, from) && !context_.custody.may_have_stand_ins(slot_)) return;
-  if (ended_ == MatchDate{} && tell.disk == Tell::Disk::kHeld) ended_ = end_date_of(tell.copy.result);
+  if (tell.disk == Tell::Disk::kHeld) {
+    if (ended_ == MatchDate{}) ended_ = end_date_of(tell.copy.result);
+    // From here on, an agreed date counts as one that the homes have fixed.
+    tell.copy.date_fixed |= store::dating_of(tell.copy) == store::Dating::kFixed;
+    if (tell.copy.date_fixed) fixed_s_ = tell.copy.stored_at_s;
+  }
   Tell& known = told_[from];
   if (tell.disk == Tell::Disk::kReading) {
     known.whereabouts = std::move(tell.whereabouts);
@@ -88,13 +93,14 @@ void Evidence::weigh_copies(Summary& summary) const {
     const bool is_home = context_.homes.includes(slot_, relay);
     if (tell.copy.expired() || tell.due || context_.calendar.has_expired(tell.copy, context_.now)) {
       summary.emptied += tell.copy.expired() ? 1 : 0;
-      summary.due += tell.due ? 1 : 0;
+      summary.due += tell.due && tell.copy.date_fixed ? 1 : 0;
       summary.aged_homes += is_home ? 1 : 0;
       summary.due_through_s = std::max(summary.due_through_s, tell.copy.stored_at_s);
       summary.aged = true;
       continue;
     }
-    if (is_home && tell.copy.stored_at_s != store::kUndated) summary.young_homes.push_back(relay);
+    const bool dated = fixed_s_ ? tell.copy.date_fixed : tell.copy.stored_at_s != store::kUndated;
+    summary.young_homes += is_home && dated ? 1 : 0;
     if (summary.copy == nullptr || tell.copy.stored_at_s >= summary.copy->stored_at_s)
       summary.copy = &tell.copy;
     summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=
@@ -112,6 +118,7 @@ void Evidence::weigh_homes(Summary& summary) const {
     summary.awaited += is_awaited(home) ? 1 : 0;
     const auto found = told_.find(home);
     if (found == told_.end()) continue;
+    summary.sure_homes += found->second.has_read() && found->second.sure ? 1 : 0;
     absent += found->second.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += found->second.disk == Tell::Disk::kUnsure && vouched_.contains(home) ? 1 : 0;
   }
@@ -124,28 +131,29 @@ void Evidence::weigh_homes(Summary& summary) const {
 bool Evidence::proves_expiry(const Summary& summary) const {
   const std::size_t needed = context_.homes.copies_needed();
   if (summary.emptied >= needed) return true;
-  if (summary.emptied + summary.due < needed || !summary.young_homes.empty() || summary.awaited > 0)
-    return false;
+  if (summary.emptied + summary.due < needed || summary.young_homes > 0 || summary.awaited > 0) return false;
   if (summary.aged_homes == context_.homes.of(slot_).size()) return true;
   if (!context_.calendar.is_long_due(summary.due_through_s, context_.now)) return false;
-  if (!ended_.agreed) return is_majority(summary.aged_homes);
   return is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty();
 }
 
-bool Evidence::outvotes_the_young(const Summary& summary) const {
-  return is_majority(summary.aged_homes) && summary.due_through_s != store::kUndated;
+/// The result does not expire by a date that is much earlier. See Tidying::proposal_for().
+std::int64_t Evidence::earliest_date_s(const store::Copy& copy) const {
+  if (fixed_s_) return *fixed_s_;
+  if (copy.stored_at_s != store::kUndated) return std::min(ended_.date_s, copy.stored_at_s);
+  return context_.calendar.is_to_come(ended_.date_s, context_.now) ? store::kUndated : ended_.date_s;
 }
 
 bool Evidence::leaves_expiry_open(const Summary& summary) const {
   // It is read only for a result that has just been.
   if (is_receipt_page(summary.copy->result)) return false;
-  // No sound copy is dated before the end. With no date for that, any may be due.
-  const std::int64_t stored_at_s = summary.copy->stored_at_s;
-  const std::int64_t earliest_s =
-      stored_at_s != store::kUndated ? std::min(ended_.date_s, stored_at_s) : ended_.date_s;
-  if (summary.aged || context_.calendar.is_near_expiry(earliest_s, context_.now)) {
-    const std::size_t others = context_.homes.of(slot_).size() - summary.young_homes.size();
-    if (ended_.agreed ? summary.young_homes.empty() : is_majority(others)) return true;
+  if (summary.aged || context_.calendar.is_near_expiry(earliest_date_s(*summary.copy), context_.now)) {
+    // Any home that is silent may be the one that knows the date.
+    const std::size_t homes = context_.homes.of(slot_).size();
+    if (fixed_s_ ? summary.young_homes == 0
+                 : summary.sure_homes < homes || is_majority(homes - summary.young_homes)) {
+      return true;
+    }
   }
   const std::size_t silent = summary.emptied > 0 ? context_.homes.of(slot_).size() - summary.read : 0;
   const std::size_t unheard = std::max(summary.awaited, silent);

@@ -20,11 +20,12 @@ class Evidence {
     std::size_t read = 0;                 ///< Homes that go by our mesh file, and could read their disks.
     std::size_t read_in_their_place = 0;  ///< Stand-ins that do, and could.
     std::size_t emptied = 0;              ///< Copies that have been.
-    std::size_t due = 0;                  ///< Copies that are yet to be, as their holders say.
+    std::size_t due = 0;                  ///< Fixed ones that are yet to be, as their holders say.
     bool aged = false;                    ///< Some copy is emptied or due, if only as we say.
     std::size_t aged_homes = 0;           ///< Homes that have such a one.
     std::int64_t due_through_s = store::kUndated;  ///< The latest date of those copies.
-    std::vector<RelayId> young_homes{};            ///< They have a dated copy that is neither.
+    std::size_t young_homes = 0;                   ///< They have a dated copy that is neither.
+    std::size_t sure_homes = 0;                    ///< See Tell::sure.
     std::size_t awaited = 0;                       ///< Relays that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
@@ -41,8 +42,6 @@ class Evidence {
   [[nodiscard]] bool proves_expiry(const Summary& summary) const;
   /// For a saved result: the homes that have not answered may have called it expired.
   [[nodiscard]] bool leaves_expiry_open(const Summary& summary) const;
-  /// Most homes' copies are due, so the young ones were dated too late.
-  [[nodiscard]] bool outvotes_the_young(const Summary& summary) const;
   /// The newest Tell::lingering.
   [[nodiscard]] std::optional<Whereabouts> lingering() const;
   /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.
@@ -53,6 +52,7 @@ class Evidence {
  private:
   [[nodiscard]] bool is_awaited(RelayId relay) const;
   [[nodiscard]] bool is_majority(std::size_t homes) const;
+  [[nodiscard]] std::int64_t earliest_date_s(const store::Copy& copy) const;
   void weigh_copies(Summary& summary) const;
   void weigh_homes(Summary& summary) const;
   [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;
@@ -64,7 +64,9 @@ class Evidence {
   std::vector<RelayId> stand_ins_;
   std::map<RelayId, Tell> told_;  ///< By homes, and by whoever may have stood in for one.
   std::set<RelayId> vouched_;
-  MatchDate ended_;         ///< As any copy says.
+  MatchDate ended_;  ///< As any copy says.
+  /// If any copy has a fixed date. kUndated if one was emptied by it.
+  std::optional<std::int64_t> fixed_s_;
   bool contested_ = false;  ///< Someone has shown that it may not be lost.
   /// Whether each relay that answered neither leads the match nor holds its result, and has our homes.
   std::map<RelayId, bool> vacant_;

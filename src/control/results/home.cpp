@@ -100,7 +100,8 @@ void Home::keep(RelayId from, store::Put keep) {
   if (!takes_result_of(match) || !writing_.emplace(match, from).second) return;
   // The two copies that save a result go by two relays' dates.
   const std::int64_t date_s = context_.calendar.date_s(context_.now);
-  if (!keep.copy.settled && date_s != store::kUndated) keep.copy.stored_at_s = date_s;
+  if (!keep.copy.settled && !keep.copy.date_fixed && date_s != store::kUndated)
+    keep.copy.stored_at_s = date_s;
   tails_.write(std::move(keep),
                [this, match, from, layout = context_.homes.layout()](const store::Answer& answer) {
                  writing_.erase({match, from});
@@ -148,6 +149,7 @@ void Home::on(RelayId from, const Ask& ask) {
   context_.on_disk(store::Get{{ask.match}}, [this, from, ask, before = certainty(ask)](store::Answer answer) {
     const Certainty sure = std::min(before, certainty(ask));
     Tell tell = recall(ask);
+    tell.sure = sure != Certainty::kNone;
     auto* const found = std::get_if<store::Copies>(&answer);
     if (found != nullptr && !found->copies.empty()) {
       tell.disk = Tell::Disk::kHeld;

@@ -197,10 +197,6 @@ bool Inquiries::take_turn(const Inquiry& inquiry, bool waited) {
 void Inquiries::ask_again(Open::iterator entry) {
   ask(entry);
   const Evidence::Summary evidence = entry->second.evidence->weigh();
-  if (entry->second.evidence->outvotes_the_young(evidence)) {
-    for (const RelayId home : evidence.young_homes)
-      context_.send(home, Backdate{entry->second.match, evidence.due_through_s});
-  }
   if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
   if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kLocate)
     visit(entry, *evidence.whereabouts, true);

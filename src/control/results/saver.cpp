@@ -55,7 +55,8 @@ void Saver::complete(const store::Copy& copy) {
 
 bool Saver::send(Saving& saving) {
   // The date is for homes that cannot tell it, and those that take the result only after it was saved.
-  if (!saving.copy.settled) saving.copy.stored_at_s = context_.calendar.date_s(context_.now);
+  if (!saving.copy.settled && !saving.copy.date_fixed)
+    saving.copy.stored_at_s = context_.calendar.date_s(context_.now);
   const bool overdue = context_.now >= saving.go_round_at;
   const std::vector<recording::Piece> tail =
       overdue ? tails_.leave_here(saving.copy.match) : tails_.of(saving.copy.match);

@@ -28,6 +28,7 @@ struct Copy {
   Bytes result;
   bool settled = false;                 ///< It is known to have been durable on two sites.
   std::int64_t stored_at_s = kUndated;  ///< When its match ended, if that is agreed. Or when it was stored.
+  bool date_fixed = false;              ///< By the homes, for a result that has no agreed date of its own.
 
   [[nodiscard]] bool expired() const { return result.empty(); }
   /// It has outlived the retention, and the store has yet to empty it.
@@ -35,8 +36,31 @@ struct Copy {
     return !expired() && stored_at_s != kUndated && stored_at_s <= horizon_s;
   }
 
-  void fields(auto& io) { io(match, result, settled, stored_at_s); }
+  void fields(auto& io) {
+    io(match, result, settled, stored_at_s);
+    if (settled || !expired()) io(date_fixed);  // Otherwise it stands for no copy, as in most Tells.
+  }
 };
+
+/// What a copy shows of when its result expires. See control/results/tidying.h.
+enum class Dating : std::uint8_t {
+  kOpen,     ///< Other copies may have other dates, or be emptied.
+  kFixed,    ///< Every copy has this date, or will take it.
+  kEmptied,  ///< By such a date.
+  kOldMark,  ///< Emptied by 0.5 or earlier, on the word of one disk's date.
+  kLast = kOldMark
+};
+
+/// Rows that are no results need not expire together, so any date will do for them.
+inline Dating dating_of(const Copy& copy) {
+  if (copy.expired()) return copy.date_fixed ? Dating::kEmptied : Dating::kOldMark;
+  if (copy.date_fixed) return Dating::kFixed;
+  return copy.stored_at_s == kUndated || lacks_agreed_date(copy.result) ? Dating::kOpen : Dating::kFixed;
+}
+
+inline bool is_open(const Copy& copy) {
+  return dating_of(copy) == Dating::kOpen;
+}
 
 /// The date that a store gives a new copy.
 inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
@@ -45,8 +69,8 @@ inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
   return copy.stored_at_s != kUndated ? copy.stored_at_s : now_s;
 }
 
-/// Done. A result never changes: if there is a copy already, it can only become settled. Its ending is
-/// logged with it, and the match is no longer unfinished.
+/// Done. A result never changes: if there is a copy already, it can only become settled, and learn its
+/// date. Its ending is logged with it, and the match is no longer unfinished.
 struct Put {
   Copy copy;
   std::vector<recording::Piece> tail{};  ///< Written in the same transaction. See control/results/tails.h.
@@ -80,6 +104,7 @@ struct Summarize {};
 /// Ids: all that it holds in the range, in rising order.
 struct List {
   IdRange range;
+  bool with_open = false;  ///< This may have to read every row.
 };
 
 /// Done. Reads the whole slot, and throws out what is damaged.
@@ -126,16 +151,28 @@ struct ReadEndings {
 /// Done, whether or not there is a copy. Empties it.
 struct Expire {
   MatchId match;
+  bool date_fixed = true;
 };
 
-/// Done, whether or not there is a copy. Gives it that date, unless its result has an agreed one.
+/// Done, whether or not there is a copy. Gives it that date, if its own is open.
 struct Redate {
   MatchId match;
   std::int64_t stored_at_s = kUndated;
+  bool date_fixed = false;
 };
 
-/// Tidied. Does a little of the work that can wait: lists the copies that have no date or
-/// are older than the period, trims the log, and logs the endings of results from before there was one.
+/// Has a store `perform` what a copy that it holds learns from another of the same result.
+void learn_date(const Copy& held, const Copy& other, const auto& perform) {
+  if (!is_open(held)) return;
+  if (dating_of(other) == Dating::kFixed) {
+    perform(Redate{held.match, date_for(other, kUndated), true});
+  } else if (other.expired() && (other.date_fixed || held.stored_at_s == kUndated)) {
+    perform(Expire{held.match, other.date_fixed});
+  }
+}
+
+/// Tidied. Does a little of the work that can wait: lists the copies that are older than the period, and in
+/// turn those that are open, trims the log, and logs the endings of results from before there was one.
 struct Tidy {
   std::uint32_t retention_s = 0;  ///< 0 is for ever.
   bool probe = false;             ///< Write something in any case, to show whether the disk can.
@@ -143,7 +180,7 @@ struct Tidy {
 
 struct Tidied {
   bool more = false;
-  std::vector<MatchId> due{};  ///< They are listed again later, until they are emptied or redated.
+  std::vector<MatchId> due{};  ///< They are listed again later, until they are emptied or fixed.
 };
 
 struct Done {};
@@ -173,10 +210,12 @@ struct Summary {
   std::uint64_t count = 0;
   std::vector<SlotDigest> slots;  ///< Those that are not empty, in rising order.
   Space space;
+  bool may_have_open = false;
 };
 
 struct Ids {
   std::vector<MatchId> ids;
+  std::vector<MatchId> open{};  ///< Among those, if they were asked for.
 };
 
 /// Both in rising order.

@@ -9,6 +9,12 @@ constexpr Duration kProbePeriod = 30s;
 
 }  // namespace
 
+using store::Dating;
+
+std::size_t Tidying::Due::count(Dating dating) const {
+  return std::ranges::count_if(copies, [&](const auto& copy) { return copy.second.dating == dating; });
+}
+
 void Tidying::beat() {
   if (context_.now < tidy_at_) return;
   end_round();
@@ -42,6 +48,7 @@ bool Tidying::is_silent(RelayId relay) const {
 }
 
 void Tidying::begin_round(const std::vector<MatchId>& due) {
+  layout_ = context_.homes.layout();
   std::map<RelayId, Question> filling;
   const auto ask = [&](RelayId holder, const MatchId& match) {
     Question& question = filling[holder];
@@ -60,41 +67,36 @@ void Tidying::begin_round(const std::vector<MatchId>& due) {
   if (asked_.empty()) end_round();
 }
 
+std::optional<std::uint64_t> Tidying::sure_under() const {
+  return repair_.lacks_only_what_homes_hold() ? std::optional(context_.homes.layout()) : std::nullopt;
+}
+
 void Tidying::on(RelayId from, const AskDates& ask) {
-  context_.on_disk(store::Get{ask.ids}, [this, from, question = ask.question](const store::Answer& answer) {
-    const auto* const found = std::get_if<store::Copies>(&answer);
-    if (found == nullptr) return;
-    Dates dates{question};
-    for (const store::Copy& copy : found->copies) {
-      if (copy.expired()) {
-        dates.emptied.push_back(copy.match);
-      } else {
-        dates.held.push_back({copy.match, copy.stored_at_s, end_date_of(copy.result).agreed});
-      }
-    }
-    context_.send(from, dates);
-  });
+  context_.on_disk(store::Get{ask.ids},
+                   [this, from, question = ask.question, before = sure_under()](const store::Answer& answer) {
+                     const auto* const found = std::get_if<store::Copies>(&answer);
+                     if (found == nullptr) return;
+                     Dates dates{question, before == sure_under() ? before : std::nullopt};
+                     for (const store::Copy& copy : found->copies) {
+                       const Dating dating = store::dating_of(copy);
+                       dates.held.push_back({copy.match, copy.stored_at_s, dating,
+                                             dating == Dating::kOpen ? end_date_of(copy.result).date_s : 0});
+                     }
+                     context_.send(from, dates);
+                   });
 }
 
 void Tidying::on(RelayId from, const Dates& dates) {
   const auto asked = asked_.extract(dates.question);
   if (asked.empty()) return;
-  for (const MatchId& match : asked.mapped().second) due_.at(match).answered.insert(from);
-  for (const auto& [match, stored_at_s, agreed] : dates.held) {
-    const auto due = due_.find(match);
-    if (due == due_.end() || stored_at_s == store::kUndated) continue;
-    due->second.dates_s.emplace(from, stored_at_s);
-    due->second.agreed = agreed;
+  for (const MatchId& match : asked.mapped().second) {
+    due_.at(match).answered.insert(from);
+    if (dates.sure_under == layout_) due_.at(match).sure.insert(from);
   }
-  for (const MatchId& match : dates.emptied) {
-    const auto due = due_.find(match);
-    if (due != due_.end() && due->second.dates_s.emplace(from, store::kUndated).second) ++due->second.emptied;
+  for (const Dates::Held& held : dates.held) {
+    if (const auto due = due_.find(held.match); due != due_.end()) due->second.copies.emplace(from, held);
   }
   if (asked_.empty()) end_round();
-}
-
-void Tidying::on(const Backdate& backdate) {
-  change(store::Redate{backdate.match, backdate.stored_at_s});
 }
 
 bool Tidying::have_all_answered_that_can(const MatchId& match, const Due& due) const {
@@ -102,65 +104,79 @@ bool Tidying::have_all_answered_that_can(const MatchId& match, const Due& due) c
                              [&](RelayId home) { return due.answered.contains(home) || is_silent(home); });
 }
 
-/// Every home must have a date, or most once it is long due. For an agreed date most need only have answered,
-/// and not even that if some have drained and may stay away for long.
-bool Tidying::may_empty(const MatchId& match, const Due& due, std::int64_t date_s) const {
+/// Every home must have the date. Once it is long due, most need only have answered, and not even that if
+/// some have drained and may stay away for long.
+bool Tidying::may_empty(const Dates::Held& ours, const Due& due) const {
   if (context_.calendar.horizon_s(context_.now) < horizon_s_) return false;
-  if (due.emptied >= context_.homes.copies_needed()) return true;
-  const std::span<const RelayId> homes = context_.homes.of(match);
+  if (due.marks() >= context_.homes.copies_needed()) return true;
+  if (ours.dating == Dating::kOpen) return due.count(Dating::kEmptied) > 0;
+  if (ours.stored_at_s > horizon_s_) return false;
+  const std::span<const RelayId> homes = context_.homes.of(ours.match);
+  const auto has_date = [&](RelayId home) {
+    return due.copies.contains(home) && due.copies.at(home).dating != Dating::kOpen;
+  };
+  if (std::ranges::all_of(homes, has_date)) return true;
+  if (!context_.calendar.is_long_due(ours.stored_at_s, context_.now) ||
+      !have_all_answered_that_can(ours.match, due))
+    return false;
   const auto answers =
       std::ranges::count_if(homes, [&](RelayId home) { return due.answered.contains(home); });
-  // One mark outweighs copies that have no date.
-  if (due.dates_s.size() == due.emptied) return due.emptied > 0 && answers == std::ssize(homes);
-  if (date_s > horizon_s_ || !due.dates_s.contains(context_.self)) return false;
-  const auto dated = std::ranges::count_if(homes, [&](RelayId home) { return due.dates_s.contains(home); });
-  if (dated == std::ssize(homes)) return true;
-  if (!context_.calendar.is_long_due(date_s, context_.now) || !have_all_answered_that_can(match, due))
-    return false;
-  if (!due.agreed) return 2 * dated > std::ssize(homes);
-  return 2 * answers > std::ssize(homes) || !context_.custody.homes_away_from(slot_of(match)).empty();
+  return 2 * answers > std::ssize(homes) || !context_.custody.homes_away_from(slot_of(ours.match)).empty();
 }
 
-void Tidying::decide(const MatchId& match, const Due& due) {
-  const std::span<const RelayId> homes = context_.homes.of(match);
-  std::vector<std::int64_t> dates_s;
-  for (const auto& [relay, date_s] : due.dates_s) {
-    if (due.agreed || context_.homes.includes(slot_of(match), relay)) dates_s.push_back(date_s);
-  }
+/// That by which most homes' copies are due, or the latest if fewer have one. It is never long before the
+/// result's own date, by which one open copy may answer a read, unless that is yet to come.
+std::int64_t Tidying::proposal_for(const Dates::Held& ours, std::vector<std::int64_t> dates_s) const {
+  const std::int64_t today_s = context_.calendar.date_s(context_.now);
+  if (dates_s.empty()) return today_s;
   std::ranges::sort(dates_s);
-  // That by which most homes' copies are due, or the latest if we have fewer.
-  const std::size_t middle = homes.size() / 2;
-  const std::int64_t date_s =
-      dates_s.empty() ? store::kUndated : dates_s[std::min(middle, dates_s.size() - 1)];
-
-  if (may_empty(match, due, date_s)) {
-    change(store::Expire{match});
-    for (const auto& [relay, its_s] : due.dates_s) {
-      if (its_s > horizon_s_ && horizon_s_ != store::kUndated)
-        context_.send(relay, Backdate{match, horizon_s_});
-    }
-  } else if (due.dates_s.contains(context_.self)) {
-    // Ours is too early only if that holds whatever the rest would say.
-    const std::size_t unknown = homes.size() - std::min(homes.size(), dates_s.size());
-    if (unknown <= middle && dates_s[middle - unknown] > horizon_s_)
-      change(
-          store::Redate{match, std::min(dates_s[middle - unknown], context_.calendar.date_s(context_.now))});
-  } else if (date_s != store::kUndated || (due.emptied == 0 && have_all_answered_that_can(match, due))) {
-    const std::int64_t today_s = context_.calendar.date_s(context_.now);
-    change(store::Redate{match, date_s != store::kUndated ? std::min(date_s, today_s) : today_s});
-  }
+  const std::int64_t middle_s =
+      dates_s[std::min(context_.homes.of(ours.match).size() / 2, dates_s.size() - 1)];
+  const std::int64_t ended_s = std::clamp(ours.ended_s, store::kUndated, today_s);
+  return middle_s < ended_s - Calendar::kGraceMinS / 2 ? ended_s : middle_s;
 }
 
-void Tidying::change(store::Task task) {
-  context_.on_disk(std::move(task), [](const store::Answer&) {});
+/// It takes every home to show that no date has been fixed. And two homes cannot fix different ones, since
+/// each holds its date from before it asks the other.
+std::optional<store::Task> Tidying::vote(const Dates::Held& ours, const Due& due) const {
+  if (layout_ != context_.homes.layout() || !context_.homes.includes(slot_of(ours.match), context_.self))
+    return std::nullopt;
+  std::vector<std::int64_t> dates_s;  // An old mark counts as the earliest.
+  std::set<std::int64_t> shown_s;
+  for (const RelayId home : context_.homes.of(ours.match)) {
+    if (!due.sure.contains(home) || !due.copies.contains(home)) return std::nullopt;
+    const Dates::Held& its = due.copies.at(home);
+    if (its.dating == Dating::kOpen) shown_s.insert(its.stored_at_s);
+    if (its.dating != Dating::kOpen || its.stored_at_s != store::kUndated) dates_s.push_back(its.stored_at_s);
+  }
+  if (!dates_s.empty() && std::ranges::max(dates_s) == store::kUndated) return store::Expire{ours.match};
+  const std::int64_t date_s = proposal_for(ours, std::move(dates_s));
+  const bool unanimous = shown_s == std::set{date_s};
+  if (!unanimous && date_s == ours.stored_at_s) return std::nullopt;
+  return store::Redate{ours.match, date_s, unanimous};
+}
+
+std::optional<store::Task> Tidying::decide(const Dates::Held& ours, const Due& due) const {
+  if (ours.dating != Dating::kOpen && ours.dating != Dating::kFixed) return std::nullopt;
+  if (may_empty(ours, due)) return store::Expire{ours.match};
+  if (ours.dating == Dating::kFixed) return std::nullopt;
+  for (const auto& [relay, its] : due.copies) {
+    if (its.dating == Dating::kFixed) return store::Redate{ours.match, its.stored_at_s, true};
+  }
+  return vote(ours, due);
 }
 
 void Tidying::end_round() {
   asked_.clear();
   if (more_) tidy_at_ = context_.now;
   for (const auto& [match, due] : std::exchange(due_, {})) {
-    if (due.answered.contains(context_.self) && context_.calendar.date_s(context_.now) != store::kUndated)
-      decide(match, due);
+    const auto ours = due.copies.find(context_.self);
+    if (ours == due.copies.end() || context_.calendar.date_s(context_.now) == store::kUndated) continue;
+    std::optional<store::Task> change = decide(ours->second, due);
+    if (!change) continue;
+    context_.on_disk(*std::move(change), [](const store::Answer&) {});
+    // Open copies are gone through at full speed only while that gets somewhere.
+    if (ours->second.dating == Dating::kOpen && context_.store_trouble().empty()) tidy_at_ = context_.now;
   }
 }
 

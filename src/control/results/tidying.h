@@ -1,51 +1,58 @@
 // Has our disk do the work that can wait, and empties the results that have expired.
 //
-// Where a result has no agreed date of its own, each home dated its copy, and a date may be early or late. It
-// is then due when most homes' copies are, and the rest take their date. A home that cannot give one is
-// waited for, but not for ever. A copy without a date takes theirs, and today's only if they have none.
+// A result expires only by a date that is the same on every disk. If it has no agreed one of its own, its
+// copies are *open* until the homes have *fixed* one. Each takes the middle of all their dates, and fixes it
+// once all show it. Any other copy, from a backup too, then takes that date, or the mark that it has left.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "control/repair/repair.h"
 #include "control/results/upkeep.h"
 
 namespace tw::control {
 
 class Tidying {
  public:
-  Tidying(Context& context, const Watch& watch, const Upkeep& upkeep)
-      : context_(context), watch_(watch), upkeep_(upkeep) {}
+  Tidying(Context& context, const Watch& watch, const Repair& repair, const Upkeep& upkeep)
+      : context_(context), watch_(watch), repair_(repair), upkeep_(upkeep) {}
 
   void on(RelayId from, const AskDates& ask);
   void on(RelayId from, const Dates& dates);
-  void on(const Backdate& backdate);
   void beat();
 
  private:
   struct Due {
     std::set<RelayId> answered{};
-    std::map<RelayId, std::int64_t>
-        dates_s{};  ///< Of their copies that have one. kUndated for one that is emptied.
-    std::size_t emptied = 0;
-    bool agreed = false;  ///< See Dates::Held.
+    std::set<RelayId> sure{};  ///< See Tell::sure.
+    std::map<RelayId, Dates::Held> copies{};
+
+    [[nodiscard]] std::size_t count(store::Dating dating) const;
+    [[nodiscard]] std::size_t marks() const {
+      return count(store::Dating::kEmptied) + count(store::Dating::kOldMark);
+    }
   };
 
   void tidy();
   [[nodiscard]] bool is_silent(RelayId relay) const;
   void begin_round(const std::vector<MatchId>& due);
   [[nodiscard]] bool have_all_answered_that_can(const MatchId& match, const Due& due) const;
-  [[nodiscard]] bool may_empty(const MatchId& match, const Due& due, std::int64_t date_s) const;
-  void decide(const MatchId& match, const Due& due);
-  void change(store::Task task);
+  [[nodiscard]] std::optional<std::uint64_t> sure_under() const;
+  [[nodiscard]] bool may_empty(const Dates::Held& ours, const Due& due) const;
+  [[nodiscard]] std::int64_t proposal_for(const Dates::Held& ours, std::vector<std::int64_t> dates_s) const;
+  [[nodiscard]] std::optional<store::Task> vote(const Dates::Held& ours, const Due& due) const;
+  [[nodiscard]] std::optional<store::Task> decide(const Dates::Held& ours, const Due& due) const;
   void end_round();
 
   Context& context_;
   const Watch& watch_;
+  const Repair& repair_;
   const Upkeep& upkeep_;
-  std::map<MatchId, Due> due_;                ///< By our own dates, or for want of one.
+  std::map<MatchId, Due> due_;                ///< By our own dates, or open.
   std::int64_t horizon_s_ = store::kUndated;  ///< By which they are.
   std::map<Question, std::pair<RelayId, std::vector<MatchId>>> asked_;
+  std::uint64_t layout_ = 0;  ///< As the round began.
   bool more_ = false;
   Instant tidy_at_ = kLongAgo;  ///< A round that is under way ends then.
   Instant probe_at_ = context_.now;
