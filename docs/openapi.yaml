@@ -107,6 +107,15 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
 
+  /v1/matches/{match}/fill:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: fillPlace
+      summary: Give a newcomer an open place
+      x-scope: matchmake
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Fill"}}}}
+      responses: *order-responses
+
   /v1/matches/{match}/replace:
     parameters: [{$ref: "#/components/parameters/Match"}]
     post:
@@ -318,7 +327,7 @@ components:
       content: *error
     Refused:
       description: The order is not applied, and never will be; but see `maybe_applied`. Or no spectator could see the match.
-      x-codes: [match_over, order_id_reused, limit_reached, not_watchable]
+      x-codes: [match_over, order_id_reused, limit_reached, no_open_place, not_watchable]
       content: *error
     Gone:
       description: Only a match that is presumed lost may come back.
@@ -393,6 +402,7 @@ components:
         pin: {type: string, description: A site that leads the match whenever it is up. Needs the operate scope.}
         prefer: {type: string, description: A relay that is asked before the others of its site.}
         record: {type: boolean, default: false}
+        empty_timeout_s: {type: integer, minimum: 1, maximum: 86400, default: 60}
         creation_id: {type: string, minLength: 1, maxLength: 256, description: "Your own name for this request. A repeat gets the same match."}
         players:
           type: array
@@ -401,13 +411,14 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [rtt_ms]
+            anyOf: [{required: [rtt_ms]}, {required: [open]}]
             properties:
+              open: {type: boolean}
               name: *name
               team: &index {$ref: "#/components/schemas/Index"}
               setup: {type: string, maxLength: 256}
               setup_base64: *base64
-              rtt_ms: {type: object, minProperties: 1, additionalProperties: {type: number, minimum: 0, maximum: 60000}}
+              rtt_ms: &round-trips {type: object, minProperties: 1, additionalProperties: {type: number, minimum: 0, maximum: 60000}}
               entries: &entries {$ref: "#/components/schemas/Entries"}
     CreatedMatch:
       type: object
@@ -424,7 +435,7 @@ components:
         ignored_sites: {type: array, items: {type: string}}
         players:
           type: array
-          items: {type: object, required: [name, team, ticket], properties: {name: *name, team: *index, ticket: {type: string}}}
+          items: {type: object, required: [name, team], properties: {name: *name, team: *index, open: {type: boolean}, ticket: {type: string}}}
     Match:
       type: object
       required: [match, state]
@@ -442,7 +453,7 @@ components:
           items:
             type: object
             required: [name, present, network]
-            properties: {name: *name, present: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
+            properties: {name: *name, present: {type: boolean}, open: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
     Result:
       type: object
       required: [match, reference, game, seed, reason, diverged, checked, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
@@ -462,8 +473,8 @@ components:
           type: array
           items:
             type: object
-            required: [name, team, kicked, network]
-            properties: {name: *name, team: *index, kicked: {type: boolean}, network: *network}
+            required: [player, name, team, kicked, since_tick, network]
+            properties: {player: *index, since_tick: *count, name: *name, team: *index, kicked: {type: boolean}, network: *network}
         former_players:
           type: array
           items:
@@ -488,7 +499,12 @@ components:
       type: object
       additionalProperties: false
       required: [order_id, player]
-      properties: {order_id: *order-id, player: *index, name: *name, setup: {type: string, maxLength: 256}, setup_base64: *base64, entries: *entries}
+      properties: {order_id: *order-id, player: *index, name: *name, setup: {type: string, maxLength: 256}, setup_base64: *base64, rtt_ms: *round-trips, entries: *entries}
+    Fill:
+      type: object
+      additionalProperties: false
+      required: [order_id, rtt_ms]
+      properties: {order_id: *order-id, team: *index, player: *index, name: *name, setup: {type: string, maxLength: 256}, setup_base64: *base64, rtt_ms: *round-trips, entries: *entries}
     Command:
       type: object
       additionalProperties: false
@@ -512,7 +528,8 @@ components:
         order_id: *order-id
         player: *index
         tick: {type: integer, minimum: 1, description: At which the game is told.}
-        ticket: {type: [string, "null"], description: For a replacement or a reissue. Null once the result is saved.}
+        ticket: {type: [string, "null"], description: Null once the result is saved.}
+        ignored_sites: {type: array, items: {type: string}}
     Endings:
       type: object
       required: [endings, next_cursor, more, rewound, missed]

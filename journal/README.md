@@ -62,6 +62,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | File | Decision |
 |---|---|
 | [idempotent-creation.md](idempotent-creation.md) | How a repeated creation gets the same match |
+| [open-places.md](open-places.md) | Who chooses a newcomer's place, and why some refusals are logged |
 | [tokens-limited-to-games.md](tokens-limited-to-games.md) | How a token is kept to its games |
 | [placement.md](placement.md) | Placing matches on stale loads |
 | [cells.md](cells.md) | Bounding a thread's partners, and what that costs |

@@ -70,10 +70,13 @@ struct Balance {
   }
 
   /// The tick of the first of these that it neither got nor was told that it had missed.
-  std::optional<Tick> first_hidden(std::span<const Happening> all, const Entitlement& entitled) {
+  /// What was private before `since` is not for it.
+  std::optional<Tick> first_hidden(std::span<const Happening> all, const Entitlement& entitled,
+                                   Tick since = {}) {
     for (const auto& [content, audience] : all) {
       if (!entitled.hears(audience) || !events.extract(content).empty()) continue;
       const Tick tick = std::get<Tick>(content);
+      if (tick < since && audience.scope != TW_SCOPE_EVERYONE) continue;
       const auto covers = [&](const auto& gap) { return gap.first <= tick && tick <= gap.second; };
       if (std::ranges::none_of(gaps, covers)) return tick;
     }
@@ -85,6 +88,11 @@ struct Balance {
 
   [[nodiscard]] bool is_in_gap() const { return !gaps.empty() && gaps.back().second == kNoEnd; }
 };
+
+Tick filled_at(const Facts& facts, PlayerIndex place) {
+  const auto fill = std::ranges::find(facts.history.orders, std::optional(place), &history::Ordered::filled);
+  return fill != facts.history.orders.end() ? fill->tick.value_or(Tick{}) : Tick{};
+}
 
 }  // namespace
 
@@ -105,8 +113,8 @@ void check_closing(const Facts& facts, Tick verified, Notebook& notebook) {
                       "player {} closed as saved with no verdict for {} inputs and {} commands", player,
                       balance.open_inputs.size(), balance.open_commands);
     }
-    if (const std::optional<Tick> tick =
-            balance.first_hidden(all, Entitlement(facts, {TW_SCOPE_PLAYER, player})))
+    if (const std::optional<Tick> tick = balance.first_hidden(
+            all, Entitlement(facts, {TW_SCOPE_PLAYER, player}), filled_at(facts, player)))
       notebook.broken(Promise::kOrder, "player {} closed as saved without an event of tick {}, or a gap",
                       player, *tick);
   }

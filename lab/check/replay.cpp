@@ -40,6 +40,7 @@ std::map<Tick, std::vector<tw_order>> orders_by_tick(const Facts& facts) {
     if (!given.tick) continue;
     tw_order& order = by_tick[*given.tick].emplace_back(
         tw_order{.kind = TW_ORDER_COMMAND, .size = static_cast<std::uint16_t>(given.bytes.size())});
+    if (given.filled) order = {TW_ORDER_REPLACE, *given.filled, order.size};
     std::ranges::copy(given.bytes, order.bytes);
   }
   return by_tick;

@@ -83,15 +83,16 @@ struct Watching {
   void fields(auto& io) { io(delay_s, audience.scope, audience.index, diary); }
 };
 
-/// A command of the backend's that was not refused.
+/// A command or a fill of the backend's that was not refused.
 struct Ordered {
   Instant sent;              ///< For the first time.
   std::optional<Tick> tick;  ///< Nothing if no answer came.
   Bytes bytes;
+  std::optional<PlayerIndex> filled{};
 
   void fields(auto& io) {
     instant_field(io, sent);
-    io(tick, bytes);
+    io(tick, bytes, filled);
     io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
   }
 };

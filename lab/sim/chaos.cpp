@@ -161,6 +161,9 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool 
   for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) {
     MatchPlan plan = draw_match(dice, layout, length);
     plan.record = seed % 2 == 0;
+    for (Entrant& entrant : std::span(plan.entrants).subspan(1)) {
+      if (seed % 8 == 3 && dice.chance(0.7)) entrant.drops_in_after = dice.between({}, length + 1s);
+    }
     world.host(std::move(plan));
   }
   draw_relay_lines(world);

@@ -11,6 +11,7 @@ using Status = history::ResultAnswer::Status;
 /// Shorter than a slow creation, so that now and then two matches are made and one is never joined.
 constexpr Duration kBackendPatience = 2s;
 constexpr Duration kFollowUpPeriod = 100ms;
+constexpr int kRivalsForAPlace = 2;
 
 }  // namespace
 
@@ -34,6 +35,15 @@ Machine& Fixture::any_machine() {
   return *world_.machines[world_.dice.below(world_.machines.size())];
 }
 
+std::vector<SiteTrip> Fixture::trips_of(const Entrant& entrant) const {
+  std::vector<SiteTrip> trips;
+  for (const Site& site : world_.mesh->sites) {
+    const Duration rtt = entrant.place.round_trip_to(world_.layout.sites[trips.size()].place);
+    trips.push_back({site.name, static_cast<std::uint16_t>(to_ms(rtt + entrant.access.base_round_trip()))});
+  }
+  return trips;
+}
+
 void Fixture::request() {
   if (is_created() && !plan_.key) return;
   request::Create create{.seed = history_.setup.seed, .setup = history_.setup.blob, .pin = plan_.pin};
@@ -41,11 +51,9 @@ void Fixture::request() {
     const std::size_t index = create.players.size();
     auto& player = create.players.emplace_back(
         request::Create::Player{fmt::format("player {}", index), history_.setup.players[index].team});
-    for (std::size_t site = 0; site < world_.mesh->sites.size(); ++site) {
-      const Duration rtt = entrant.place.round_trip_to(world_.layout.sites[site].place);
-      player.rtt_ms[world_.mesh->sites[site].name] =
-          static_cast<std::uint16_t>(to_ms(rtt + entrant.access.base_round_trip()));
-    }
+    player.open = entrant.drops_in_after.has_value();
+    if (player.open) continue;
+    for (const SiteTrip& trip : trips_of(entrant)) player.rtt_ms[trip.site] = trip.rtt_ms;
   }
   create.reference = "simulated";
   create.sites = plan_.sites;
@@ -70,18 +78,28 @@ void Fixture::hand_out(const reply::Created& created) {
   auditor_.emplace(world_.timeline, world_.failures, world_.known_links, *world_.game, history_.setup);
   world_.brief(auditor(), id());
   watchdog_.emplace(world_, *this);
+  ways_in_.resize(players.size());
+  for (const Ticket& ticket : created.tickets) seat(ticket);
+  orders_.emplace(world_, id(), plan_.insists).give(plan_.orders);
   for (std::size_t i = 0; i < players.size(); ++i) {
-    NodeSet& ways_in = ways_in_.emplace_back();
-    Ticket issued = created.tickets.at(i);
-    if (!plan_.entries.empty())
-      control::lead_through_entries(issued, {plan_.entries}, MeshView(world_.mesh, {}));
-    for (const TicketRelay& relay : issued.relays) ways_in |= 1U << node_of(relay.relay);
-    world_.timeline.after(plan_.entrants[i].joins_after, [this, i, ticket = ticket_to_text(issued)] {
-      players[i]->join(ticket, auditor());
+    if (!plan_.entrants[i].drops_in_after) continue;
+    world_.timeline.after(*plan_.entrants[i].drops_in_after, [this, i] {
+      for (int rival = 0; rival < kRivalsForAPlace && !ever_saved_; ++rival) {
+        orders_->fill(history_.setup.players[i].team, trips_of(plan_.entrants[i]),
+                      [this](const Ticket& ticket) { seat(ticket); });
+      }
     });
   }
-  orders_.emplace(world_, id(), plan_.insists).give(plan_.orders);
   follow_up();
+}
+
+void Fixture::seat(Ticket ticket) {
+  const PlayerIndex i = ticket.player;
+  if (!plan_.entries.empty())
+    control::lead_through_entries(ticket, {plan_.entries}, MeshView(world_.mesh, {}));
+  for (const TicketRelay& relay : ticket.relays) ways_in_.at(i) |= 1U << node_of(relay.relay);
+  world_.timeline.after(plan_.entrants[i].joins_after,
+                        [this, i, text = ticket_to_text(ticket)] { players[i]->join(text, auditor()); });
 }
 
 void Fixture::follow_up() {
@@ -146,6 +164,7 @@ void Fixture::conclude() {
     failures.add(check::Promise::kOneHistory, "{:02x} is saved as diverged, though its game is deterministic",
                  id().bytes[0]);
   orders_->stop();
+  if (result_) orders_->check(*result_);
   history_.orders = orders_->history();
   for (const auto& player : players) {
     player->stop();

@@ -43,8 +43,10 @@ class Fixture {
 
  private:
   Machine& any_machine();
+  [[nodiscard]] std::vector<SiteTrip> trips_of(const Entrant& entrant) const;
   void request();
   void hand_out(const reply::Created& created);
+  void seat(Ticket ticket);
   void follow_up();
   void record(Instant asked, const Reply& reply);
   [[nodiscard]] bool owes_result() const;

@@ -50,6 +50,8 @@ struct Entrant {
   lab::Link access{};
   Habits habits{};
   Duration joins_after{};  ///< Its ticket.
+  /// If set, its place begins open, and the backend sends a fill so long after the creation.
+  std::optional<Duration> drops_in_after{};
 };
 
 struct MatchPlan {

@@ -3,17 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 
 #include "api/entries.h"
 #include "api/http.h"
 #include "api/json_reader.h"
+#include "api/round_trips.h"
 
 namespace tw::api {
 namespace {
 
-constexpr double kRttMsMax = 60'000;
 /// A seed of our choosing survives a backend that holds JSON numbers as doubles.
 constexpr std::uint64_t kDrawnSeedsEnd = std::uint64_t{1} << 53;
 
@@ -29,38 +28,6 @@ std::vector<std::string> read_sites(const JsonObject& match, const Mesh& mesh) {
     sites.insert(site.get<std::string>());
   }
   return {sites.begin(), sites.end()};
-}
-
-std::map<std::string, std::uint16_t> read_round_trips(const JsonObject& player, const Mesh& mesh,
-                                                      std::set<std::string>& ignored_sites) {
-  const nlohmann::json* table = player.find("rtt_ms");
-  if (table == nullptr || !table->is_object()) {
-    player.fail("rtt_ms",
-                fmt::format(R"(must give round trips by site, as in {{"{}": 25}})", mesh.sites[0].name));
-  }
-  std::map<std::string, std::uint16_t> round_trips;
-  for (const auto& [site, value] : table->get_ref<const nlohmann::json::object_t&>()) {
-    if (value.is_null()) continue;
-    if (!value.is_number() || value.get<double>() < 0 || value.get<double>() > kRttMsMax) {
-      player.fail("rtt_ms." + excerpt(site), fmt::format("must be a number from 0 to {:.0f}", kRttMsMax));
-    }
-    if (mesh.find_site(site)) {
-      round_trips.emplace_hint(round_trips.end(), site, std::lround(value.get<double>()));
-    } else {
-      ignored_sites.insert(site);
-    }
-  }
-  if (round_trips.empty()) {
-    player.fail("rtt_ms", fmt::format("names no site of this mesh, such as \"{}\"", mesh.sites[0].name));
-  }
-  return round_trips;
-}
-
-std::vector<std::string> nearest_first(const std::map<std::string, std::uint16_t>& round_trips) {
-  std::vector<std::string> sites;
-  for (const auto& [site, rtt_ms] : round_trips) sites.push_back(site);
-  std::ranges::stable_sort(sites, {}, [&](const std::string& site) { return round_trips.at(site); });
-  return sites;
 }
 
 std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList& games,
@@ -87,18 +54,28 @@ void read_players(const JsonObject& match, const Context& context, Creation& cre
   }
   for (const nlohmann::json& entry : *list) {
     const JsonObject player(entry, fmt::format("players[{}]", creation.request.players.size()),
-                            {"name", "team", "setup", "setup_base64", "rtt_ms", "entries"});
+                            {"name", "team", "setup", "setup_base64", "rtt_ms", "entries", "open"});
+    const bool open = player.flag("open");
+    for (const char* const key : {"name", "entries"}) {
+      if (open && player.find(key) != nullptr)
+        player.fail(key, "is not for an open place: give it with the fill");
+    }
+    const bool has_trips = !open || player.find("rtt_ms") != nullptr;
     creation.request.players.push_back(
         {.name = player.text("name", kNameBytesMax),
          .team = static_cast<std::uint8_t>(player.integer("team", TW_PLAYERS_MAX - 1).value_or(0)),
          .setup = player.blob("setup", TW_PLAYER_SETUP_BYTES_MAX),
-         .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
+         .rtt_ms = has_trips ? read_round_trips(player, mesh, creation.ignored_sites) : MeasuredTrips{},
+         .open = open});
     creation.near.push_back(nearest_first(creation.request.players.back().rtt_ms));
-    if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect))) {
+    if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect));
+        wish && has_trips) {
       wish->near = creation.near.back();
       creation.request.entry_sites.insert(control::first_entry_site(*wish, *context.view()));
     }
   }
+  if (std::ranges::all_of(creation.near, [](const auto& sites) { return sites.empty(); }))
+    match.fail("players[0].rtt_ms", "is needed to place the match, though all its places are open");
 }
 
 }  // namespace
@@ -108,7 +85,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   const nlohmann::json document = parse_body(body);
   const JsonObject match(document, "",
                          {"creation_id", "reference", "game", "seed", "setup", "setup_base64", "players",
-                          "sites", "pin", "prefer", "record"});
+                          "sites", "pin", "prefer", "record", "empty_timeout_s"});
   Creation creation{.game = choose_game(match, context.games, bearer)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
@@ -129,10 +106,9 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   if (!request.sites.empty() && std::ranges::none_of(request.sites, holds_seats))
     match.fail("sites", "names only sites that have only entry relays");
   request.prefer = match.text("prefer", kNameBytesMax);
-  if (const nlohmann::json* record = match.find("record")) {
-    if (!record->is_boolean()) match.fail("record", "must be true or false");
-    request.record = record->get<bool>();
-  }
+  request.record = match.flag("record");
+  request.empty_timeout_s = static_cast<std::uint32_t>(
+      match.integer("empty_timeout_s", MatchSpec::kLengthMaxS, 1).value_or(request.empty_timeout_s));
   read_players(match, context, creation);
   if (match.find("creation_id") != nullptr) {
     const std::string id = match.text("creation_id", kNameBytesMax);

@@ -26,6 +26,7 @@ inline constexpr Error kMatchOver{409, "match_over"};
 inline constexpr Error kNotWatchable{409, "not_watchable"};
 inline constexpr Error kOrderIdReused{409, "order_id_reused"};
 inline constexpr Error kCreationIdReused{409, "creation_id_reused"};
+inline constexpr Error kNoOpenPlace{409, "no_open_place"};
 inline constexpr Error kLimitReached{409, "limit_reached"};
 inline constexpr Error kPresumedLost{410, "presumed_lost"};
 inline constexpr Error kResultExpired{410, "result_expired"};

@@ -124,14 +124,21 @@ Bytes JsonObject::blob(const std::string& key, std::size_t bytes_max) const {
   return std::move(*bytes);
 }
 
-std::optional<std::uint64_t> JsonObject::integer(std::string_view key, std::uint64_t max) const {
+std::optional<std::uint64_t> JsonObject::integer(std::string_view key, std::uint64_t max,
+                                                 std::uint64_t min) const {
   const json* value = find(key);
   if (value == nullptr) return std::nullopt;
-  if (!is_natural(*value) || value->get<std::uint64_t>() > max) {
-    fail(key,
-         fmt::format("must be an integer from 0 to {}{}", max, value->is_string() ? ", without quotes" : ""));
+  if (!is_natural(*value) || value->get<std::uint64_t>() > max || value->get<std::uint64_t>() < min) {
+    fail(key, fmt::format("must be an integer from {} to {}{}", min, max,
+                          value->is_string() ? ", without quotes" : ""));
   }
   return value->get<std::uint64_t>();
+}
+
+bool JsonObject::flag(std::string_view key) const {
+  const json* value = find(key);
+  if (value != nullptr && !value->is_boolean()) fail(key, "must be true or false");
+  return value != nullptr && value->get<bool>();
 }
 
 void JsonObject::fail(std::string_view key, std::string_view complaint) const {

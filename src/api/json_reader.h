@@ -39,7 +39,10 @@ class JsonObject {
   [[nodiscard]] std::string text(std::string_view key, std::size_t bytes_max) const;
   /// From KEY as text, or from KEY_base64. Empty if both are absent.
   [[nodiscard]] Bytes blob(const std::string& key, std::size_t bytes_max) const;
-  [[nodiscard]] std::optional<std::uint64_t> integer(std::string_view key, std::uint64_t max) const;
+  [[nodiscard]] std::optional<std::uint64_t> integer(std::string_view key, std::uint64_t max,
+                                                     std::uint64_t min = 0) const;
+  /// False if it is absent.
+  [[nodiscard]] bool flag(std::string_view key) const;
 
   [[noreturn]] void fail(std::string_view key, std::string_view complaint) const;
 

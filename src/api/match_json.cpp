@@ -44,12 +44,22 @@ Json outcome_json(const std::string& text) {
   return outcome;
 }
 
+/// When the place came to its last holder.
+Tick held_since(const MatchResult& result, std::size_t place) {
+  Tick since;
+  for (const Fills::Fill& fill : result.fills.made) since = fill.player == place ? fill.tick : since;
+  for (const OrderHistory::Former& former : result.orders.former_players)
+    since = former.player == place ? std::max(since, former.until) : since;
+  return since;
+}
+
 }  // namespace
 
 Json echo_json(const Creation& creation) {
   Json players = Json::array();
   for (const request::Create::Player& player : creation.request.players) {
     players.push_back({{"name", player.name}, {"team", player.team}});
+    if (player.open) players.back()["open"] = true;
   }
   return {{"reference", creation.request.reference},
           {"game", game_json(creation.game->table().name, creation.game->version())},
@@ -69,9 +79,8 @@ Json created_json(const reply::Created& created, const Json& echo) {
     json["seed"] = created.origin->seed;
     json["game"]["version"] = to_hex(created.origin->game);
   }
-  for (std::size_t i = 0; i < created.tickets.size(); ++i) {
-    json["players"][i]["ticket"] = ticket_to_text(created.tickets[i]);
-  }
+  for (const Ticket& ticket : created.tickets)
+    json["players"][ticket.player]["ticket"] = ticket_to_text(ticket);
   return json;
 }
 
@@ -79,8 +88,10 @@ Json live_json(const reply::Live& live) {
   const Whereabouts& whereabouts = live.details.whereabouts;
   Json players = Json::array();
   for (const report::Details::Player& player : live.details.players) {
-    players.push_back(
-        {{"name", player.name}, {"present", player.present}, {"network", network_json(player.figures)}});
+    players.push_back({{"name", player.name},
+                       {"present", player.present},
+                       {"open", (live.details.open_places >> players.size() & 1) != 0},
+                       {"network", network_json(player.figures)}});
   }
   return {{"match", to_string(whereabouts.match)}, {"state", whereabouts.ending ? "ending" : "running"},
           {"reference", live.details.reference},   {"epoch", whereabouts.epoch.value},
@@ -95,10 +106,14 @@ std::string_view name_of(EndReason reason) {
 
 Json result_json(const MatchResult& result) {
   Json players = Json::array();
-  for (const MatchResult::Player& player : result.players) {
-    players.push_back({{"name", player.name},
+  for (std::size_t place = 0; place < result.players.size(); ++place) {
+    if ((result.fills.unfilled >> place & 1) != 0) continue;
+    const MatchResult::Player& player = result.players[place];
+    players.push_back({{"player", place},
+                       {"name", player.name},
                        {"team", player.team},
-                       {"kicked", (result.orders.kicked >> players.size() & 1) != 0},
+                       {"kicked", (result.orders.kicked >> place & 1) != 0},
+                       {"since_tick", held_since(result, place).value},
                        {"network", network_json(player.figures)}});
   }
   Json former_players = Json::array();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/entries.h"
+#include "api/round_trips.h"
 #include "api/ticket_gateways.h"
 
 namespace tw::api {
@@ -17,6 +18,14 @@ HttpResponse refusal(const reply::Refused& refused) {
   switch (refused.why) {
     case OrderRefusal::kNoSuchPlayer:
       return error_response(kNoSuchPlayer, "the match has no player with that index");
+    case OrderRefusal::kPlaceUnfilled:
+      return error_response(kNoSuchPlayer, "that place had not been filled when this order_id first came");
+    case OrderRefusal::kNoOpenPlace:
+      return error_response(kNoOpenPlace, "no such place could be filled when this order_id first came");
+    case OrderRefusal::kTooManyRefusals:
+      return error_response(
+          kLimitReached,
+          fmt::format("a match takes no fill after {} refusals over open places", kLoggedRefusalsMax));
     case OrderRefusal::kKeyReused:
       return error_response(kOrderIdReused, "the match has had a different order with this order_id");
     case OrderRefusal::kTooManyOrders:
@@ -49,27 +58,39 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
   std::copy_n(derive({}, "order", id).begin(), order.key.size(), order.key.begin());
 
   Json echo{{"match", to_string(match)}, {"order_id", id}};
-  if (order.kind != Kind::kCommand) {
+  const bool has_player = order.kind != Kind::kCommand;
+  if (has_player && order.kind != Kind::kFill) {
     const std::optional<std::uint64_t> player = body.integer("player", TW_PLAYERS_MAX - 1);
     if (!player) body.fail("player", "is required: its position among the match's players, from 0");
-    echo["player"] = order.player = static_cast<PlayerIndex>(*player);
+    order.player = static_cast<PlayerIndex>(*player);
   }
   const bool issues_ticket = order.issues_ticket();
   // The match does not remember how the player came in, and must not show its seats to one who never saw
-  // them.
-  auto entries = read_entries(body, call.context.mesh, Unsaid::kNearest);
+  // them. A fill describes its player in full, as a creation does.
+  auto entries =
+      read_entries(body, call.context.mesh, order.kind == Kind::kFill ? Unsaid::kDirect : Unsaid::kNearest);
+  std::vector<std::string> near;
+  if (order.kind == Kind::kFill || body.find("rtt_ms") != nullptr) {
+    std::set<std::string> ignored_sites;
+    const MeasuredTrips trips = read_round_trips(body, call.context.mesh, ignored_sites);
+    for (const auto& [site, rtt_ms] : trips) order.trips.push_back({site, rtt_ms});
+    near = nearest_first(trips);
+    if (entries) entries->near = near;
+    echo["ignored_sites"] = ignored_sites;
+  }
   return ask(
       request::Order{match, std::move(order)},
-      [echo = std::move(echo), issues_ticket, entries = std::move(entries)](const reply::Applied& applied,
-                                                                            const Context& context) {
+      [echo = std::move(echo), has_player, issues_ticket, near = std::move(near),
+       entries = std::move(entries)](const reply::Applied& applied, const Context& context) {
         const std::shared_ptr<const MeshView> view = context.view();
         Json reply_body = echo;
+        if (has_player) reply_body["player"] = applied.player;
         reply_body["tick"] = applied.tick.value;
         if (issues_ticket)
-          reply_body["ticket"] =
-              applied.ticket
-                  ? Json(ticket_to_text(with_gateways(with_entries(*applied.ticket, entries, *view), *view)))
-                  : Json();
+          reply_body["ticket"] = applied.ticket
+                                     ? Json(ticket_to_text(with_gateways(
+                                           with_entries(*applied.ticket, entries, *view), *view, near)))
+                                     : Json();
         return json_response(200, reply_body);
       },
       [](const reply::Refused& refused, const Context&) { return refusal(refused); },
@@ -80,6 +101,20 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
 }
 
 }  // namespace
+
+Outcome fill(const Call& call) {
+  const nlohmann::json document = parse_body(call.http.body);
+  const JsonObject body(document, "",
+                        {"order_id", "team", "player", "name", "setup", "setup_base64", "rtt_ms", "entries"});
+  const auto index = [&](std::string_view key) -> std::optional<std::uint8_t> {
+    return body.integer(key, TW_PLAYERS_MAX - 1);
+  };
+  return give(call, body,
+              {.kind = Kind::kFill,
+               .name = body.text("name", kNameBytesMax),
+               .bytes = body.blob("setup", TW_PLAYER_SETUP_BYTES_MAX),
+               .wish = {index("team"), index("player")}});
+}
 
 Outcome kick(const Call& call) {
   const nlohmann::json document = parse_body(call.http.body);
@@ -93,7 +128,8 @@ Outcome reissue(const Call& call) {
 
 Outcome replace(const Call& call) {
   const nlohmann::json document = parse_body(call.http.body);
-  const JsonObject body(document, "", {"order_id", "player", "name", "setup", "setup_base64", "entries"});
+  const JsonObject body(document, "",
+                        {"order_id", "player", "name", "setup", "setup_base64", "rtt_ms", "entries"});
   return give(call, body,
               {.kind = Kind::kReplace,
                .name = body.text("name", kNameBytesMax),

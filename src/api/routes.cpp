@@ -208,6 +208,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/matches/ID/end", Scope::kMatchmake, end},
     Route{"GET", "/v1/matches/ID/result", Scope::kRead, read_result},
     Route{"GET", "/v1/matches/ID/recording", Scope::kRead, read_recording},
+    Route{"POST", "/v1/matches/ID/fill", Scope::kMatchmake, fill},
     Route{"POST", "/v1/matches/ID/kick", Scope::kMatchmake, kick},
     Route{"POST", "/v1/matches/ID/replace", Scope::kMatchmake, replace},
     Route{"POST", "/v1/matches/ID/reissue", Scope::kMatchmake, reissue},

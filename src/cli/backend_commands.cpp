@@ -29,6 +29,14 @@ void write_cursor(const std::filesystem::path& path, const std::string& cursor) 
   std::filesystem::rename(draft, path);
 }
 
+void add_round_trip(api::Json& rtt_ms, const std::string& trip) {
+  const std::size_t sign = trip.find('=');
+  const api::Json ms =
+      api::Json::parse(sign != std::string::npos ? trip.substr(sign + 1) : "", nullptr, false);
+  if (!ms.is_number()) throw std::runtime_error("--rtt takes SITE=MS, as in --rtt paris=19,london=25.5");
+  rtt_ms[trip.substr(0, sign)] = ms;
+}
+
 void print_page(const api::Json& page) {
   if (page.at("rewound") == true)
     fmt::print(stderr, "tidewater: no relay knows the cursor, so the feed starts again\n");
@@ -45,9 +53,11 @@ void give_order(const Target& target, const std::string& match, const std::strin
   const std::string path = fmt::format("/v1/matches/{}/{}", to_string(match_id(match)), verb);
   const std::string id = order.order_id.empty() ? to_hex(ByteView{fresh_secret()}.first(8)) : order.order_id;
   api::Json body{{"order_id", id}};
-  if (verb != "command") body["player"] = order.player;
+  if (order.player) body["player"] = *order.player;
+  if (order.team) body["team"] = *order.team;
+  for (const std::string& trip : order.round_trips) add_round_trip(body["rtt_ms"], trip);
   if (verb == "command") body["command_base64"] = to_base64(bytes_of(order.text));
-  if (verb == "replace")
+  if (verb == "replace" || verb == "fill")
     body.update({{"name", order.name}, {"setup_base64", to_base64(bytes_of(order.text))}});
 
   bool in_doubt = false;

@@ -1,4 +1,4 @@
-// `tidewater match kick`, `replace`, `reissue` and `command`, and `tidewater endings`.
+// `tidewater match fill`, `kick`, `replace`, `reissue` and `command`, and `tidewater endings`.
 #pragma once
 
 #include <optional>
@@ -9,9 +9,11 @@ namespace tw::cli {
 
 struct OrderArguments {
   std::string order_id;  ///< Drawn at random if empty.
-  unsigned player = 0;
+  std::optional<unsigned> player;
+  std::optional<unsigned> team;
+  std::vector<std::string> round_trips;  ///< Each is SITE=MS.
   std::string name;
-  std::string text;  ///< A replacement's setup, or a command.
+  std::string text;  ///< A newcomer's setup, or a command.
 };
 
 /// `verb` is the last part of the call's path. Repeats the order until its outcome is known, or for 30 s.

@@ -165,7 +165,7 @@ void add_order_commands(CLI::App& match, Arguments& args) {
   const auto order = [&](const std::string& verb, const std::string& description) -> CLI::App& {
     CLI::App& command = add_call(match, verb, description, args.target);
     command.add_option("match", args.operand, "Its id")->required();
-    if (verb != "command")
+    if (verb != "command" && verb != "fill")
       command.add_option("player", args.order.player, "Its position in the match, from 0")->required();
     command.add_option("--order-id", args.order.order_id,
                        "A repeat with the same one is not applied again [random]");
@@ -175,8 +175,18 @@ void add_order_commands(CLI::App& match, Arguments& args) {
   order("kick", "Put a player out of a match, and revoke its ticket");
   order("reissue", "Revoke a player's ticket, and print a new one");
   CLI::App& replace = order("replace", "Give a player's place to another, and print the newcomer's ticket");
-  replace.add_option("--name", args.order.name, "The newcomer's");
-  replace.add_option("--setup", args.order.text, "The newcomer's blob for the game, as text");
+  CLI::App& fill = order("fill", "Give an open place to a newcomer, and print its ticket");
+  fill.add_option("--team", args.order.team, "Whose place it is to be [any's]");
+  fill.add_option("--player", args.order.player, "Which place, from 0 [any]");
+  for (CLI::App* const command : {&replace, &fill}) {
+    command->add_option("--name", args.order.name, "The newcomer's");
+    command->add_option("--setup", args.order.text, "The newcomer's blob for the game, as text");
+    command->add_option("--rtt", args.order.round_trips, "The newcomer's round trips")
+        ->type_name("SITE=MS")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->required(command == &fill);
+  }
   order("command", "Send the game a command")
       .add_option("text", args.order.text, "Up to 1,024 bytes")
       ->required();

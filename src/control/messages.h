@@ -257,7 +257,7 @@ struct Deliver {
   MatchId match;
   BackendOrder order;
 
-  void fields(auto& io) { io(question, match, order); }
+  void fields(auto& io) { io(question, match, order, order.trips); }
 };
 
 // ---- Expiry ----

@@ -36,6 +36,7 @@ struct Create {
     /// By site name. A site that is missing is reckoned through one that is here; at least one site of
     /// the mesh must be. Other names are ignored, so that a backend may lag a change of the mesh file.
     std::map<std::string, std::uint16_t> rtt_ms;
+    bool open = false;  ///< Nobody has the place yet. It needs no round trips if another has some.
   };
 
   std::string reference;
@@ -54,6 +55,7 @@ struct Create {
     CreationContent content{};
   };
   std::optional<Once> once{};  ///< All requests with that key get one match.
+  std::uint32_t empty_timeout_s = MatchSpec::kUsualEmptyTimeoutS;
 };
 
 /// Live, Saved, PresumedLost, NoSuchMatch or Unavailable.
@@ -127,7 +129,7 @@ struct Seat {
 
 struct Created {
   MatchId match;
-  std::vector<Ticket> tickets;  ///< In the order of the request's players.
+  std::vector<Ticket> tickets;  ///< In the order of the request's players. An open place has none.
   std::vector<Seat> seats;      ///< The authority first.
   std::uint16_t worst_rtt_ms = 0;
   bool whole = true;       ///< If not, too few sites were up: the group grows when one returns.
@@ -191,6 +193,7 @@ struct Expired {};
 struct Applied {
   Tick tick;
   std::optional<Ticket> ticket;  ///< If it issued one, and the match is still there to join.
+  PlayerIndex player = 0;        ///< Whose place it was about.
 };
 
 /// It has not been applied, and never will be.

@@ -209,8 +209,12 @@ struct Details {
     std::vector<Player> players;
     std::vector<std::string> allowed_sites{};  ///< As in its MatchSpec.
     std::string game_name{};
+    std::uint32_t open_places = 0;  ///< A bit for each.
 
-    void fields(auto& io) { io(whereabouts, reference, confirmed, players, allowed_sites, game_name); }
+    void fields(auto& io) {
+      io(whereabouts, reference, confirmed, players, allowed_sites, game_name);
+      marked_part(io, 1, open_places != 0, open_places);
+    }
   };
   std::optional<Live> live;  ///< Nothing unless the shard leads the match, and holds its lease.
 };
@@ -223,8 +227,12 @@ struct Obeyed {
     std::uint8_t tick_rate = 0;
     std::uint16_t view_bytes = 0;
     SecretMark secret_mark{};  ///< Of the secret that its key is to come from.
+    PlayerIndex player = 0;
+    std::vector<std::string> allowed_sites{};  ///< As in its MatchSpec.
 
-    void fields(auto& io) { io(team, player_count, tick_rate, view_bytes, secret_mark); }
+    void fields(auto& io) {
+      io(team, player_count, tick_rate, view_bytes, secret_mark, player, allowed_sites);
+    }
   };
 
   RelayId asker{};

@@ -209,11 +209,28 @@ struct Dated {
   void fields(auto& io) { io(ended); }
 };
 
+/// An order was refused for a reason that may pass. Copies of it that come later must be refused too.
+struct Declined {
+  OrderKey key{};
+  std::uint32_t content = 0;
+  OrderRefusal why = OrderRefusal::kNoOpenPlace;
+
+  void fields(auto& io) { io(key, Fixed<4>(content), why); }
+};
+
+/// The round trips to the match's sites of the newcomer whom the last order brought.
+struct Located {
+  std::vector<SiteTrip> trips;
+
+  void fields(auto& io) { io(trips); }
+};
+
 }  // namespace entry
 
-using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
-                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
-                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated>;
+using Entry =
+    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded,
+                 entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged, entry::Heard,
+                 entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked, entry::Stirred,
+                 entry::Issued, entry::Passed, entry::Metered, entry::Dated, entry::Declined, entry::Located>;
 
 }  // namespace tw

@@ -52,11 +52,14 @@ void Ledger::count(PlayerFigures& figures, Verdict verdict, int sign) {
   }
 }
 
-Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate)
+Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t open_places)
     : tick_rate_(tick_rate),
       reach_ticks_(window_ticks(tick_rate) + 1),
       players_(player_count),
-      rulings_(player_count * kOpenInputsMax) {}
+      rulings_(player_count * kOpenInputsMax) {
+  orders_.born_open = open_places;
+  for (PlayerIndex player = 0; Player & place : players_) place.pass.kicked = orders_.is_unfilled(player++);
+}
 
 void Ledger::write(PlayerIndex player, const Entry& entry, Bytes& entries) {
   Writer{entries}(opening(player, entry::kInFull), entry);
@@ -128,6 +131,14 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           [&](const entry::Issued& issued) {
             orders_.issues.push_back({player, entrant.pass.ticket, issued.secret_mark});
             return orders_.issues.size() <= orders_.receipts.size();
+          },
+          [&](const entry::Declined& declined) {
+            orders_.declined.push_back(declined);
+            return orders_.declined.size() <= kLoggedRefusalsMax;
+          },
+          [&](const entry::Located& located) {
+            if (!orders_.replacements.empty()) orders_.replacements.back().trips = located.trips;
+            return !orders_.replacements.empty();
           },
           [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
           [&](const entry::Checked& checked) {

@@ -83,7 +83,7 @@ class Ledger {
   static constexpr std::int64_t kOpenTicksMax = 1024;
 
   Ledger() = default;
-  Ledger(std::size_t player_count, std::uint32_t tick_rate);
+  Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t open_places = 0);
 
   /// Applies an entry, and appends it to a record's entries.
   void write(PlayerIndex player, const Entry& entry, Bytes& entries);

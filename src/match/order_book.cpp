@@ -3,6 +3,7 @@
 namespace tw {
 
 tw_order game_order(BackendOrder::Kind kind, PlayerIndex player, ByteView bytes) {
+  if (kind == BackendOrder::Kind::kFill) kind = BackendOrder::Kind::kReplace;
   tw_order order{static_cast<std::uint8_t>(kind), player, static_cast<std::uint16_t>(bytes.size())};
   std::ranges::copy(bytes, order.bytes);
   return order;
@@ -27,6 +28,12 @@ SecretMark OrderBook::secret_mark_of(PlayerIndex player, TicketNumber ticket) co
   return found != issues.end() ? found->secret_mark : SecretMark{};
 }
 
+std::uint32_t OrderBook::unfilled() const {
+  std::uint32_t places = born_open;
+  for (const Replacement& replacement : replacements) places &= ~(1U << replacement.player);
+  return places;
+}
+
 const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec) const {
   const auto last =
       std::ranges::find(replacements.rbegin(), replacements.rend(), player, &Replacement::player);
@@ -35,11 +42,15 @@ const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec)
 
 void OrderBook::fields(Writer& io) const {
   io(receipts, replacements, issues, before);
+  marked_part(io, 1, born_open != 0, born_open);
+  marked_part(io, 2, !declined.empty(), declined);
   for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
 }
 
 void OrderBook::fields(Reader& io) {
   io(receipts, replacements, issues, before);
+  marked_part(io, 1, born_open != 0, born_open);
+  marked_part(io, 2, !declined.empty(), declined);
   const std::size_t open_count = before.size();
   io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
              std::ranges::is_sorted(receipts, {}, &Receipt::tick));

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "match/entries.h"
 #include "spec/match_spec.h"
 
 namespace tw {
@@ -11,7 +12,7 @@ namespace tw {
 /// Which of a player's tickets lets it in.
 struct Pass {
   TicketNumber ticket = 0;  ///< The newest. All before it are revoked.
-  bool kicked = false;      ///< And so is that one.
+  bool kicked = false;      ///< And so is that one, which leaves the place open.
 
   [[nodiscard]] bool admits(TicketNumber shown) const { return shown == ticket && !kicked; }
   [[nodiscard]] bool revokes(TicketNumber shown) const {
@@ -28,9 +29,11 @@ struct OrderBook {
     Tick tick;
     InputSeq first_seq;  ///< The newcomer's.
     std::string newcomer;
-    PlayerFigures figures;  ///< Of the one who went.
+    PlayerFigures figures;           ///< Of the one who went.
+    std::optional<OrderKey> fill{};  ///< If that is how the newcomer came.
+    std::vector<SiteTrip> trips{};
 
-    void fields(auto& io) { io(player, tick, first_seq, newcomer, figures); }
+    void fields(auto& io) { io(player, tick, first_seq, newcomer, figures, fill, trips); }
   };
 
   /// Which secret a ticket's key came from.
@@ -56,11 +59,16 @@ struct OrderBook {
   /// What the game has yet to be told in a sealed tick: the orders of the last receipts.
   std::vector<tw_order> open;
   std::vector<Before> before;  ///< One for each of those.
+  std::vector<entry::Declined> declined;
+  std::uint32_t born_open = 0;  ///< MatchSpec::open_places.
 
   [[nodiscard]] std::span<const tw_order> at(Tick tick) const;
   void seal(Tick tick);
 
   [[nodiscard]] SecretMark secret_mark_of(PlayerIndex player, TicketNumber ticket) const;
+  /// A bit for each place that has never had a player.
+  [[nodiscard]] std::uint32_t unfilled() const;
+  [[nodiscard]] bool is_unfilled(PlayerIndex player) const { return (unfilled() >> player & 1) != 0; }
   /// Who holds a player's place now.
   [[nodiscard]] const std::string& name_of(PlayerIndex player, const MatchSpec& spec) const;
 

@@ -1,5 +1,6 @@
 // The backend's orders: how the referee judges one, and what it does to a ledger.
 
+#include "match/open_places.h"
 #include "match/referee.h"
 
 namespace tw {
@@ -11,16 +12,27 @@ using Kind = BackendOrder::Kind;
 constexpr std::size_t kOrdersPerTickMax = 15;
 static_assert(kOrdersMax / kOrdersPerTickMax < Ledger::kOpenTicksMax / 2);
 
-std::optional<OrderRefusal> refusal_of(const BackendOrder& order, const Ledger& ledger) {
+/// Each of these stays true for the rest of the match.
+std::optional<OrderRefusal> lasting_refusal(const BackendOrder& order, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
   if (ledger.ending()) return OrderRefusal::kMatchOver;
-  if (order.player >= ledger.players().size()) return OrderRefusal::kNoSuchPlayer;
+  if ((order.kind == Kind::kFill ? order.wish.place.value_or(0) : order.player) >= ledger.players().size())
+    return OrderRefusal::kNoSuchPlayer;
   if (book.receipts.size() >= (order.kind == Kind::kCommand ? kOrdersBeforeLastCommand : kOrdersMax))
     return OrderRefusal::kTooManyOrders;
-  if (order.kind == Kind::kReplace && book.replacements.size() >= kReplacementsMax)
-    return OrderRefusal::kTooManyReplacements;
-  if (order.issues_ticket() && ledger.players()[order.player].pass.ticket + 1 >= kTicketsPerPlayerMax)
-    return OrderRefusal::kTooManyTickets;
+  if (order.kind != Kind::kFill) return limit_met_by(order, order.player, ledger);
+  // With no more fills, an unfilled place stays so, and no further refusal needs logging.
+  if (book.declined.size() >= kLoggedRefusalsMax) return OrderRefusal::kTooManyRefusals;
+  return std::nullopt;
+}
+
+/// A later kick or fill may take the grounds of these away.
+std::optional<OrderRefusal> passing_refusal(const BackendOrder& order, const Ledger& ledger) {
+  if (order.kind == Kind::kFill) {
+    if (!can_fill(order, order.player, ledger)) return OrderRefusal::kNoOpenPlace;
+  } else if (order.kind != Kind::kCommand && ledger.orders().is_unfilled(order.player)) {
+    return OrderRefusal::kPlaceUnfilled;
+  }
   return std::nullopt;
 }
 
@@ -32,7 +44,16 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
     if (known->content != content_of(order)) return OrderRefusal::kKeyReused;
     return *known;
   }
-  if (const std::optional<OrderRefusal> refusal = refusal_of(order, ledger_)) return *refusal;
+  const std::vector<entry::Declined>& declined = ledger_.orders().declined;
+  if (const auto known = std::ranges::find(declined, order.key, &entry::Declined::key);
+      known != declined.end())
+    return known->content == content_of(order) ? known->why : OrderRefusal::kKeyReused;
+  if (const std::optional<OrderRefusal> refusal = lasting_refusal(order, ledger_)) return *refusal;
+  if (const std::optional<OrderRefusal> refusal = passing_refusal(order, ledger_)) {
+    if (declined.size() < kLoggedRefusalsMax)
+      ledger_.write(0, entry::Declined{order.key, content_of(order), *refusal}, draft_.entries);
+    return *refusal;
+  }
 
   Tick tick = std::max(due_ + 1, receipts.empty() ? Tick{} : receipts.back().tick);
   if (order.kind != Kind::kCommand) {
@@ -54,6 +75,8 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
   if (ledger_.orders().at(tick).size() >= kOrdersPerTickMax) ++tick;
   ledger_.write(order.player, entry::Ordered{tick, order}, draft_.entries);
   if (order.issues_ticket()) ledger_.write(order.player, entry::Issued{order.secret_mark}, draft_.entries);
+  if (order.brings_newcomer() && !order.trips.empty())
+    ledger_.write(order.player, entry::Located{order.trips}, draft_.entries);
   return receipts.back();
 }
 
@@ -76,9 +99,10 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
     entrant.pass.kicked = order.kind == Kind::kKick;
   }
   if (order.issues_ticket()) ++entrant.pass.ticket;
-  if (order.kind == Kind::kReplace) {
+  if (order.brings_newcomer()) {
     orders_.replacements.push_back(
         {player, tick, entrant.next_seq, order.name, std::exchange(entrant.figures, {})});
+    if (order.kind == Kind::kFill) orders_.replacements.back().fill = order.key;
     entrant.metered = {};
   }
 

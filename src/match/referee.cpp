@@ -14,8 +14,6 @@ constexpr Duration kReachKept = 1s;
 constexpr Duration kSealPause = 50ms;
 /// By then the players have heard that a pause is over.
 constexpr Duration kSealNews = 100ms;
-constexpr Duration kUnattendedMax = 60s;
-constexpr Duration kMatchLengthMax = 24h;
 
 static_assert(kOutageTicksMax > window_ticks(TW_TICK_RATE_MAX));
 static_assert(kStatesMax > kOutageTicksMax + 2 * window_ticks(TW_TICK_RATE_MAX));
@@ -297,11 +295,11 @@ void Referee::look_for_the_end() {
   if (!over) return handle_failure();
   if (*over) {
     end(EndReason::kFinished);
-  } else if (unattended_ticks(ledger_) > clock_.ticks_in(kUnattendedMax)) {
+  } else if (unattended_ticks(ledger_) > clock_.ticks_in(unattended_max_)) {
     const bool attended =
         std::ranges::any_of(ledger_.players(), [](const auto& player) { return player.generation > 0; });
     end(attended ? EndReason::kAbandoned : EndReason::kExpired);
-  } else if (ledger_.head().value > clock_.ticks_in(kMatchLengthMax)) {
+  } else if (ledger_.head().value > clock_.ticks_in(std::chrono::seconds(MatchSpec::kLengthMaxS))) {
     end(EndReason::kTooLong);
   }
 }

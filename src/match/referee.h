@@ -74,6 +74,7 @@ class Referee {
   void hold_result(bool held) { result_held_ = held; }
   /// It must outlive us. Without one, the result has no date.
   void date_by(const WallClock& clock) { wall_clock_ = &clock; }
+  void end_once_empty_for(Duration span) { unattended_max_ = span; }
   /// While it does, neither the head nor the seal moves. Inputs are judged as ever.
   void stand_still(bool still) { stands_still_ = still; }
   [[nodiscard]] bool stands_still() const { return stands_still_; }
@@ -232,6 +233,7 @@ class Referee {
   Bytes payload_;
   std::vector<Offer> uncommitted_;
   std::vector<Offer> backlog_;
+  Duration unattended_max_ = std::chrono::seconds(MatchSpec::kUsualEmptyTimeoutS);
   std::array<InputSeq, TW_PLAYERS_MAX> inherited_seq_{};  ///< first_unstepped() before our first record.
 };
 

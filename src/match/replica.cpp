@@ -12,12 +12,24 @@ OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
   history.earlier.assign(book.receipts.begin(), book.receipts.end() - std::ssize(last));
   for (std::size_t player = 0; player < ledger.players().size(); ++player)
     history.kicked |= ledger.players()[player].pass.kicked ? 1U << player : 0;
+  history.kicked &= ~book.unfilled();
   std::vector<std::string> names = spec.player_names;
+  std::uint32_t unfilled = book.born_open;
   for (const OrderBook::Replacement& change : book.replacements) {
-    history.former_players.push_back(
-        {change.player, change.tick, std::exchange(names[change.player], change.newcomer), change.figures});
+    std::string former = std::exchange(names[change.player], change.newcomer);
+    if ((unfilled >> change.player & 1) == 0)
+      history.former_players.push_back({change.player, change.tick, std::move(former), change.figures});
+    unfilled &= ~(1U << change.player);
   }
   return history;
+}
+
+Fills fills_of(const OrderBook& book) {
+  Fills fills{book.unfilled()};
+  for (const OrderBook::Replacement& change : book.replacements) {
+    if (change.fill) fills.made.push_back({*change.fill, change.player, change.tick});
+  }
+  return fills;
 }
 
 }  // namespace
@@ -109,7 +121,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .diverged = ledger.diverged(),
                      .settlement = ledger.settlement(),
                      .checked = ledger.is_cleared(),
-                     .ended = ledger.ended()};
+                     .ended = ledger.ended(),
+                     .fills = fills_of(ledger.orders())};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

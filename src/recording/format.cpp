@@ -19,12 +19,16 @@ bool has_checksum(ByteView frame) {
 }  // namespace
 
 Opening Opening::of(const MatchSpec& spec, const Game& game) {
-  return {spec.reference,         game.table().name, spec.game,
-          game.table().tick_rate, spec.setup,        spec.player_names};
+  return {spec.reference, game.table().name, spec.game,       game.table().tick_rate,
+          spec.setup,     spec.player_names, spec.open_places};
 }
 
 MatchSpec Opening::spec() const {
-  return {.reference = reference, .game = game, .setup = setup, .player_names = player_names};
+  return {.reference = reference,
+          .game = game,
+          .setup = setup,
+          .player_names = player_names,
+          .open_places = open_places};
 }
 
 void Compressor::Free::operator()(ZSTD_CCtx* context) const {

@@ -29,12 +29,14 @@ struct Opening {
   std::uint32_t tick_rate = 0;
   GameSetup setup;
   std::vector<std::string> player_names;
+  std::uint32_t open_places = 0;
 
   static Opening of(const MatchSpec& spec, const Game& game);
   [[nodiscard]] MatchSpec spec() const;
 
   void fields(auto& io) {
     io(reference, game_name, game, tick_rate, setup, player_names);
+    marked_part(io, 1, open_places != 0, open_places);
     io.require(player_names.size() == setup.players.size());
   }
 };

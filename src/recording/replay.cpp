@@ -28,7 +28,7 @@ Replica first_state(const Opening& opening, const Game& game) {
   if (const std::optional<std::string> complaint = game.init(opening.setup, state))
     throw ReplayError(Kind::kDiffers,
                       fmt::format("tick 0 differs: the game refused its setup: {}", *complaint));
-  return {Ledger(players, opening.tick_rate), std::move(state)};
+  return {Ledger(players, opening.tick_rate, opening.open_places), std::move(state)};
 }
 
 /// `stepped` is the last tick that the game stepped without failing.

@@ -8,7 +8,8 @@ SecretMark secret_mark(const Secret& secret, const MatchId& match) {
   return mark;
 }
 
-std::uint32_t content_of(const BackendOrder& order) {
+std::uint32_t content_of(BackendOrder order) {
+  if (order.kind == BackendOrder::Kind::kFill) order.player = 0;
   const Secret hash = keyed_hash({}, encode(order));
   std::uint32_t content = 0;
   std::memcpy(&content, hash.data(), sizeof content);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/wire.h"
 #include "crypto/keys.h"
@@ -17,21 +19,42 @@ using OrderKey = std::array<std::uint8_t, 12>;
 using SecretMark = std::array<std::uint8_t, 4>;
 SecretMark secret_mark(const Secret& secret, const MatchId& match);
 
+/// One player's round trip to one site.
+struct SiteTrip {
+  std::string site;
+  std::uint16_t rtt_ms = 0;
+
+  void fields(auto& io) { io(site, rtt_ms); }
+};
+
 struct BackendOrder {
-  enum class Kind : std::uint8_t { kKick, kReplace, kReissue, kCommand, kLast = kCommand };
+  enum class Kind : std::uint8_t { kKick, kReplace, kReissue, kCommand, kFill, kLast = kFill };
+
+  /// Which open places will do for a fill.
+  struct Wish {
+    std::optional<std::uint8_t> team{};
+    std::optional<PlayerIndex> place{};
+
+    void fields(auto& io) { io(team, place); }
+  };
 
   OrderKey key{};
   Kind kind = Kind::kCommand;
-  PlayerIndex player = 0;  ///< 0 for a command.
-  std::string name;        ///< Of a replacement.
-  Bytes bytes;             ///< A replacement's setup, or the command.
+  PlayerIndex player =
+      0;  ///< 0 for a command. For a fill the authority chooses it, so it is no part of the content.
+  std::string name;  ///< Of a newcomer.
+  Bytes bytes;       ///< A newcomer's setup, or the command.
+  Wish wish{};
   SecretMark
       secret_mark{};  ///< Of the authority's secret. It is no part of the order's content, nor of its fields.
+  std::vector<SiteTrip> trips{};  ///< A newcomer's. Nor are these: a repeat may have measured them again.
 
-  [[nodiscard]] bool issues_ticket() const { return kind == Kind::kReplace || kind == Kind::kReissue; }
+  [[nodiscard]] bool brings_newcomer() const { return kind == Kind::kReplace || kind == Kind::kFill; }
+  [[nodiscard]] bool issues_ticket() const { return brings_newcomer() || kind == Kind::kReissue; }
 
   void fields(auto& io) {
     io(key, kind, player, name, bytes);
+    if (kind == Kind::kFill) io(wish);
     io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
   }
 };
@@ -48,7 +71,7 @@ struct Receipt {
   void fields(auto& io) { io(key, Fixed<4>(content), tick, ticket); }
 };
 
-std::uint32_t content_of(const BackendOrder& order);
+std::uint32_t content_of(BackendOrder order);
 
 /// Each is for good: no copy of the order that is still on its way can be applied either.
 enum class OrderRefusal : std::uint8_t {
@@ -58,7 +81,10 @@ enum class OrderRefusal : std::uint8_t {
   kTooManyOrders,
   kTooManyReplacements,
   kTooManyTickets,
-  kLast = kTooManyTickets
+  kNoOpenPlace,
+  kPlaceUnfilled,
+  kTooManyRefusals,
+  kLast = kTooManyRefusals
 };
 
 using OrderOutcome = std::variant<Receipt, OrderRefusal>;
@@ -66,6 +92,7 @@ using OrderOutcome = std::variant<Receipt, OrderRefusal>;
 /// What a match remembers, which is every order, is bounded by these. Commands cannot crowd out a kick.
 inline constexpr std::size_t kOrdersBeforeLastCommand = 4096;
 inline constexpr std::size_t kOrdersMax = 5120;
-inline constexpr std::size_t kReplacementsMax = 64;
+inline constexpr std::size_t kReplacementsMax = 64;  ///< Not counting the first fill of each place.
+inline constexpr std::size_t kLoggedRefusalsMax = 1024;
 
 }  // namespace tw

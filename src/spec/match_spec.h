@@ -1,6 +1,7 @@
 // What is fixed about a match when it is created, and what is kept of it afterwards.
 #pragma once
 
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -8,19 +9,28 @@
 #include "game/game.h"
 #include "protocol/account.h"
 #include "spec/backend_order.h"
+#include "spec/marked_parts.h"
 #include "spec/match_date.h"
 
 namespace tw {
 
-/// The round trips from a match's players to one site, in the roster's order.
+/// The round trips from a match's players to one site, in the roster's order. 0 if one is not known.
 struct SiteLag {
   std::string site;
   std::vector<std::uint16_t> rtt_ms;
+
+  /// The lower, the better the site serves them.
+  [[nodiscard]] std::pair<int, int> rank() const {
+    return {rtt_ms.empty() ? 0 : std::ranges::max(rtt_ms), std::accumulate(rtt_ms.begin(), rtt_ms.end(), 0)};
+  }
 
   void fields(auto& io) { io(site, rtt_ms); }
 };
 
 struct MatchSpec {
+  static constexpr std::uint32_t kUsualEmptyTimeoutS = 60;
+  static constexpr std::uint32_t kLengthMaxS = 24 * 60 * 60;
+
   std::string reference;  ///< The backend's own name for the match.
   GameVersion game{};
   GameSetup setup;
@@ -31,6 +41,8 @@ struct MatchSpec {
   std::vector<std::string> allowed_sites;  ///< If not empty, no other site ever has a seat.
   std::vector<RelayId>
       ways_back{};  ///< The listed relays that its first tickets name, unless they lead through entry relays.
+  std::uint32_t open_places = 0;  ///< A bit for each that has no player at first.
+  std::uint32_t empty_timeout_s = kUsualEmptyTimeoutS;
 
   [[nodiscard]] bool allows(const std::string& site) const {
     return allowed_sites.empty() || std::ranges::count(allowed_sites, site) != 0;
@@ -38,6 +50,8 @@ struct MatchSpec {
 
   void fields(auto& io) {
     io(reference, game, setup, player_names, sites, allowed_sites, pinned_site, ways_back);
+    marked_part(io, 1, open_places != 0, open_places);
+    marked_part(io, 2, empty_timeout_s != kUsualEmptyTimeoutS, empty_timeout_s, kUsualEmptyTimeoutS);
     io.require(player_names.size() == setup.players.size());
   }
 };
@@ -87,6 +101,23 @@ struct OrderHistory {
   void fields(auto& io) { io(count, receipts, kicked, former_players); }
 };
 
+/// What became of a match's open places.
+struct Fills {
+  struct Fill {
+    OrderKey key{};
+    PlayerIndex player = 0;
+    Tick tick;
+
+    void fields(auto& io) { io(key, player, tick); }
+  };
+
+  std::uint32_t unfilled = 0;  ///< A bit for each place that never had a player.
+  std::vector<Fill> made;
+
+  [[nodiscard]] bool empty() const { return unfilled == 0 && made.empty(); }
+  void fields(auto& io) { io(unfilled, made); }
+};
+
 /// A function of the committed log alone, so every seat of a match would write the same one.
 struct MatchResult {
   struct Player {
@@ -111,47 +142,17 @@ struct MatchResult {
   Settlement settlement{};
   bool checked = false;  ///< Other seats replayed every tick, and agreed on the states and the outcome.
   MatchDate ended{};
+  Fills fills{};
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
     // Stored results and recordings fix these bytes, so each later part is left out unless it says something.
-    constexpr Mark kOrdersFollow{0xff, 0xff, 0xff, 0xff, 0x13};
-    constexpr Mark kDiverged{0xff, 0xff, 0xff, 0xff, 0x14};
-    constexpr Mark kSettlementFollows{0xff, 0xff, 0xff, 0xff, 0x15};
-    constexpr Mark kChecked{0xff, 0xff, 0xff, 0xff, 0x16};
-    constexpr Mark kDateFollows{0xff, 0xff, 0xff, 0xff, 0x17};
-    if (has_part(io, kOrdersFollow, !orders.empty())) {
-      io(orders);
-    } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      orders = {};
-    }
-    [[maybe_unused]] const bool marked = has_part(io, kDiverged, diverged);
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) diverged = marked;
-    if (has_part(io, kSettlementFollows, !settlement.empty())) {
-      io(settlement);
-    } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      settlement = {};
-    }
-    [[maybe_unused]] const bool cleared = has_part(io, kChecked, checked);
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) checked = cleared;
-    if (has_part(io, kDateFollows, ended != MatchDate{})) {
-      io(ended);
-    } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      ended = {};
-    }
-  }
-
- private:
-  using Mark = std::array<std::uint8_t, 5>;
-
-  static bool has_part(Writer& io, const Mark& mark, bool present) {
-    if (present) io(mark);
-    return present;
-  }
-  static bool has_part(Reader& io, const Mark& mark, bool /*present*/) {
-    const bool present = text_of(io.rest()).starts_with(text_of(mark));
-    if (present) io.raw(mark.size());
-    return present;
+    marked_part(io, 0x13, !orders.empty(), orders);
+    marked_flag(io, 0x14, diverged);
+    marked_part(io, 0x15, !settlement.empty(), settlement);
+    marked_flag(io, 0x16, checked);
+    marked_part(io, 0x17, ended != MatchDate{}, ended);
+    marked_part(io, 0x18, !fills.empty(), fills);
   }
 };
 

@@ -87,6 +87,11 @@ TEST(Creation, NamesEachMistake) {
   const std::vector<std::pair<std::string, std::string>> mistakes{
       {"", "the body is empty"},
       {"[]", "the body must be an object"},
+      {match_with(R"("empty_timeout_s": 0)"), "empty_timeout_s must be an integer from 1 to 86400"},
+      {player_with(R"("open": 1)"), "players[1].open must be true or false"},
+      {player_with(R"("open": false)"), "players[1].rtt_ms must give"},
+      {player_with(R"("open": true, "name": "nobody")"), "players[1].name is not for an open place"},
+      {R"({"players": [{"open": true}]})", "players[0].rtt_ms is needed"},
       {"{\n\"seed\": 1,\n}", "line 3"},
       {kLobby + std::string(1, '\0') + "more", "NUL"},
       {match_with("\"reference\": \"caf\xE9\""), "UTF-8"},

@@ -50,6 +50,7 @@ TEST_F(GameLimits, NoCallReachesAnotherGamesMatch) {
     const std::string verb(each.path.substr(id + 2));
     std::string body =
         verb == "/command" ? R"({"order_id": "a", "command": ""})" : R"({"order_id": "a", "player": 0})";
+    if (verb == "/fill") body = R"({"order_id": "a", "rtt_ms": {"paris": 9}})";
     if (each.method == "GET" || verb == "/end" || verb == "/spectator-tickets") body.clear();
     for (const Reply& reply : {live, saved, Reply(reply::PresumedLost{}), Reply(reply::Unavailable{})}) {
       const bool shown = reply.index() == live.index() || reply.index() == saved.index();

@@ -81,6 +81,26 @@ class Orders(MeshTest):
         self.assertTrue(result["players"][0]["kicked"])
         self.assertEqual(self.ok("POST", match + "/replace", order), {**json.loads(printed), "ticket": None})
 
+    def test_a_fill_keeps_its_place_through_a_failover_and_an_unfilled_one_is_in_no_result(self):
+        players = [{"name": "ada", "rtt_ms": {"london": 5}}, {"open": True}, {"open": True, "team": 1}]
+        match = self.create(players=players, record=True, empty_timeout_s=600)
+        flags = ("--team", "1", "--name", "bob", "--rtt", "paris=9,rome=20.5", "--order-id", "bob")
+        first = json.loads(self.tidewater("match", "fill", *flags, id_of(match)))
+        self.kill(self.authority(match))
+        order = {"order_id": "bob", "team": 1, "name": "bob", "rtt_ms": {"paris": 11}}
+        self.assertEqual(self.ok("POST", match + "/fill", order)["tick"], first["tick"])
+        self.assertEqual(self.refusal("POST", match + "/fill", order | {"order_id": "cy"}), "no_open_place")
+        self.assertEqual(self.refusal("POST", match + "/kick", {"order_id": "kick", "player": 1}), "no_such_player")
+        self.assertEqual([player["open"] for player in self.ok("GET", match)["players"]], [False, True, False])
+
+        result = self.finish(match)
+        held = [(player["player"], player["name"], player["since_tick"]) for player in result["players"]]
+        self.assertEqual(held, [(0, "ada", 0), (2, "bob", first["tick"])])
+        self.assertEqual(result["former_players"], [])
+        self.assertEqual(self.ok("POST", match + "/fill", order), first | {"ticket": None})
+        recording = self.tidewater("match", "recording", id_of(match), "--wait").strip()
+        self.assertEqual(json.loads(self.tidewater("replay", recording))["result"], result)
+
     def test_an_order_that_cannot_commit_has_an_unknown_outcome(self):
         match = self.create()
         authority = self.authority(match)

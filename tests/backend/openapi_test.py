@@ -51,6 +51,7 @@ class OpenApi(MeshTest):
         about_player = {"order_id": "a", "player": 0}
         requests = {
             "/v1/matches": {"players": [{"rtt_ms": {"london": 5}}]},
+            match + "/fill": {"order_id": "a", "rtt_ms": {"london": 5}},
             match + "/kick": about_player,
             match + "/reissue": about_player,
             match + "/replace": about_player,
@@ -88,7 +89,8 @@ class OpenApi(MeshTest):
         self.assertEqual(self.refusal("GET", "/v1/matches/" + "0" * 32), "no_such_match")
         self.assertEqual(self.refusal("GET", "/v1/relays/atlantis"), "no_such_relay")
 
-        self.create(pin="oslo")
+        roomy = self.create(pin="oslo", players=[{"rtt_ms": {"oslo": 5}}, {"open": True}], empty_timeout_s=600)
+        self.ok("POST", roomy + "/fill", {"order_id": "1", "rtt_ms": {"oslo": 5}})
         for path in (match + "/recording", "/v1/endings", "/v1/activity", "/v1/relays/oslo-1", "/metrics", "/healthz", "/readyz"):
             self.ok("GET", path)
         self.call("oslo", "GET", "/v1/activity")

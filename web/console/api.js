@@ -20,7 +20,8 @@
  *   more_matches: boolean, events: Happening[]}} Inspection
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
  *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number}} Network
- * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, network: Network}} Player
+ * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, open?: boolean,
+ *   player?: number, network: Network}} Player
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
  *   confirmed: number, seats: {relay: string, site: string}[], players: Player[]}} LiveMatch
  * @typedef {{reference: string, game: {name: string}, reason: string, final_tick: number,

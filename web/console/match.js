@@ -80,9 +80,16 @@ const playerCard = (players) =>
         "Refused",
         "Disconnects",
       ],
-      players.map(({ name, present, team, kicked, network }, index) => [
-        html("span", {}, name || toned("dim", `player ${index}`), kicked && toned("warn", " (kicked)")),
-        team === undefined ? toned(present ? "good" : "dim", present ? "present" : "away") : amount(team),
+      players.map(({ name, present, team, kicked, open, player, network }, index) => [
+        html(
+          "span",
+          {},
+          name || toned("dim", `player ${player ?? index}`),
+          kicked && toned("warn", " (kicked)"),
+        ),
+        team === undefined
+          ? toned(present ? "good" : "dim", present ? "present" : open ? "open" : "away")
+          : amount(team),
         amount(network.rtt_ms || null, " ms"),
         amount(network.rtt_ms > 0 ? network.loss_permille / 10 : null, "%", 1),
         amount(network.inputs),
@@ -116,7 +123,7 @@ const resultCards = (saved) => [
         ["Name", "Replaced by", "At tick"],
         saved.former_players.map(({ name, player, replaced_at_tick }, i, all) => [
           name,
-          (all.slice(i + 1).find((later) => later.player === player) ?? saved.players[player]).name,
+          [...all.slice(i + 1), ...saved.players].find((later) => later.player === player)?.name,
           amount(replaced_at_tick),
         ]),
       ),

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "control/admission/entries.h"
 #include "mesh/placement.h"
+#include "mesh/player_trips.h"
 #include "mesh/ways_back.h"
 
 namespace tw::control {
@@ -14,7 +13,6 @@ namespace {
 constexpr std::size_t kDetoursMax = 2;
 /// A detour costs a relay some work, so it must save the player at least this.
 constexpr int kDetourGainMs = 5;
-constexpr int kRttMsMax = 0xffff;
 
 std::shared_ptr<const Game> find_game(const GameList& games, const std::string& name) {
   const auto found = std::ranges::find_if(games, [&](const auto& game) {
@@ -42,6 +40,8 @@ std::optional<std::string> fault_in(const request::Create& request, const Game& 
   }
   if (!request.pin.empty() && !request.sites.empty() && std::ranges::count(request.sites, request.pin) == 0)
     return "pin must be one of sites";
+  const bool has_trips = std::ranges::any_of(
+      request.players, [](const request::Create::Player& player) { return !player.rtt_ms.empty(); });
   for (std::size_t index = 0; index < request.players.size(); ++index) {
     const request::Create::Player& player = request.players[index];
     const auto field = [&](std::string_view name) { return fmt::format("players[{}].{}", index, name); };
@@ -50,6 +50,7 @@ std::optional<std::string> fault_in(const request::Create& request, const Game& 
       return too_long(field("setup"), TW_PLAYER_SETUP_BYTES_MAX);
     if (player.team >= TW_PLAYERS_MAX)
       return fmt::format("{} must be under {}", field("team"), int{TW_PLAYERS_MAX});
+    if (player.open && player.rtt_ms.empty() && has_trips) continue;
     if (std::ranges::none_of(mesh.sites,
                              [&](const Site& site) { return player.rtt_ms.contains(site.name); })) {
       return fmt::format("{} names no site of the mesh", field("rtt_ms"));
@@ -58,35 +59,18 @@ std::optional<std::string> fault_in(const request::Create& request, const Game& 
   return std::nullopt;
 }
 
-/// By site. One that the player did not measure is reckoned by the best way through one that it did.
-std::vector<std::uint16_t> trips_of(const request::Create::Player& player, const MeshView& view) {
-  const std::vector<Site>& sites = view.mesh->sites;
-  std::vector<std::uint16_t> trips(sites.size());
-  std::vector<SiteIndex> measured;
-  std::vector<SiteIndex> missing;
-  for (std::size_t site = 0; site < sites.size(); ++site) {
-    const auto found = player.rtt_ms.find(sites[site].name);
-    if (found != player.rtt_ms.end()) trips[site] = found->second;
-    (found != player.rtt_ms.end() ? measured : missing).push_back(static_cast<SiteIndex>(site));
-  }
-  for (const SiteIndex site : missing) {
-    int least = kRttMsMax;
-    for (const SiteIndex via : measured) least = std::min(least, trips[via] + view.rtt_ms(via, site) + 1);
-    trips[site] = static_cast<std::uint16_t>(least);
-  }
-  return trips;
-}
-
-std::vector<SiteLag> rank_sites(const request::Create& request, const MeshView& view) {
+/// Those where the match may have seats. `players` has the trips_by_site() of each.
+std::vector<SiteLag> rank_sites(const std::vector<std::vector<std::uint16_t>>& players, const MatchSpec& spec,
+                                const MeshView& view) {
   std::vector<SiteLag> lags;
   for (const Site& site : view.mesh->sites) lags.push_back({site.name});
-  for (const request::Create::Player& player : request.players) {
-    const std::vector<std::uint16_t> trips = trips_of(player, view);
+  for (const std::vector<std::uint16_t>& trips : players) {
     for (std::size_t site = 0; site < lags.size(); ++site) lags[site].rtt_ms.push_back(trips[site]);
   }
-  std::ranges::stable_sort(lags, {}, [](const SiteLag& lag) {
-    return std::pair(std::ranges::max(lag.rtt_ms), std::accumulate(lag.rtt_ms.begin(), lag.rtt_ms.end(), 0));
+  std::erase_if(lags, [&](const SiteLag& lag) {
+    return !spec.allows(lag.site) || !view.mesh->sites[*view.mesh->find_site(lag.site)].holds_seats;
   });
+  std::ranges::stable_sort(lags, {}, &SiteLag::rank);
   return lags;
 }
 
@@ -102,23 +86,27 @@ const Relay* way_in(const MeshView& view, SiteIndex site, const MatchId& match, 
   return nullptr;
 }
 
-/// Relays through which a player would reach the authority sooner than directly, the best first.
-std::vector<const Relay*> detours_for(std::size_t player, const Lobby& lobby, const SiteLag& direct,
-                                      const Whereabouts& born, const MeshView& view) {
-  const SiteIndex authority = *view.mesh->find_site(direct.site);
+/// Adds the relays through which a player would reach the authority sooner than directly, the best first.
+/// `player` is its position in each of `lags`.
+void list_detours(Ticket& ticket, std::size_t player, std::span<const SiteLag> lags, RelayId leader,
+                  const MeshView& view) {
+  const Relay* const authority = view.mesh->find(leader);
+  if (authority == nullptr) return;
+  const auto direct = std::ranges::find(lags, view.mesh->sites[authority->site].name, &SiteLag::site);
+  if (direct == lags.end()) return;
   std::vector<std::pair<int, const Relay*>> ways;
-  for (const SiteLag& lag : lobby.sites) {
-    if (lag.rtt_ms[player] + kDetourGainMs > direct.rtt_ms[player]) continue;
+  for (const SiteLag& lag : lags) {
+    if (lag.rtt_ms[player] + kDetourGainMs > direct->rtt_ms[player]) continue;
     const std::optional<SiteIndex> site = view.mesh->find_site(lag.site);
-    const Relay* const relay = site ? way_in(view, *site, born.match, born.seats.front()) : nullptr;
+    const Relay* const relay = site ? way_in(view, *site, ticket.match, leader) : nullptr;
     if (relay == nullptr) continue;
-    const int rtt_ms = lag.rtt_ms[player] + view.rtt_ms(*site, authority);
-    if (rtt_ms + kDetourGainMs <= direct.rtt_ms[player]) ways.emplace_back(rtt_ms, relay);
+    const int rtt_ms = lag.rtt_ms[player] + view.rtt_ms(*site, authority->site);
+    if (rtt_ms + kDetourGainMs <= direct->rtt_ms[player]) ways.emplace_back(rtt_ms, relay);
   }
   std::ranges::sort(ways);
-  std::vector<const Relay*> best;
-  for (std::size_t i = 0; i < std::min(ways.size(), kDetoursMax); ++i) best.push_back(ways[i].second);
-  return best;
+  for (std::size_t i = 0; i < std::min(ways.size(), kDetoursMax); ++i)
+    list_in(ticket, ways[i].second, *view.mesh);
+  ticket.detour_count = static_cast<std::uint8_t>(ticket.relays.size() - ticket.seat_count);
 }
 
 }  // namespace
@@ -130,20 +118,21 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   if (auto fault = fault_in(request, *lobby.game, *view.mesh)) return std::move(*fault);
 
   lobby.record = request.record;
-  lobby.sites = rank_sites(request, view);
   MatchSpec& spec = lobby.spec;
   spec.allowed_sites = request.sites;
-  std::erase_if(lobby.sites, [&](const SiteLag& lag) {
-    return !spec.allows(lag.site) || !view.mesh->sites[*view.mesh->find_site(lag.site)].holds_seats;
-  });
+  spec.empty_timeout_s = request.empty_timeout_s;
   spec.reference = request.reference;
   spec.game = lobby.game->version();
   // Of 53 bits, which any JSON reader keeps exactly.
   spec.setup = {request.seed ? *request.seed : random() >> 11, request.setup};
+  std::vector<std::vector<std::uint16_t>> trips;
   for (const request::Create::Player& player : request.players) {
+    spec.open_places |= player.open ? 1U << trips.size() : 0;
+    trips.push_back(trips_by_site(player.rtt_ms, view));
     spec.setup.players.push_back({player.team, player.setup});
     spec.player_names.push_back(player.name);
   }
+  lobby.sites = rank_sites(trips, spec, view);
   for (const SiteLag& lag : lobby.sites) {
     if (spec.sites.size() < Lobby::kSpecSitesMax || lag.site == request.pin) spec.sites.push_back(lag);
   }
@@ -159,6 +148,12 @@ const Secret& secret_with(const SecretMark& mark, const MatchId& match, const Me
 void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh) {
   if (relay == nullptr || std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0) return;
   ticket.relays.push_back(entry_for(*relay, ticket.match, mesh));
+}
+
+void list_detours(Ticket& ticket, std::span<const SiteTrip> trips,
+                  const std::vector<std::string>& allowed_sites, RelayId leader, const MeshView& view) {
+  list_detours(ticket, 0, rank_sites({trips_by_site(trips, view)}, {.allowed_sites = allowed_sites}, view),
+               leader, view);
 }
 
 void list_fallbacks(Ticket& ticket, const MeshView& view) {
@@ -197,6 +192,7 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
 
   const std::vector<GameSetup::Player>& players = lobby.spec.setup.players;
   for (std::size_t index = 0; index < players.size(); ++index) {
+    if ((lobby.spec.open_places >> index & 1) != 0) continue;
     const auto player = static_cast<PlayerIndex>(index);
     Ticket ticket{.match = born.match,
                   .player = player,
@@ -205,13 +201,9 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
                   .player_count = static_cast<std::uint8_t>(players.size()),
                   .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
                   .view_bytes = static_cast<std::uint16_t>(game.view_bytes)};
-    const auto list = [&](const Relay* relay) { list_in(ticket, relay, mesh); };
-    for (const RelayId seat : born.seats) list(mesh.find(seat));
+    for (const RelayId seat : born.seats) list_in(ticket, mesh.find(seat), mesh);
     ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
-    if (direct != lobby.sites.end()) {
-      for (const Relay* detour : detours_for(index, lobby, *direct, born, view)) list(detour);
-    }
-    ticket.detour_count = static_cast<std::uint8_t>(ticket.relays.size() - ticket.seat_count);
+    list_detours(ticket, index, lobby.sites, born.seats.front(), view);
     list_fallbacks(ticket, view);
     created.tickets.push_back(std::move(ticket));
   }

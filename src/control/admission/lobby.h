@@ -33,6 +33,10 @@ const Secret& secret_with(const SecretMark& mark, const MatchId& match, const Me
 /// Adds a relay to those that the ticket names, unless it is null or there already.
 void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh);
 
+/// After its seats, adds any better ways in for a newcomer with these round trips.
+void list_detours(Ticket& ticket, std::span<const SiteTrip> trips,
+                  const std::vector<std::string>& allowed_sites, RelayId leader, const MeshView& view);
+
 /// Adds the relays that a client asks when no seat answers: those of the first seat's cell, and its
 /// outsiders. Each then writes to the seats, so a stall would bring a thread hundreds of peers if every match
 /// had its own.

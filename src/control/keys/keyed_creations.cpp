@@ -133,7 +133,7 @@ void KeyedCreations::founded(Question question, Reply reply) {
   }
   if (created == nullptr) return finish(entry, std::move(reply));
   Attempt& attempt = entry->second;
-  const Ticket& ticket = created->tickets.front();
+  const tw_game& game = attempt.lobby.game->table();
   attempt.founding = false;
   attempt.own = Binding{.content = attempt.request.once->content,
                         .match = created->match,
@@ -141,8 +141,8 @@ void KeyedCreations::founded(Question question, Reply reply) {
                         .secret_mark = secret_mark(context_.mesh->secret, created->match),
                         .seed = attempt.lobby.spec.setup.seed,
                         .game = attempt.lobby.spec.game,
-                        .tick_rate = ticket.tick_rate,
-                        .view_bytes = ticket.view_bytes};
+                        .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
+                        .view_bytes = static_cast<std::uint16_t>(game.view_bytes)};
   for (const reply::Seat& seat : created->seats) attempt.own->seats.push_back(seat.id);
   rewrite(entry, attempt.put.rank + 1, attempt.own);
 }

@@ -10,7 +10,8 @@ constexpr std::uint64_t kTurnBytes = 200;
 
 OrderPacer::Tab OrderPacer::tab_for(const MatchId& match, const BackendOrder& order) {
   return {{match, order.kind == BackendOrder::Kind::kCommand},
-          kTurnBytes + order.name.size() + order.bytes.size()};
+          kTurnBytes + order.name.size() + order.bytes.size() +
+              (order.trips.empty() ? 0 : encode(order.trips).size())};
 }
 
 bool OrderPacer::take_turn(Tab& tab, bool waited, Instant now) {

@@ -8,29 +8,33 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
                const MeshView& view) {
   const auto* const receipt = std::get_if<Receipt>(&obeyed.outcome);
   if (receipt == nullptr) return reply::Refused{std::get<OrderRefusal>(obeyed.outcome)};
-  reply::Applied applied{receipt->tick};
+  const PlayerIndex player = obeyed.terms.player;
+  reply::Applied applied{.tick = receipt->tick, .player = player};
   if (!order.issues_ticket()) return applied;
 
   const Mesh& mesh = *view.mesh;
   const Secret& secret = secret_with(obeyed.terms.secret_mark, match, mesh);
-  Ticket& ticket =
-      applied.ticket.emplace(Ticket{.match = match,
-                                    .player = order.player,
-                                    .key = player_key(secret, match, order.player, receipt->ticket),
-                                    .team = obeyed.terms.team,
-                                    .player_count = obeyed.terms.player_count,
-                                    .tick_rate = obeyed.terms.tick_rate,
-                                    .view_bytes = obeyed.terms.view_bytes});
+  Ticket& ticket = applied.ticket.emplace(Ticket{.match = match,
+                                                 .player = player,
+                                                 .key = player_key(secret, match, player, receipt->ticket),
+                                                 .team = obeyed.terms.team,
+                                                 .player_count = obeyed.terms.player_count,
+                                                 .tick_rate = obeyed.terms.tick_rate,
+                                                 .view_bytes = obeyed.terms.view_bytes});
   for (const RelayId seat : obeyed.seats) list_in(ticket, mesh.find(seat), mesh);
   ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
+  if (!obeyed.seats.empty())
+    list_detours(ticket, order.trips, obeyed.terms.allowed_sites, obeyed.seats.front(), view);
   list_fallbacks(ticket, view);
   return applied;
 }
 
-Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved) {
+Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved, const Fills& fills) {
   if (!saved) return reply::Refused{OrderRefusal::kMatchOver};
   if (saved->content != content_of(order)) return reply::Refused{OrderRefusal::kKeyReused};
-  return reply::Applied{saved->tick};
+  const auto fill = std::ranges::find(fills.made, order.key, &Fills::Fill::key);
+  return reply::Applied{.tick = saved->tick,
+                        .player = fill != fills.made.end() ? fill->player : order.player};
 }
 
 }  // namespace tw::control

@@ -9,6 +9,6 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
                const MeshView& view);
 
 /// The match is over, and the order may have been applied before that.
-Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved);
+Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved, const Fills& fills);
 
 }  // namespace tw::control

@@ -1,10 +1,24 @@
 #include "shard/authority/backend_orders.h"
 
+#include "match/open_places.h"
+#include "mesh/player_trips.h"
+
 namespace tw {
 namespace {
 
 /// Beyond this, an order gets no answer, and whoever asked repeats it.
 constexpr std::size_t kAnswersOwedMax = 256;
+
+std::vector<SiteTrip> trips_to(std::span<const SiteLag> sites, std::span<const SiteTrip> measured,
+                               const MeshView& view) {
+  const std::vector<std::uint16_t> all = trips_by_site(measured, view);
+  std::vector<SiteTrip> trips;
+  for (const SiteLag& lag : sites) {
+    if (const std::optional<SiteIndex> site = view.mesh->find_site(lag.site))
+      trips.push_back({lag.site, all[*site]});
+  }
+  return trips;
+}
 
 }  // namespace
 
@@ -13,8 +27,10 @@ void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
   if (!decidable || answers_owed_.size() >= kAnswersOwedMax) return;
   const tw_game& game = charter_.game->table();
   const std::vector<GameSetup::Player>& roster = charter_.spec.setup.players;
-  const PlayerIndex player = obey.order.player;
   BackendOrder order = obey.order;
+  if (order.kind == BackendOrder::Kind::kFill) order.player = place_for(order, ledger(), charter_.spec.setup);
+  if (!order.trips.empty()) order.trips = trips_to(charter_.spec.sites, order.trips, *context_.view);
+  const PlayerIndex player = order.player;
   order.secret_mark = secret_mark(context_.mesh().secret, charter_.id);
   const OrderOutcome outcome = sessions_.obey(order);
   const auto* const receipt = std::get_if<Receipt>(&outcome);
@@ -28,7 +44,10 @@ void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
                                       .player_count = static_cast<std::uint8_t>(roster.size()),
                                       .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
                                       .view_bytes = static_cast<std::uint16_t>(game.view_bytes),
-                                      .secret_mark = mark}}});
+                                      .secret_mark = mark,
+                                      .player = player,
+                                      .allowed_sites = order.trips.empty() ? std::vector<std::string>{}
+                                                                           : charter_.spec.allowed_sites}}});
 }
 
 /// A receipt also waits until the game has stepped its tick, since a game that breaks may never get there.

@@ -41,7 +41,9 @@ Duties::Duties(ShardContext& context, const Charter& charter, const Office& offi
       sessions_(office.sessions),
       will_(office.will),
       publisher_(office.publisher),
-      next_measurements_(now) {}
+      next_measurements_(now) {
+  referee_.end_once_empty_for(std::chrono::seconds(charter.spec.empty_timeout_s));
+}
 
 void Duties::begin_serving(const Accession& accession, Instant now) {
   serving_since_ = now;
@@ -142,6 +144,7 @@ report::Details::Live Duties::details() const {
     live.players.push_back(
         {referee_.ledger().orders().name_of(static_cast<PlayerIndex>(player), charter_.spec),
          players[player].presence == Ledger::Presence::kPresent, players[player].figures});
+    live.open_places |= players[player].pass.kicked ? 1U << player : 0;
     const entry::Metered metered = sessions_.measurement(static_cast<PlayerIndex>(player));
     live.players.back().figures.rtt_ms = metered.rtt_ms();
     live.players.back().figures.loss_permille = metered.loss_permille();

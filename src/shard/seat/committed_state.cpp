@@ -1,6 +1,7 @@
 #include "shard/seat/committed_state.h"
 
 #include "group/timing.h"
+#include "match/open_places.h"
 #include "mesh/placement.h"
 #include "state/state_hash.h"
 
@@ -35,7 +36,9 @@ double lot_of(SeatToken token) {
 }  // namespace
 
 void CommittedState::found(HostedStates state) {
-  replica_ = {Ledger(charter_.spec.setup.players.size(), charter_.game->table().tick_rate), std::move(state)};
+  replica_ = {
+      Ledger(charter_.spec.setup.players.size(), charter_.game->table().tick_rate, charter_.spec.open_places),
+      std::move(state)};
   note_seeded();
 }
 
@@ -280,6 +283,7 @@ void CommittedState::advance(Reading& reading, Instant now) {
 std::optional<Replica> CommittedState::inherit(Instant now) {
   catch_up_fully(now);
   if (index_ < log().committed()) return std::nullopt;
+  follow_newcomers(charter_.spec, replica_.ledger.orders());
   // Each state is fetched so that its next slot has no ticks to step again.
   static_cast<void>(replica_.state.state());
   Replica replica = replica_;
@@ -331,6 +335,7 @@ void CommittedState::take_commits() {
   replica_.state.await();  // As a standby it may have asked for the outcome.
   std::swap(replica_, draft_);
   index_ = std::exchange(draft_index_, LogIndex{});
+  follow_newcomers(charter_.spec, replica_.ledger.orders());
 }
 
 std::optional<Snapshot> CommittedState::snapshot(bool diverged) {
