@@ -114,3 +114,23 @@ and so ran to their end through losses of 10 to 20%. Three small cures were trie
 | Instead, a retest stops at the usual loss plus 3%, not twice the usual | 670 | 3 |
 
 Each passes on the story's own seed, but none differs from chance, so none was kept.
+
+### Counting the drops (F321)
+
+A line for each relay and review showed three causes, and those cures had touched none.
+
+- **The test was blind where it mattered.** It asked for twice the usual loss. A relay that is already 8% over its allowance has that as its usual loss, and a quarter more traffic hardly doubles it.
+  A probe now sums the datagrams that all its trunks lose beyond their usual share, and stops once chance cannot explain the sum. The loss must still be common to the paths.
+- **Such probes ran back to back.** One that met nothing counted as having passed a finding, of nothing, which is followed up at once.
+- **Neighbours retest together**, and each one's padding uses the others' allowances. A retest that aimed 10% past the truth went 25% past it. It now yields to whatever else arrives.
+
+| Each adds to the row above | `SoDoesOne...ByItsDrops`: seeds under 118 frames a second | Seeds that fail at all | `NorWhere...Dropped`: seeds that fail |
+|---|---|---|---|
+| Before | 7 of 12 | 7 of 12 | 8 of 24 |
+| The count, and no probes back to back | 1 of 12 | 2 of 12 | 2 of 12 |
+| A retest yields | 2 of 32 | 3 of 32 | 2 of 12 |
+| **And goes 14% past the finding, not 20%**, since findings are no longer a tenth low | 0 of 32 | 3 of 32 | 3 of 24 |
+
+Tried and dropped: a pause after each probe in proportion to its drops. It left low findings standing, and 6 of 32 failed; 4 if only findings that agreed earned the pause.
+
+**Left.** In those three seeds, the least loaded relay had no finding or one 22% low, or 33 matches were too many after the loss. The other story's remaining drops are first meetings, when the paused relay returns.

@@ -18,8 +18,10 @@ constexpr double kReviewsToBeUsual = 16;
 
 /// Beyond what is usual.
 constexpr Evidence kSignOfALimit{5ms, 0.03};
+/// So many may only have been overtaken. On a lossy path it is also in standard deviations.
+constexpr double kDropsBeyondChance = 5;
 constexpr double kSameAllowance = 1.1;
-constexpr double kRetriedUpTo = 1.2;
+constexpr double kRetriedUpTo = 1.14;
 /// Too little for LinkLimit to act on, but an allowance that drops is passed by no more than it loses.
 constexpr double kLossToExplain = 0.005;
 /// Any machine is allowed the first, and less padding than the second would show nothing.
@@ -53,6 +55,8 @@ void Allowance::review(const Reading& reading, Duration elapsed) {
     reviews_between_probes_ = kReviewsBetweenMin;
   if (!reading.evidence) return;
   usual_.loss += (reading.evidence->loss - usual_.loss) / kReviewsToBeUsual;
+  usual_all_ += (reading.count.all - usual_all_) / kReviewsToBeUsual;
+  usual_lost_ += (reading.count.lost - usual_lost_) / kReviewsToBeUsual;
   usual_.queueing += (reading.evidence->queueing - usual_.queueing) / static_cast<int>(kReviewsToBeUsual);
 }
 
@@ -98,7 +102,15 @@ void Allowance::probe() {
 
 double Allowance::padding() const {
   if (!probe_ || probe_->carried > 0) return 0;
-  return probe_->top * std::min(probe_->reviews + 1, kReviewsRising) / kReviewsRising;
+  const double ramp = probe_->top * std::min(probe_->reviews + 1, kReviewsRising) / kReviewsRising;
+  return std::max(ramp - probe_->yielded, 0.0);
+}
+
+bool Allowance::count_drops() {
+  const double all = last_.count.all;
+  const double expected = all * std::max(usual_lost_, 0.0) / std::max(usual_all_, 1.0);
+  probe_->surplus = std::max(probe_->surplus + last_.count.lost - expected - kSignOfALimit.loss * all, 0.0);
+  return probe_->surplus > kDropsBeyondChance * (1 + std::sqrt(expected));
 }
 
 void Allowance::follow_probe(const Evidence& evidence) {
@@ -113,9 +125,12 @@ void Allowance::follow_probe(const Evidence& evidence) {
     reviews_since_probe_ = 0;
     return;
   }
-  // A loss too small to stand out in one review may still do so in the mean of those near the top.
   probe.loss += (evidence.loss - probe.loss) / kReviewsAtTop;
-  if (probe.troubled >= 2 || probe.loss > 2 * usual_.loss + kSignOfALimit.loss) {
+  if (findings_ > 1)
+    probe.yielded = std::max(std::midpoint(probe.yielded, last_.offered - probe.from - padding()), 0.0);
+  // One narrow peer would raise the count too, but not the loss that the paths have in common.
+  const bool drops = count_drops() && evidence.loss > usual_.loss + kLossToExplain;
+  if (drops || probe.troubled >= 2) {
     // The evidence is of the four reviews before the last two, which is a tenth of a second.
     const double offered = std::reduce(offered_.begin() + 2, offered_.end()) / 4;
     const double queued = std::max(to_seconds(queueing_.front() - queueing_.back()), 0.0) / 0.1;
@@ -142,7 +157,7 @@ void Allowance::conclude_probe(double carried) {
     if (findings_ > 1 && probe.loss > kLossToExplain + usual_.loss) return;
     const double tried = last_.use + probe.top;
     const bool passed = passes_ > 0 || tried > kSameAllowance * found_;
-    if (passed) reviews_since_probe_ = reviews_between_probes_;
+    if (passed && findings_ > 1) reviews_since_probe_ = reviews_between_probes_;
     if (is_suspected() || (passed && ++passes_ == 2)) findings_ = passes_ = 0;
     found_ = std::max(found_, tried / kSameAllowance);
     return;

@@ -24,6 +24,7 @@ class Allowance {
     bool has_limit = false;        ///< For that reason, or because a probe for bytes has met one.
     bool peers_are_short = false;  ///< Of datagrams. Their machines are probably like this one.
     std::optional<Evidence> evidence;
+    LossCount count{};  ///< Of all trunks together, since the last review.
   };
   /// Once each review of the link.
   void review(const Reading& reading, Duration elapsed);
@@ -48,9 +49,11 @@ class Allowance {
 
  private:
   struct Probe {
-    double from = 0;  ///< The use, which was borne.
-    double top = 0;   ///< Of the padding.
-    double loss = 0;  ///< Smoothed.
+    double from = 0;     ///< The use, which was borne.
+    double top = 0;      ///< Of the padding.
+    double loss = 0;     ///< Smoothed.
+    double surplus = 0;  ///< Datagrams lost beyond the usual, since there last were none.
+    double yielded = 0;  ///< Of a retest's padding, to what else has come, such as peers' padding.
     int reviews = 0;
     int troubled = 0;    ///< Reviews in a row.
     double carried = 0;  ///< Set once it has met a limit, and stopped padding.
@@ -60,11 +63,15 @@ class Allowance {
   [[nodiscard]] bool is_suspected() const { return findings_ == 1; }
   /// The padding that goes past a sure finding: by little at first, since players share the drops.
   [[nodiscard]] double padding_to_pass() const;
+  /// True once the probe has lost more datagrams than chance explains.
+  bool count_drops();
   void follow_probe(const Evidence& evidence);
   void conclude_probe(double carried);
 
   Reading last_;
-  Evidence usual_;                   ///< Between probes.
+  Evidence usual_;        ///< Between probes.
+  double usual_all_ = 0;  ///< Likewise, of Reading::count.
+  double usual_lost_ = 0;
   std::array<double, 6> offered_{};  ///< The newest first.
   std::array<Duration, 5> queueing_{};
   double found_ = 0;

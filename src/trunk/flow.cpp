@@ -1,5 +1,6 @@
 #include "trunk/flow.h"
 
+#include <numeric>
 #include <utility>
 
 namespace tw {
@@ -109,8 +110,7 @@ void Flow::Losses::add(std::int32_t all, std::int32_t lost, Instant now) {
 }
 
 double Flow::Losses::turn_over() {
-  Count sum;
-  for (const Count& count : counts) sum = {sum.all + count.all, sum.lost + count.lost};
+  const LossCount sum = std::reduce(counts.begin(), counts.end());
   std::shift_right(counts.begin(), counts.end(), 1);
   counts[0] = {};
   return sum.all < kDatagramsToJudgeLoss ? 0 : std::max(sum.lost, 0) / static_cast<double>(sum.all);

@@ -42,6 +42,13 @@ struct Evidence {
   double loss = 0;      ///< In the worse direction; 0 if too few datagrams went to tell.
 };
 
+struct LossCount {
+  std::int32_t all = 0;
+  std::int32_t lost = 0;
+
+  LossCount operator+(LossCount other) const { return {all + other.all, lost + other.lost}; }
+};
+
 class Flow {
  public:
   Flow();
@@ -64,6 +71,8 @@ class Flow {
   [[nodiscard]] TrunkFigures figures() const;
   /// Once each review of the link. Nothing unless the peer has confirmed something lately.
   [[nodiscard]] std::optional<Evidence> testify(Instant now);
+  /// Both ways, in the one review that testify() last ended.
+  [[nodiscard]] LossCount last_count() const { return outward_.counts[1] + inward_.counts[1]; }
 
  private:
   static constexpr Duration kUnknown = Duration::max();
@@ -74,11 +83,7 @@ class Flow {
   };
   /// Of the datagrams that went one way in each of the last few reviews.
   struct Losses {
-    struct Count {
-      std::int32_t all = 0;
-      std::int32_t lost = 0;
-    };
-    std::array<Count, 4> counts{};
+    std::array<LossCount, 4> counts{};
     Instant counted = kLongAgo;
 
     void add(std::int32_t all, std::int32_t lost, Instant now);

@@ -306,6 +306,7 @@ std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
     if (!evidence) continue;
     witnesses_.push_back(channel.get());
     testimonies_.push_back(*evidence);
+    common.count = common.count + channel->flow.last_count();
     common.ask_for_rest |= channel->rest > Duration{};
     common.of_several_relays |= channel->to.relay != witnesses_.front()->to.relay;
   }

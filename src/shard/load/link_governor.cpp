@@ -130,7 +130,8 @@ void LinkGovernor::review_allowance(const Datagrams& rates, const std::optional<
                      .was_full = trunks_link().was_surely_full_lately(),
                      .has_limit = trunks_link().limit() > 0,
                      .peers_are_short = trunks_heard_.ask_for_rest,
-                     .evidence = is_clear ? evidence : std::nullopt},
+                     .evidence = is_clear ? evidence : std::nullopt,
+                     .count = trunks_heard_.count},
                     elapsed);
   if (allowance_.found() > 0 && to_limit > 0 &&
       players + datagram_rates_.trunks + to_limit > allowance_.found())
