@@ -24,7 +24,7 @@ No seed was changed. The first was a probe that ended on a datagram that was onl
 ## F351: that seat had been dismissed
 
 Seed 91106885 with `--entries` lost a match to a drain and a crash. The seat that got the leaver's place had been sent a dismissal when it was dropped, and had obeyed. A relay that is cut off only on the way out did so every time.
-A member now ignores a dismissal while it hears its authority's shard and is not heard by it. It goes when its doubts are turned away, as one that was cut off both ways always has.
+At first, a member ignored a dismissal while it heard its authority's shard and was not heard by it. It goes when its doubts are turned away, as one that was cut off both ways always has.
 `ANeededSeat.ThatWasDroppedUnheardGetsThatPlace...` lost its match before.
 
 In that seed, though, the relay's clock had stood still. So the dismissal seemed fresh, and the authority's support had not run out.
@@ -38,5 +38,8 @@ Each row below is 120 runs of four relays. One of the three seats is suspended f
 | **And the seat that sent the dismissal** | 0 | At first only if it did not seem silent. But in the seed it did, by a judgement from before the clock stopped |
 | Send such a seat no dismissal | 0 of the 48 that were read, which include those 4 | Simpler and surer, but `Collapse.NorWhereTheExcessIsDropped` then fails by [its probes' drops](false-refusals.md#probes-of-an-allowance-that-drops) |
 
-**Left.** A seat whose clock stood still would still obey if the dismissal reached it and none of those pulses did, or if it never knew their sender as a seat.
-No run has shown that. The last option ends it, and should replace this rule once F321 is mended.
+A seat whose clock stood still would still have obeyed if the dismissal reached it and none of those pulses did. So once F321 was mended, **the last option replaced both rules**.
+Such a seat is dismissed only in answer to its own doubts, and then its relay can be asked for a new one.
+
+The model now lets the dismissal of a removed seat arrive at any later time. `recall` holds in 150,686 states, and `dismiss-the-unheard` finds the empty place.
+At first `recall` failed, because the model counted a seat as having answered by a record from before its recall. The code asks that it be caught up, so the model now asks for a record that seats it.

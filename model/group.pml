@@ -84,7 +84,8 @@ inline accept_append(s, e, count) {
 #endif
   take_records(s, e, count);
 #if DRAINS
-  office(e).answered = office(e).answered | (is_in_office(e) && record(e, count).epoch == e -> bit_of(s) : 0);
+  set = (is_in_office(e) && record(e, count).epoch == e -> record(e, count).members | record(e, count).former : 0);
+  office(e).answered = office(e).answered | (set & bit_of(s));
 #endif
   if
   :: office(e).acked[s] < count && is_in_office(e) -> office(e).acked[s] = count

@@ -21,6 +21,7 @@ hidden byte one_authority_per_epoch;
 hidden byte committed_logs_agree;
 hidden byte third_needs_no_standby;
 hidden byte drains_leave_a_quorum;
+hidden byte recalled_seat_is_there;
 hidden byte spare_is_not_needed;
 hidden byte goal_is_never_reached;
 

@@ -130,6 +130,24 @@ inline leave(s) {
   check(5, drains_leave_a_quorum, is_quorum(~gone, record(agreed_epoch, agreed_length)))
 }
 
+/* The committed record `index` of epoch `e` has no place for the seat, which is told so at any later time. It
+ * cannot tell how much later, since its clock may have stood still. */
+#ifdef DISMISS_THE_UNHEARD
+#define is_told(s) true
+#else
+#define is_told(s) (s != UNHEARD || turned_away)
+#endif
+
+#define is_removed_by(s, e, index) \
+  (index <= office(e).committed && !has(seats_of(record(e, index)), s) && is_told(s) && \
+   seats[s].last_epoch <= (e) && seats[s].length <= (index))
+
+/* One that has been heard can be asked for a new seat. One that has not must still have its old one. */
+inline leave_removed(s) {
+  go(s);
+  check(5, recalled_seat_is_there, turned_away || !has(record(agreed_epoch, agreed_length).members, s))
+}
+
 /* A roll call sees every seat at one instant, at which none leads or stands. One that it finds spare stays in
  * the model, to show that it is of no use. */
 #ifdef ROLL_CALL_OF_ONE

@@ -112,6 +112,9 @@ Seat seats[SEATS];
 byte records_left = RECORDS;
 byte changes_left = CHANGES;
 unsigned gone : 5;     /* The seats that have died or left. */
+#if RECALLS
+bool turned_away;      /* The seat that was dropped unheard has since been heard. */
+#endif
 unsigned spare : 5;    /* The one that a roll call has found to be of no use. */
 unsigned bequests : 5; /* The epochs whose authorities have made one. */
 

@@ -116,6 +116,17 @@ end:
       :: leads(me) && changes_left > 0 && may_change_seats(me) ->
         choose(a, 0, SEATS - 1);
         d_step { recall(me, a) }
+
+      :: me == UNHEARD && !leads(me) && changes_left == CHANGES -> /* Its doubts reach a seat. */
+        turned_away = true
+
+      :: !leads(me) ->
+        choose(a, 1, EPOCHS);
+        choose(b, 1, LOG_MAX);
+        if
+        :: is_removed_by(me, a, b) -> d_step { leave_removed(me) }
+        :: else
+        fi
 #endif
 
 #if ROLL_CALLS

@@ -1,7 +1,5 @@
 #include "group/follower.h"
 
-#include <algorithm>
-
 #include "group/timing.h"
 
 namespace tw {
@@ -30,7 +28,7 @@ Follower::Received Follower::receive(RelayId from, const seat::Message& message,
                  [&](const seat::SnapshotPart& part) {
                    if (obeys(from, part.heading, arrival, now)) received.snapshot = accept(part, now);
                  },
-                 [&](const seat::Dismiss& dismiss) { hear(from, dismiss, arrival, now); },
+                 [&](const seat::Dismiss& dismiss) { hear(dismiss, arrival, now); },
                  [&](const seat::Resign& resign) { hear(resign, now); },
                  [&](const seat::Bequest& bequest) { hear(bequest, now); },
                  [&](const seat::Doubt& doubt) { hear(sender, doubt, arrival, now); },
@@ -125,18 +123,7 @@ std::optional<Snapshot> Follower::accept(const seat::SnapshotPart& part, Instant
   return snapshot;
 }
 
-bool Follower::is_unheard_by(RelayId fellow) {
-  const auto is_deaf_fellow = [&](SeatId seat) {
-    return seat.relay == fellow && group_.reach(seat).peer->is_deaf();
-  };
-  const Seating& seating = group_.log().seating();
-  const bool hears_backed = backed_.peer != nullptr && !backed_.peer->is_silent();
-  return (hears_backed && (backed_.peer->is_deaf() || backed_.peer->state() == PeerHealth::State::kLost)) ||
-         std::ranges::any_of(seating.seats, is_deaf_fellow) ||
-         std::ranges::any_of(seating.former, is_deaf_fellow);
-}
-
-void Follower::hear(RelayId from, const seat::Dismiss& dismiss, Instant arrival, Instant now) {
+void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) {
   const Log& log = group_.log();
   // One that is older than our seating is from before we were taken back. But a recruit is often dropped
   // just as a seating without it is proposed.
@@ -150,10 +137,7 @@ void Follower::hear(RelayId from, const seat::Dismiss& dismiss, Instant arrival,
   // later authority that counted on us. If we are still not wanted, we will be told again.
   const bool superseded = dismiss.as_of < log.last() &&
                           (dismiss.as_of < log.base() || log.epoch_at(dismiss.as_of) < log.end().epoch);
-  // An authority that cannot hear us may give us a leaver's place, and cannot ask for a new seat instead.
-  if (log.seating().has(group_.self()) &&
-      (superseded || now - arrival > timing::kAnswerMax || is_unheard_by(from)))
-    return;
+  if ((superseded || now - arrival > timing::kAnswerMax) && log.seating().has(group_.self())) return;
   dismissed_ = dismissed_ || group_.condition.leaving || !group_.is_wanted(now);
 }
 

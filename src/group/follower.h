@@ -120,9 +120,7 @@ class Follower {
   void accept(const seat::Append& append, Instant now);
   std::optional<Snapshot> accept(const seat::SnapshotPart& part, Instant now);
   [[nodiscard]] std::optional<Term> pledge(bool asked);
-  /// Or by the seat that we back.
-  [[nodiscard]] bool is_unheard_by(RelayId fellow);
-  void hear(RelayId from, const seat::Dismiss& dismiss, Instant arrival, Instant now);
+  void hear(const seat::Dismiss& dismiss, Instant arrival, Instant now);
 
   // succession.cpp
   enum class Trust : std::uint8_t { kFull, kShaken, kNone };

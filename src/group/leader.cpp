@@ -396,7 +396,8 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, const U
 
   std::erase_if(standbys_, [&](const Standby& standby) {
     const bool goes = standby.is_member() && !next.has(standby.id) && standby.id != unseated.benched;
-    if (goes) removed_.push_back({standby.id, standby.peer});
+    // One that may be seated again is dismissed only once it is heard, and its relay can be asked anew.
+    if (goes && standby.id != next.unheard) removed_.push_back({standby.id, standby.peer});
     return goes;
   });
   append(Record::Kind::kSeats, encode(next), now);

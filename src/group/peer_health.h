@@ -93,8 +93,6 @@ class PeerHealth {
   [[nodiscard]] State state() const { return state_; }
   /// Nothing has come from it for a while, whether or not it hears us.
   [[nodiscard]] bool is_silent() const { return silent_; }
-  /// Its last pulse said that it does not hear us. That holds even if our clock has stood still.
-  [[nodiscard]] bool is_deaf() const { return peer_deaf_; }
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   /// When another run of its process was first heard. Seats that were last heard before then are gone.
   [[nodiscard]] Instant restarted_at() const { return restarted_at_; }
