@@ -31,7 +31,7 @@ a busy relay makes no input late, and here the relay's own priority delayed it. 
 
 | Option | Judgement |
 |---|---|
-| Stay out of real time while any interface has an ordinary polling thread | **Kept.** We feared that a shard at nice -10 would still starve one at nice 0. It did not |
+| Stay out of real time while any interface has an ordinary polling thread | **Kept at first.** We feared that a shard at nice -10 would still starve one at nice 0. It did not |
 | Ask only about the relay's interface, on AF_XDP, at the start | As it was. It missed sockets, a card under a bond or VLAN, a card for trunks, and later changes |
 | Look from the control thread | A look may read all of `/proc`, or wait for the kernel's lock on network configuration. So it has a thread of its own |
 | Raise the polling threads | The packaged relay has no such right, and they are the host's |
@@ -39,8 +39,29 @@ a busy relay makes no input late, and here the relay's own priority delayed it. 
 
 With relays on sockets, threaded NAPI was turned on for a veth and its threads then raised. Shards used to stay in real time throughout. Now they leave it and return.
 
-**What remains.** The mended run's one violation came 3.8 s after the threads were lowered, before the relay's next look at 5 s. A container with its own network cannot see the host's card.
-`ksoftirqd` is an ordinary thread too, which was not measured. [The promises](../docs/promises.md#what-the-promises-assume) now say so. And an unrelated interface with threaded NAPI costs a relay its real time.
+**What that left.** The mended run's one violation came 3.8 s after the threads were lowered, before the relay's next look at 5 s. A container with its own network cannot see the host's card.
+`ksoftirqd` is an ordinary thread too, which was not measured. And an unrelated interface with threaded NAPI costs a relay its real time.
+
+## Mending the kind
+
+No look finds every receiver, so the shard must be harmless to any. The same probe and stalls, with polling threads at nice 0, in two shapes: four relays with a core each asked for 900 matches,
+and four on one core asked for 200. The machine was compiling. Each figure is one run.
+
+| Shard | A core each: violations; longest wait, ms | One core |
+|---|---|---|
+| The watcher, so never in real time | 0; 5.6 | 0; 7.8 |
+| Real time, resting for twice the kernel's work that fell in its sleep, up to a third | **542**, **1,011**; 51, 92 | **111**; 84 |
+| **Kept:** real time only while it sleeps for half of its time | 0, 0; 8.7, 10.5 | 0, 0; 5.2, 8.2 |
+
+- **Rests failed** (branch `tried/rests-for-the-kernel`), though the meter was right and they stood at a third. I had wanted them because they keep real time through a failure. But a rest is shared by every ordinary thread,
+  and is wasted when none waits, so both the shard and its receiver fell behind. The fair scheduler does this job already.
+- **Weight starves too.** Beside a spinning thread at nice -10, one at nice 0 got a tenth of the core, and beside nice -3 a third. Receiving needs a quarter. The first runs hid this, probably because
+  autogroup gave the relays one weight between them. Shards and the unit now have nice -3.
+- **Short slices do not replace real time.** With slices of 0.3 ms for either thread, the other still lost the core for 4 ms at a time, which is the kernel's tick.
+- Not built: asking whether anybody waits, by yielding or through an idle thread, since a control group with credit wins every such contest; and watching for stamps during the shard's
+  own turns, which is blind when a card spreads packets over many cores.
+
+The watcher, its thread and the forced rests are gone. The price is that a full shard is an ordinary thread on every host.
 
 ## Is `SCHED_FIFO` 50 a fair model in the lab?
 

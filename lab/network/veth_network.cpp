@@ -4,10 +4,12 @@
 #include <net/if.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 
-#include "net/interfaces.h"
 #include "net/xdp/bpf_object.h"
 
 TW_EMBED_BPF(steer_object)
@@ -63,6 +65,19 @@ void steer_by_port(const std::string& interface) {
   net::checked(bpf_tc_attach(&hook, &filter), "cannot steer " + interface);
 }
 
+/// The kernel's threads that receive for every interface whose name starts so.
+std::vector<pid_t> polling_threads(const std::string& prefix) {
+  std::vector<pid_t> threads;
+  std::error_code unmounted;
+  for (const auto& process : std::filesystem::directory_iterator("/proc", unmounted)) {
+    std::string name;
+    std::getline(std::ifstream(process.path() / "comm"), name);
+    if (name.starts_with("napi/" + prefix)) threads.push_back(std::stoi(process.path().filename()));
+  }
+  std::ranges::sort(threads);  // They were started in the order of their queues.
+  return threads;
+}
+
 std::string unique_stem() {
   static std::atomic<std::uint8_t> networks_made{0};
   return fmt::format("tw{:06x}{:02x}", getpid(), networks_made++);
@@ -85,7 +100,7 @@ VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_ste
   for (const unsigned count : queues) add_host(count);
   // They stand in for interrupts, which wait for no thread. This is the kernel's own priority for those.
   const sched_param like_an_interrupt{.sched_priority = 50};
-  for (const pid_t thread : net::polling_threads(stem_))
+  for (const pid_t thread : polling_threads(stem_))
     sched_setscheduler(thread, SCHED_FIFO, &like_an_interrupt);
   players_.enter();
 }
@@ -138,13 +153,13 @@ Venue VethNetwork::venue() const {
 
 std::vector<pid_t> VethNetwork::receive_threads(std::size_t host) const {
   const std::string& interface = hosts_.at(host).interface;
-  std::vector<pid_t> threads = net::polling_threads(interface + "-");
+  std::vector<pid_t> threads = polling_threads(interface + "-");
   if (threads.empty()) throw std::runtime_error("cannot see the kernel's threads for " + interface);
   return threads;
 }
 
 std::vector<pid_t> VethNetwork::players_receive_threads() const {
-  return net::polling_threads(stem_ + "p");
+  return polling_threads(stem_ + "p");
 }
 
 }  // namespace tw::lab

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 namespace tw::net {
@@ -44,10 +45,9 @@ void sleep_until(Instant deadline) {
   }
 }
 
-void raise_priority() {
-  constexpr int kNiceSteps = 10;
+void raise_priority(int nice) {
   // On Linux these mean the calling thread alone.
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - kNiceSteps);
+  setpriority(PRIO_PROCESS, 0, std::min(getpriority(PRIO_PROCESS, 0), nice));
 
   // However nice the running thread is, it keeps its core for a slice of about 3 ms, unless the one that
   // wakes has a shorter slice (Linux 6.12). Ours is still long enough for a busy shard's turn.

@@ -19,7 +19,7 @@ void sleep_until(Instant deadline);
 void use_precise_timers();
 
 /// Puts this thread ahead of ordinary ones that want its core: further, if the process has CAP_SYS_NICE.
-void raise_priority();
+void raise_priority(int nice = -10);
 
 constexpr Duration to_duration(const timespec& time) {
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};

@@ -1,28 +1,13 @@
 #include "net/interfaces.h"
 
 #include <net/if.h>
-#include <sched.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 
 #include "net/descriptor.h"
 #include "net/socket_address.h"
 
 namespace tw::net {
-namespace {
-
-bool has_ordinary_receiver(const std::string& interface) {
-  // There is no such file if /sys was mounted for another network namespace.
-  const int threaded = std::ifstream("/sys/class/net/" + interface + "/threaded").get();
-  if (threaded == '0') return false;
-  const std::vector<pid_t> threads = polling_threads(interface + "-");
-  if (threads.empty()) return threaded == '1';
-  return std::ranges::any_of(threads, [](pid_t thread) { return sched_getscheduler(thread) == SCHED_OTHER; });
-}
-
-}  // namespace
 
 std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list_interfaces() {
   ifaddrs* list = nullptr;
@@ -53,28 +38,6 @@ bool are_on_different_interfaces(const Address& first, const Address& second) {
   const std::set<unsigned> firsts = interfaces_with(first);
   const std::set<unsigned> seconds = interfaces_with(second);
   return !firsts.empty() && !seconds.empty() && std::ranges::find_first_of(firsts, seconds) == firsts.end();
-}
-
-std::vector<pid_t> polling_threads(const std::string& prefix) {
-  std::vector<pid_t> threads;
-  std::error_code unmounted;
-  for (const auto& process : std::filesystem::directory_iterator("/proc", unmounted)) {
-    std::string name;
-    std::getline(std::ifstream(process.path() / "comm"), name);
-    if (name.starts_with("napi/" + prefix)) threads.push_back(std::stoi(process.path().filename()));
-  }
-  std::ranges::sort(threads);  // They were started in the order of their queues.
-  return threads;
-}
-
-bool receiving_can_starve() {
-  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(if_nameindex(),
-                                                                              if_freenameindex);
-  if (!all) return true;
-  for (const auto* each = all.get(); each->if_name != nullptr; ++each) {
-    if (has_ordinary_receiver(each->if_name)) return true;
-  }
-  return false;
 }
 
 Address bindable(const Address& address) {

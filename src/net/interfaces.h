@@ -2,13 +2,10 @@
 #pragma once
 
 #include <ifaddrs.h>
-#include <sys/types.h>
 
 #include <memory>
 #include <optional>
 #include <set>
-#include <string>
-#include <vector>
 
 #include "base/address.h"
 
@@ -25,13 +22,6 @@ std::set<unsigned> interfaces_with(const Address& address);
 /// Whether the two IP addresses are on different interfaces. One that the machine lacks, as behind a NAT, or
 /// has on loopback, as a floating address often is, may be reached by any.
 bool are_on_different_interfaces(const Address& first, const Address& second);
-
-/// The kernel's threads that receive for every interface whose name starts so. Only those with threaded NAPI
-/// have any, and a container sees none.
-std::vector<pid_t> polling_threads(const std::string& prefix);
-/// Whether a real-time thread could hold up packets, which would then be stamped late. Every interface
-/// counts, since the card may lie beneath a bond, a bridge or a VLAN, or carry only trunks.
-bool receiving_can_starve();
 
 /// On a kernel without IPv6, [::] becomes 0.0.0.0, which is every address there.
 Address bindable(const Address& address);

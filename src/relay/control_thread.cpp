@@ -19,7 +19,7 @@ constexpr Duration kSleepMax = 50ms;
 /// While datagrams keep coming they are read on this timer, which costs less than waking for each.
 constexpr Duration kPollPeriod = 4ms;
 constexpr Duration kLogPeriod = 1s;
-/// A container's CPUs and quota can change while it runs, as can a card's threads.
+/// A container's CPUs and quota can change while it runs.
 constexpr Duration kCountingPeriod = 5s;
 
 constexpr const char* kStopped = "this relay has stopped";
@@ -39,7 +39,6 @@ ControlThread::ControlThread(Setup setup)
                            : nullptr),
       layout_(std::move(setup.layout)),
       cpus_(std::move(setup.cpus)),
-      receivers_(kCountingPeriod),
       on_xdp_(setup.on_xdp),
       port_counters_(setup.shard_ports.size()),
       games_(setup.games) {
@@ -172,10 +171,8 @@ void ControlThread::turn() {
 }
 
 void ControlThread::hear_shards(Instant now) {
-  if (std::exchange(real_time_, !receivers_.can_starve()) && !real_time_)
-    spdlog::warn("real_time_forgone advice=\"run the kernel's napi/ threads with chrt -f 50\"");
   for (std::size_t index = 0; index < shards_.size(); ++index) {
-    if (real_time_) shards_[index]->precedence().renew(now);
+    shards_[index]->precedence().renew(now);
     shards_[index]->news().receive([&](ShardThread::News news) {
       if (Report* const report = std::get_if<Report>(&news)) {
         if (const auto* const activity = std::get_if<report::Activity>(report)) log_.note(*activity);

@@ -6,7 +6,6 @@
 #include <unordered_map>
 
 #include "control/control_plane.h"
-#include "net/receiver_watch.h"
 #include "relay/disk_thread.h"
 #include "relay/layout_record.h"
 #include "relay/recording_thread.h"
@@ -89,8 +88,6 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<LayoutWriter> layout_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::vector<int> cpus_;  ///< One for each shard, or none.
-  net::ReceiverWatch receivers_;
-  bool real_time_ = true;  ///< Its shards may take precedence.
   bool on_xdp_;
   std::vector<int> shared_cpus_;  ///< Those of shards that are not pinned, when last metered.
   Instant next_count_ = kLongAgo;

@@ -12,9 +12,8 @@ namespace {
 /// Low, so that the kernel's own real-time threads go first. The shard's games have the one below.
 constexpr int kShardPriority = 2;
 
-/// It rests for one part in so many, in pauses that make no frame late.
-constexpr int kRestPart = 16;
-constexpr Duration kPause = 250us;
+/// The longest work in real time, but for the turn that passes it.
+constexpr Duration kBurstMax = 4ms;
 
 /// Three of the control thread's longest sleeps, and well short of the silence for which a relay is down.
 constexpr Duration kUnservedMax = 150ms;
@@ -28,19 +27,18 @@ bool set_priority(pthread_t thread, int priority) {
 
 }  // namespace
 
-Duration Precedence::review(Instant now, Duration slept) {
+void Precedence::review(Instant now, Duration slept_in_all) {
   const Duration elapsed = now - std::exchange(reviewed_, now);
+  const Duration slept = slept_in_all - std::exchange(slept_, slept_in_all);
+  sleep_owed_ = std::clamp(sleep_owed_ + (elapsed - slept) - slept, Duration{}, 2 * kBurstMax);
   const bool starves = now > renewed_.load(std::memory_order_relaxed) + kUnservedMax;
-  if (held_ && starves) {
-    held_ = !set_priority(pthread_self(), 0);
-    next_try_ = now + kRetryAfter;
-  } else if (!held_ && !starves && now >= next_try_) {
-    held_ = set_priority(pthread_self(), kShardPriority);
-    next_try_ = now + kRetryAfter;
+  if (starves && std::exchange(allowed_, false)) next_try_ = now + kRetryAfter;
+  if (held_) {
+    if (starves || sleep_owed_ >= kBurstMax) held_ = !set_priority(pthread_self(), 0);
+  } else if (!starves && sleep_owed_ == Duration{} && now >= next_try_) {
+    allowed_ = held_ = set_priority(pthread_self(), kShardPriority);
+    if (!held_) next_try_ = now + kRetryAfter;
   }
-  if (!held_) return rest_owed_ = {};
-  rest_owed_ = std::max(rest_owed_ + elapsed / kRestPart - slept, Duration{});
-  return rest_owed_ >= kPause ? std::min(std::exchange(rest_owed_, {}), kRestPart * kPause) : Duration{};
 }
 
 }  // namespace tw

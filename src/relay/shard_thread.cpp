@@ -38,7 +38,7 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
                           games = std::move(games)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
     net::use_precise_timers();
-    net::raise_priority();
+    net::raise_priority(Precedence::kNice);
     heap_.adopt();
     const Watcher::Hold hold(watcher, settings.port);
     will_memory_ = hold.will_memory();
@@ -97,19 +97,16 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     const bool more_orders = obey_some(shard);
     const net::Port::Turn turn =
         port_->receive_batches([&](std::span<const Received> batch) { receive(shard, batch); });
-    const Instant next = shard.run(turn.heard_until, slept);
+    const Instant next = shard.run(turn.heard_until, std::exchange(slept, {}));
     port_->hurry(next);
     if (prover_) prover_->run(turn.heard_until);
     const Instant finished = net::now();
     pass_news(finished);
 
-    const Instant rested = finished + precedence_.review(finished, std::exchange(slept, {}));
-    if (turn.more || more_orders || next <= finished) {
-      if (rested > finished) net::sleep_until(rested);
-      continue;
-    }
+    precedence_.review(finished, slept_in_all_.load(std::memory_order_relaxed));
+    if (turn.more || more_orders || next <= finished) continue;
     const Instant wake = std::min(next, finished + kShardSleepMax);
-    net::sleep_until(std::max(wake, rested));
+    net::sleep_until(wake);
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;
     slept_in_all_.store(slept_in_all_.load(std::memory_order_relaxed) + slept, std::memory_order_relaxed);
@@ -172,7 +169,7 @@ void ShardThread::thin_inputs(double share) {
 void ShardThread::report(Report report) {
   if (auto* const load = std::get_if<report::Load>(&report)) {
     heap_.note_load(load->busy);
-    load->real_time = precedence_.is_held();
+    load->real_time = precedence_.is_allowed();
   }
   urgent_news_ |= !can_wait(report);
   news_.send(std::move(report));

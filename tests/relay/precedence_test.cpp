@@ -31,24 +31,26 @@ class PrecedenceTest : public testing::Test {
 
   static void as_a_shard(const auto& test) { std::jthread(test).join(); }
 
-  /// Returns the rest that it is told to take, in turns of a millisecond.
-  Duration run_for(Duration span, bool control_is_served, Duration slept_in_each = {}) {
-    Duration rest{};
+  /// In turns of a millisecond. Returns how much of that was in real time.
+  Duration run_for(Duration span, bool control_is_served, Duration slept_in_each = 1ms) {
+    Duration held{};
     for (const Instant end = now_ + span; now_ < end; now_ += 1ms) {
+      if (priority_of(pthread_self()) > 0) held += 1ms;
       if (control_is_served) precedence_.renew(now_);
-      rest += precedence_.review(now_, slept_in_each);
+      precedence_.review(now_, slept_ += slept_in_each);
     }
-    return rest;
+    return held;
   }
 
   Precedence precedence_;
   Instant now_ = kStart;
+  Duration slept_{};
 };
 
 TEST_F(PrecedenceTest, AShardRunsAheadOfOrdinaryThreadsAndOfItsGames) {
   as_a_shard([&] {
     run_for(10ms, true);
-    EXPECT_TRUE(precedence_.is_held());
+    EXPECT_TRUE(precedence_.is_allowed());
     EXPECT_GT(priority_of(pthread_self()), 1);
   });
 }
@@ -59,19 +61,19 @@ TEST_F(PrecedenceTest, ItStepsBackForAWhileWhenTheControlThreadStarves) {
     run_for(200ms, false);
     EXPECT_EQ(priority_of(pthread_self()), 0);
     run_for(3s, true);
-    EXPECT_FALSE(precedence_.is_held());
+    EXPECT_EQ(priority_of(pthread_self()), 0);
     run_for(3s, true);
     EXPECT_GT(priority_of(pthread_self()), 0);
   });
 }
 
-TEST_F(PrecedenceTest, ItRestsOnlyIfItDoesNotSleep) {
+TEST_F(PrecedenceTest, ItIsInRealTimeOnlyWhileItSleepsForHalfOfItsTime) {
   as_a_shard([&] {
     run_for(10ms, true);
-    EXPECT_EQ(run_for(1s, true, 100us), 0ms);
-    const Duration rest = run_for(1s, true);
-    EXPECT_GT(rest, 55ms);
-    EXPECT_LT(rest, 70ms);
+    EXPECT_EQ(run_for(1s, true, 550us), 1s);
+    EXPECT_EQ(run_for(1s, true, 0us), 4ms) << "earlier sleep buys no longer burst";
+    run_for(10ms, true);
+    EXPECT_EQ(run_for(1s, true, 400us), 20ms);
   });
 }
 

@@ -1,13 +1,10 @@
 // The XDP back end on hosts as people really set them up.
 #include <linux/capability.h>
-#include <sched.h>
 #include <sys/syscall.h>
 
 #include <memory>
 #include <thread>
 
-#include "net/interfaces.h"
-#include "net/receiver_watch.h"
 #include "net/socket_address.h"
 #include "net/xdp/route_watcher.h"
 #include "tests/xdp/fixture.h"
@@ -216,27 +213,6 @@ TEST_F(Hosts, AnInterfaceThatIsRemovedAndMadeAgainIsServedBySockets) {
   make_bridge();
   await_replies(*opened.ports[0]);
   EXPECT_EQ(echo(*opened.ports[0], shard(0)), 2U);
-}
-
-TEST_F(Hosts, AnOrdinaryThreadThatReceivesForTheCardIsNoticed) {
-  const std::vector<pid_t> threads = net::polling_threads(host().interface + "-");
-  if (threads.empty() || sched_getscheduler(threads[0]) != SCHED_FIFO)
-    GTEST_SKIP() << "it needs the kernel's threads, and real time";
-  const auto watch = host().space.inside([] { return std::make_unique<net::ReceiverWatch>(10ms); });
-  const auto comes_to_say = [&](bool can_starve) {
-    const Instant give_up = net::now() + 30s;
-    while (watch->can_starve() != can_starve && net::now() < give_up) net::sleep_until(net::now() + 5ms);
-    return watch->can_starve() == can_starve;
-  };
-  EXPECT_FALSE(watch->can_starve());
-  const sched_param ordinary{};
-  ASSERT_EQ(sched_setscheduler(threads.back(), SCHED_OTHER, &ordinary), 0);
-  EXPECT_TRUE(host().space.inside([] { return net::ReceiverWatch(1s).can_starve(); }));
-  EXPECT_TRUE(comes_to_say(true));
-  EXPECT_FALSE(net::receiving_can_starve()) << "the players' namespace does not have that card";
-  const sched_param raised{.sched_priority = 50};
-  ASSERT_EQ(sched_setscheduler(threads.back(), SCHED_FIFO, &raised), 0);
-  EXPECT_TRUE(comes_to_say(false));
 }
 
 TEST_F(Hosts, ThreadsMayOutnumberQueues) {
