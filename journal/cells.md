@@ -97,3 +97,17 @@ reach three times. A quota of 1.3 times the mean, up to 60 a thread, left 11, an
 
 But a mesh that was full in memory then failed to seat every match again after a loss, and the herd test reached 1.59 times the mean. Allowing it only on relays under half
 full mended the first and not the second. So the quota stays tight, and the tail stays. The next thing to try is to level by cell at creation, where the spread is lost.
+
+## No levelling where standbys are few and room is ample
+
+Levelling by count guards against herds, and against a reserve that runs out. A thread with under 60 standbys and 30% of a core to spare risks neither, so it is now never over its quota. Its spare counts memory and links too.
+Unlike a looser multiple, this changes nothing at a launch's loads, where the herd test runs.
+
+| | Before | After |
+|---|---|---|
+| London's groups with a seat in Milan, of 120 in the mock mesh | 25 | 0 |
+| `failover.toml` with 200 matches: gap in frames at p99, ms | 172 | 127 |
+| The same runs: gap in confirmed ticks at p99, ms | 220 | 249 |
+
+Those are one run each on a busy machine. The last row is the fourth worst of some 330 takeovers, and any one player's stall holds confirmation back. So I no longer think that it shows placement, though the 260 ms above was put down to that.
+Raising the floor from 20 to 50 for every thread left a mesh that was full in memory short of seats, as before.

@@ -24,6 +24,8 @@ constexpr double kQuotaRange = 0.04;
 /// So few standbys on a thread are not worth a longer takeover, or a longer commit, whatever the others have.
 constexpr double kStandbysFew = 20;
 constexpr double kStandbysWorthACommit = 60;
+/// A thread with this much to spare is held only to the latter.
+constexpr double kAmpleMillicores = 300;
 /// Standbys leave a thread that has this many times the mean, as after a site's return.
 constexpr double kQuotaPassed = 1.12;
 /// Times the quota. Or every group would go to a relay that alone has room to inherit, as after its pause.
@@ -83,6 +85,8 @@ Placer::Drawbacks Placer::drawbacks(const Relay& relay, double quota) const {
   const RelayLoad& load = view_.of(relay).load;
   const double coming = standbys_coming(relay);
   const double coming_millicores = coming * relay.threads * view_.of(me_).load.costs.standing_by / 1000;
+  if (load.spare_millicores() > kAmpleMillicores * relay.threads)
+    quota = std::max(quota, kStandbysWorthACommit);
   return {.full = load.free_millicores <= coming_millicores,
           .over_quota = standbys_on(relay) + coming > quota,
           .uses_reserve = load.spare_millicores() <= coming_millicores};

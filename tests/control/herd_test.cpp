@@ -82,6 +82,24 @@ class Fleet : public World {
   std::deque<std::pair<MatchId, RelayId>> playing_;
 };
 
+// A takeover crosses its group's longest link up to three times.
+TEST(Standbys, OfAMeshWithRoomToSpareStayNearThoughAFarSiteHasFewer) {
+  World world(
+      Plan{{"london", 1, 3}, {"amsterdam", 1, 3}, {"paris", 1, 3}, {"frankfurt", 1, 3}, {"milan", 1, 3}});
+  world.shards().match_cost = 0.005;
+  world.shards().standby_cost = 0.0005;
+  for (int count = 0; count < 180; ++count, world.run_for(30ms)) {
+    world.ask(world.any(), world.lobby_in(count % 3 == 0 ? "frankfurt" : "london", 10), [](const Reply&) {});
+  }
+  world.run_for(5s);
+  ASSERT_EQ(world.shards().matches().size(), 180U);
+  const auto spans_the_region = [&](const auto& entry) {
+    return entry.second.authority() == world.relay_at("london") &&
+           std::ranges::count(entry.second.whereabouts.seats, world.relay_at("milan")) != 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(world.shards().matches(), spans_the_region), 0);
+}
+
 TEST(Herd, ARelayKeepsFewPeersWhileLoadsWaver) {
   Fleet fleet;
   fleet.play_for(15s);
