@@ -80,16 +80,19 @@ struct Pull {
   Question question = 0;
   MatchId match;
   Position position = 0;
+  /// Small pieces bring the next of their block along. A match's founding cuts several.
+  bool with_sequel = false;
 
-  void fields(auto& io) { io(question, match, position); }
+  void fields(auto& io) { io(question, match, position, with_sequel); }
 };
 
 struct Pulled {
   Question question = 0;
   Span span;  ///< Empty if there is none to be had.
   Bytes frame;
+  Bytes sequel{};  ///< Further frames, each after its length. The span includes them.
 
-  void fields(auto& io) { io(question, span, frame); }
+  void fields(auto& io) { io(question, span, frame, sequel); }
 };
 
 /// A page of the recordings that it holds, in the order that they first came. Start from 0.

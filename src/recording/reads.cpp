@@ -38,7 +38,8 @@ void Reads::on(RelayId from, const Pulled& pulled) {
   std::vector<RelayId>& sources = reading.cursor.sources;
   if (pulled.span.first <= lane.wanted.first && lane.wanted.first < pulled.span.end) {
     append_section(lane.sections, pulled.frame);
-    reading.bytes += pulled.frame.size();
+    lane.sections.insert(lane.sections.end(), pulled.sequel.begin(), pulled.sequel.end());
+    reading.bytes += pulled.frame.size() + pulled.sequel.size();
     lane.wanted.first = std::min(pulled.span.end, lane.wanted.end);
     lane.misses = 0;
     lane.ask_at = kLongAgo;
@@ -81,7 +82,7 @@ void Reads::pull(Open::iterator entry, Lane& lane) {
   const auto rounds = static_cast<int>(1 + lane.misses / cursor.sources.size());
   lane.ask_at = host_.now() + host_.patience_with(lane.source) + rounds * kReadPatience;
   pulls_.emplace(*lane.question, entry->first);
-  host_.send(lane.source, {Task{Pull{*lane.question, cursor.match, lane.wanted.first}}});
+  host_.send(lane.source, {Task{Pull{*lane.question, cursor.match, lane.wanted.first, true}}});
 }
 
 void Reads::forget_question(Lane& lane) {

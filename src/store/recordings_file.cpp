@@ -257,6 +257,19 @@ Answer RecordingsFile::perform(const Seek& seek) {
 }
 
 Answer RecordingsFile::perform(const Pull& pull) {
+  constexpr std::size_t kSmallBytes = 2048;
+  Pulled pulled = piece_for(pull);
+  const auto bytes = [&] { return pulled.frame.size() + pulled.sequel.size(); };
+  while (pull.with_sequel && pulled.span.end % kBlockItems != 0 && bytes() < kSmallBytes) {
+    const Pulled next = piece_for({.match = pull.match, .position = pulled.span.end});
+    if (next.frame.empty() || bytes() + next.frame.size() > Piece::kFrameBytesMax) break;
+    append_section(pulled.sequel, next.frame);
+    pulled.span.end = next.span.end;
+  }
+  return pulled;
+}
+
+Pulled RecordingsFile::piece_for(const Pull& pull) {
   const std::optional<Entry> entry = find(pull.match);
   while (entry) {
     std::int64_t damaged = 0;

@@ -53,6 +53,7 @@ class RecordingsFile : public Refuge {
   recording::Answer perform(const recording::List& list);
 
   std::optional<Entry> find(const MatchId& match);
+  recording::Pulled piece_for(const recording::Pull& pull);
   /// Drops the damaged pieces, once for each audit, and once if it was in the file when that was opened.
   void verify(const recording::Seek& seek, const Entry& entry);
   void drop_damaged(std::int64_t row);

@@ -44,6 +44,17 @@ TEST(Recordings, AreFinishedByASeatThatOutlivesTheOthersAtTheEnd) {
   }
 }
 
+TEST(Recordings, AShortOneIsReadInOneRoundTrip) {
+  Recorded story(far_flung());
+  Fixture& match = story.play_recorded();
+  story.run_for(10s);
+  story.finish(match);
+  story.run_for(3s);
+  Instant located;
+  EXPECT_EQ(story.verify(match, story.home(match, 2), [&] { located = story.timeline.now(); }), std::nullopt);
+  EXPECT_LT(story.timeline.now() - located, 190ms);
+}
+
 TEST(Recordings, AnUnrecordedMatchCutsNothing) {
   Recorded story;
   bool cut = false;
