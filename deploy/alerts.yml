@@ -95,12 +95,12 @@ groups:
       - alert: TidewaterGameDiverges
         expr: increase(tidewater_divergences_total[1h]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "A game came out differently on {{ $labels.instance }} than on its authority"}
+        annotations: {summary: "{{ $labels.game }} {{ $labels.version }} came out differently on {{ $labels.instance }} than on its authority"}
 
       - alert: TidewaterGameFaults
         expr: increase(tidewater_game_faults_total[1h]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "A game crashed or hung on {{ $labels.instance }}, and its match ended"}
+        annotations: {summary: "{{ $labels.game }} {{ $labels.version }} crashed or hung on {{ $labels.instance }}, and its match ended"}
 
       - alert: TidewaterRecordingsAtRisk
         expr: increase(tidewater_recording_pieces_short_total[10m]) > 0

@@ -250,6 +250,23 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/relays/{relay}/states:
+    parameters: [{$ref: "#/components/parameters/Relay"}]
+    get:
+      operationId: readDivergedStates
+      summary: Both states of a divergence
+      x-scope: matchmake
+      parameters:
+        - {name: match, in: query, required: true, schema: {$ref: "#/components/schemas/MatchId"}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200": {description: Up to 8 KiB of each., content: {application/json: {schema: {$ref: "#/components/schemas/States"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/relays/{relay}/drain:
     parameters: [{$ref: "#/components/parameters/Relay"}]
     post:
@@ -318,7 +335,7 @@ components:
     Forbidden: {description: The token's scope does not cover the call., x-codes: [forbidden], content: *error}
     NotFound:
       description: There is no such thing.
-      x-codes: [no_such_match, no_such_player, no_such_relay, not_recorded]
+      x-codes: [no_such_match, no_such_player, no_such_relay, not_recorded, no_states]
       content: *error
     NotFinished:
       description: The match is running, or its result is not yet on two sites. Ask again.
@@ -456,7 +473,7 @@ components:
             properties: {name: *name, present: {type: boolean}, open: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
     Result:
       type: object
-      required: [match, reference, game, seed, reason, diverged, checked, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
+      required: [match, reference, game, seed, reason, diverged, checked, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
       properties:
         match: *match
         reference: *name
@@ -466,7 +483,8 @@ components:
         final_tick: *count
         diverged: {type: boolean, description: "Its relays came to different states at some tick."}
         checked: {type: boolean, description: "Other seats replayed every tick, and came to the same states and outcome."}
-        ended_at_s: {type: [integer, "null"], description: "When it ended, in seconds since 1970. Null if 0.5 or earlier saved it."}
+        started_at_s: &date {type: [integer, "null"], description: "Since 1970. Null if 0.5 or earlier saved it."}
+        ended_at_s: *date
         outcome: {description: "`outcome_text` read as JSON, or null."}
         outcome_text: {type: string}
         players:
@@ -692,6 +710,10 @@ components:
               late_ticks: *count
               gated_ticks: *count
               deep_ticks: *count
+    States:
+      type: object
+      required: [game, agreed_tick, noticed_tick, tick, state_bytes, authority_hex, standby_hex]
+      properties: {game: {$ref: "#/components/schemas/Game"}, agreed_tick: *count, noticed_tick: *count, tick: *count, state_bytes: *count, authority_hex: {type: string}, standby_hex: {type: string}}
     Inspection:
       type: object
       required: [relay, uptime_us, draining, busy, leading, standing_by, room, results, counters, trunks, matches, more_matches, events]
@@ -699,6 +721,7 @@ components:
         relay: &maybe-relay {type: [string, "null"]}
         uptime_us: *count
         draining: {type: boolean}
+        drain_waits_for: {type: string}
         busy: {type: number}
         leading: *count
         standing_by: *count

@@ -63,6 +63,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 |---|---|
 | [idempotent-creation.md](idempotent-creation.md) | How a repeated creation gets the same match |
 | [open-places.md](open-places.md) | Who chooses a newcomer's place, and why some refusals are logged |
+| [tracing-trouble.md](tracing-trouble.md) | Replaying a failed call, and getting both states of a divergence |
 | [tokens-limited-to-games.md](tokens-limited-to-games.md) | How a token is kept to its games |
 | [placement.md](placement.md) | Placing matches on stale loads |
 | [cells.md](cells.md) | Bounding a thread's partners, and what that costs |

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "lab/sim/fixture.h"
+#include "match/fault_report.h"
 #include "recording/replay.h"
 
 namespace tw::sim {
@@ -59,9 +60,17 @@ std::optional<Missing> verify_recording(World& world, const MatchResult& result,
     std::istringstream in{std::string(text_of(file))};
     recording::FileReader reader(in);
     // A download takes whole pieces, so a length that is too short costs the end only if one begins there.
-    if (recording::replay(reader, *world.game).length > cursor.length)
+    const recording::Replayed replayed = recording::replay(reader, *world.game);
+    if (replayed.length > cursor.length)
       world.failures.add("recording", "that of {:02x} is said to end before its conclusion",
                          result.match.bytes[0]);
+    if (result.reason == EndReason::kGameFault) {
+      const auto fault =
+          find_fault(*world.game, reader.opening().setup, replayed.last_calls, result.final_tick);
+      if (!fault || failed_step_of(result.outcome).value_or(fault->tick.value) != fault->tick.value)
+        world.failures.add("recording", "that of {:02x} does not break its game again",
+                           result.match.bytes[0]);
+    }
     ++world.tally.recordings;
   } catch (const recording::ReplayError& error) {
     world.failures.add("recording", "that of {:02x} downloads, but {}", result.match.bytes[0], error.what());

@@ -160,6 +160,8 @@ void Fixture::conclude() {
   } else if (result_ && owes_answers()) {
     failures.add("progress", "an order to {:02x} is never answered", id().bytes[0]);
   }
+  if (result_ && result_->begun == MatchDate{} && result_->ended != MatchDate{})
+    failures.add("calendar", "the result of {:02x} does not say when it began", id().bytes[0]);
   if (result_ && result_->diverged && world_.game_trusted)
     failures.add(check::Promise::kOneHistory, "{:02x} is saved as diverged, though its game is deterministic",
                  id().bytes[0]);

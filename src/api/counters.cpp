@@ -9,6 +9,14 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
     for (const report::Load& load : status.shards) value += load.counters.*field;
     return value;
   };
+  const auto by_build = [&](std::string_view name, std::string_view meaning,
+                            std::uint64_t BuildCounters::*field) {
+    Counter counter{name, meaning, 0, field};
+    for (const report::Load& load : status.shards) {
+      for (const auto& [version, build] : load.counters.builds) counter.value += build.*field;
+    }
+    return counter;
+  };
   using Figures = spectate::Figures;
   const reply::Status::Counters& own = status.counters;
   const recording::Figures& taped = status.recordings;
@@ -37,9 +45,12 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"snapshots_sent", "Snapshots sent to new or lagging seats.", sum(&Shard::snapshots_sent)},
       {"checkpoints_sent", "Checkpoints sent to standbys that had no time to replay.",
        sum(&Shard::checkpoints_sent)},
-      {"divergences", "Times that a standby's state differed from its authority's.",
-       sum(&Shard::divergences)},
-      {"game_faults", "Matches that ended because the game crashed or hung.", sum(&Shard::game_faults)},
+      by_build("divergences", "Times that a standby's state differed from its authority's.",
+               &BuildCounters::divergences),
+      by_build("game_faults", "Matches that ended because the game crashed or hung.",
+               &BuildCounters::game_faults),
+      by_build("matches_ended", "Matches that ended while it led them, for any reason.",
+               &BuildCounters::matches_ended),
       {"spectator_datagrams_out", "Datagrams to spectators.", total(status, &Figures::datagrams_out)},
       {"spectator_bytes_out", "UDP payload to spectators.", total(status, &Figures::bytes_out)},
       {"spectator_scenes_encoded", "Encodings of a state for spectators.",

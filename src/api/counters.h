@@ -13,6 +13,7 @@ struct Counter {
   std::string_view name;
   std::string_view meaning;
   std::uint64_t value = 0;
+  std::uint64_t BuildCounters::*by_build = nullptr;  ///< If it is kept for each.
 };
 
 /// Each is summed over the relay's shards and its control plane.

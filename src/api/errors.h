@@ -20,6 +20,7 @@ inline constexpr Error kNoSuchMatch{404, "no_such_match"};
 inline constexpr Error kNoSuchRelay{404, "no_such_relay"};
 inline constexpr Error kNoSuchPlayer{404, "no_such_player"};
 inline constexpr Error kNotRecorded{404, "not_recorded"};
+inline constexpr Error kNoStates{404, "no_states"};
 inline constexpr Error kMethodNotAllowed{405, "method_not_allowed"};
 inline constexpr Error kNotFinished{409, "not_finished"};
 inline constexpr Error kMatchOver{409, "match_over"};

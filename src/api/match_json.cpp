@@ -13,6 +13,10 @@ Json game_json(std::string_view name, const GameVersion& version) {
   return {{"name", name}, {"version", to_hex(version)}};
 }
 
+Json date_json(const MatchDate& date) {
+  return date.date_s != 0 ? Json(date.date_s) : Json();
+}
+
 Json seats_json(const std::vector<reply::Seat>& seats) {
   Json list = Json::array();
   for (const reply::Seat& seat : seats) list.push_back({{"relay", seat.relay}, {"site", seat.site}});
@@ -130,7 +134,8 @@ Json result_json(const MatchResult& result) {
           {"reason", name_of(result.reason)},
           {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
           {"checked", result.checked},
-          {"ended_at_s", result.ended.date_s != 0 ? Json(result.ended.date_s) : Json()},
+          {"started_at_s", date_json(result.begun)},
+          {"ended_at_s", date_json(result.ended)},
           {"final_tick", result.final_tick.value},
           {"outcome", outcome_json(result.outcome)},
           {"outcome_text", result.outcome},

@@ -45,6 +45,10 @@ class Exposition {
   std::string text_;
 };
 
+std::string build_labels(std::string_view name, const GameVersion& version) {
+  return fmt::format(R"({{game="{}",version="{}"}})", name, to_hex(version));
+}
+
 void put_identity(Exposition& out, const reply::Status& status, const GameList& games) {
   out.family("relay_info", "gauge", "Which relay this is.");
   out.sample(fmt::format(R"({{relay="{}",site="{}",version="{}"}})", status.self.relay, status.self.site,
@@ -52,7 +56,7 @@ void put_identity(Exposition& out, const reply::Status& status, const GameList& 
              1);
   std::set<std::string> labels;  // The mesh file may list one version twice.
   for (const auto& game : games) {
-    labels.insert(fmt::format(R"({{game="{}",version="{}"}})", game->table().name, to_hex(game->version())));
+    labels.insert(build_labels(game->table().name, game->version()));
   }
   out.family("game_info", "gauge", "The game versions that it offers to new matches.");
   for (const std::string& game : labels) out.sample(game, 1);
@@ -169,6 +173,19 @@ void put_counter(Exposition& out, const Counter& counter) {
   out.sample("", counter.value);
 }
 
+void put_by_build(Exposition& out, const Counter& counter, const reply::Status& status,
+                  const GameList& games) {
+  std::map<std::string, std::uint64_t> values;
+  // Prometheus sees no increase in a series that begins at 1.
+  for (const auto& game : games) values[build_labels(game->table().name, game->version())] = 0;
+  for (const report::Load& load : status.shards) {
+    for (const auto& [version, build] : load.counters.builds)
+      values[build_labels(build.game_name, version)] += build.*counter.by_build;
+  }
+  out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
+  for (const auto& [labels, value] : values) out.sample(labels, value);
+}
+
 void put_steps(Exposition& out, const reply::Status& status) {
   const auto ticks = ticks_by_steps(status);
   std::uint64_t count = 0;
@@ -246,7 +263,8 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   out.gauge("xdp_refused", "1 if it was asked for AF_XDP and is doing without it.",
             !network.shortfall().empty());
   for (const Counter& counter : counters_of(status, network.counters)) {
-    put_counter(out, counter);
+    counter.by_build != nullptr ? put_by_build(out, counter, status, context.games)
+                                : put_counter(out, counter);
   }
   out.family("no_room_total", "counter", "Creations that its API refused as no_room, by what was short.");
   for (std::size_t kind = 0; kind < kShortageNames.size(); ++kind)

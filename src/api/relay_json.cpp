@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "api/counters.h"
+#include "control/peers/drain_wait.h"
 #include "control/peers/link_figures.h"
 
 namespace tw::api {
@@ -155,17 +156,6 @@ void append_event(std::string& text, const Activity& event, const Mesh& mesh) {
   text += '}';
 }
 
-std::string drain_debt_of(const reply::Status& status) {
-  const auto seats = total(status, &report::Load::leading) + total(status, &report::Load::standing_by);
-  if (const auto links = total(status, &report::Load::last_ways_in); links > 0)
-    return fmt::format("{} players to find another entry relay, or to leave", links);
-  const auto shows = total(status, &spectate::Figures::spools_owed);
-  if (status.draining && seats == 0 && shows > 0 && status.drain_debt.empty())
-    return fmt::format("{} matches to be shown to their delayed spectators", shows);
-  if (!status.draining || seats == 0) return status.drain_debt;
-  return fmt::format("{} matches to end, or to do without its seats", seats);
-}
-
 }  // namespace
 
 bool is_entry(RelayId relay, const Mesh& mesh) {
@@ -185,7 +175,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"ready", status.ready},
           {"draining", status.draining},
           {"drained", status.drained},
-          {"drain_waits_for", drain_debt_of(status)},
+          {"drain_waits_for", drain_waits_for(status)},
           {"io", network.back_end},
           {"io_refusal", network.shortfall()},
           {"mesh_file", context.mesh_file},
@@ -223,6 +213,7 @@ Json inspection_json(RelayId relay, const Inspection& inspection, const Mesh& me
   return {{"relay", name_json(relay, mesh)},
           {"uptime_us", inspection.uptime_us},
           {"draining", inspection.draining},
+          {"drain_waits_for", inspection.drain_waits_for},
           {"busy", inspection.load.busy_permille / 1000.0},
           {"leading", inspection.load.leading},
           {"standing_by", inspection.load.standing_by},
@@ -247,6 +238,16 @@ Json inspection_json(RelayId relay, const Inspection& inspection, const Mesh& me
           {"matches", matches_json(inspection.matches, mesh)},
           {"more_matches", inspection.more_matches},
           {"events", events_json(inspection.events, mesh)}};
+}
+
+Json states_json(const Inspection::States& states) {
+  return {{"game", {{"name", states.facts.game_name}, {"version", to_hex(states.facts.game)}}},
+          {"agreed_tick", states.facts.agreed.value},
+          {"noticed_tick", states.facts.noticed.value},
+          {"tick", states.facts.tick.value},
+          {"state_bytes", states.state_bytes},
+          {"authority_hex", to_hex(states.authority)},
+          {"standby_hex", to_hex(states.standby)}};
 }
 
 std::string feed_text(const reply::Feed& feed, const Context& context) {

@@ -166,18 +166,30 @@ Outcome ask_relay(const Call& call, request::Inspect inspect, auto render) {
     return error_response(kNoSuchRelay, fmt::format("the mesh has no relay \"{}\"", excerpt(name)));
   inspect.relay = relay->id;
   return ask(inspect, [render, id = relay->id](const reply::Inspected& inspected, const Context& context) {
-    return render(inspection_json(id, inspected.inspection, context.mesh));
+    return render(id, inspected.inspection, context.mesh);
   });
 }
 
 Outcome inspect_relay(const Call& call) {
   return ask_relay(call, {.filter = {match_parameter(call, "after"), match_parameter(call, "match")}},
-                   [](const Json& inspection) { return json_response(200, inspection); });
+                   [](const auto&... heard) { return json_response(200, inspection_json(heard...)); });
+}
+
+Outcome read_states(const Call& call) {
+  const Inspection::Filter filter{.about = match_parameter(call, "match"),
+                                  .states_from = parameter(call, "offset", TW_STATE_BYTES_MAX, 0)};
+  if (!filter.about) throw BadRequest("match is required");
+  return ask_relay(call, {.filter = filter},
+                   [bearer = call.bearer()](RelayId, const Inspection& inspection, const Mesh&) {
+                     if (!inspection.states || !bearer.may_see(inspection.states->facts.game_name))
+                       return error_response(kNoStates, "that relay keeps no diverged states of this match");
+                     return json_response(200, states_json(*inspection.states));
+                   });
 }
 
 Outcome drain_relay(const Call& call) {
   refuse_keys(call);
-  return ask_relay(call, {.drain = true}, [](const Json&) {
+  return ask_relay(call, {.drain = true}, [](const auto&... /*heard*/) {
     return json_response(202, {{"draining", true}});
   });
 }
@@ -220,6 +232,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/activity", Scope::kRead, activity, {"cursor", "limit"}},
     Route{"POST", "/v1/drain", Scope::kOperate, drain},
     Route{"GET", "/v1/relays/NAME", Scope::kRead, inspect_relay, {"after", "match"}},
+    Route{"GET", "/v1/relays/NAME/states", Scope::kMatchmake, read_states, {"match", "offset"}},
     Route{"POST", "/v1/relays/NAME/drain", Scope::kOperate, drain_relay},
     Route{"GET", "/metrics", Scope::kRead, metrics},
     Route{"GET", "/healthz", std::nullopt, health},
@@ -238,7 +251,7 @@ bool takes_method(const Route& route, std::string_view method) {
 /// The others show the matches of every game.
 bool serves_limited_tokens(const Route& route) {
   return route.path.starts_with(kMatchesPrefix) || route.handle == create || route.handle == read_endings ||
-         route.handle == ping_ticket || route.handle == status;
+         route.handle == ping_ticket || route.handle == status || route.handle == read_states;
 }
 
 bool is_order(const Route& route) {

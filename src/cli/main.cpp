@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/recording_commands.h"
+#include "cli/states_command.h"
 #include "config/discretion.h"
 #include "game/check/check.h"
 
@@ -29,6 +30,7 @@ struct Arguments {
   toml::table join;
   std::string operand;
   std::string creation_id;
+  std::string standby;
   bool flag = false;
 };
 
@@ -228,6 +230,10 @@ void add_match_commands(CLI::App& app, Arguments& args) {
   recording.add_option("--out", args.file, "[MATCH.twr]")->type_name("FILE");
   recording.add_flag("--wait", args.flag, "Wait for the match to finish");
   recording.callback([&] { download_recording(args.target, args.operand, args.file, args.flag); });
+  CLI::App& states = about_one("states", "After a divergence, fetch both states and say where they differ");
+  states.add_option("--standby", args.standby, "The relay that logged it [ask each]")->type_name("NAME");
+  states.add_option("--out", args.file, "Where the two files go [here]")->check(CLI::ExistingDirectory);
+  states.callback([&] { fetch_diverged_states(args.target, args.operand, args.standby, args.file); });
 }
 
 void add_replay_command(CLI::App& app, Arguments& args) {
@@ -237,13 +243,14 @@ void add_replay_command(CLI::App& app, Arguments& args) {
   auto* module = replay.add_option("--module", args.game.path, "The game's shared library [the mesh file's]")
                      ->type_name("FILE");
   replay.add_option("--options", args.game.options, "As in the mesh file")->needs(module);
+  replay.add_flag("--fault", args.flag, "Go on to the call that broke the game");
   auto* mesh = add_mesh_option(replay, args.target);
   replay.callback([&args, mesh] {
     // A replay needs no mesh, so the usual file may be absent.
     const bool has_mesh = mesh->count() > 0 || std::filesystem::exists(args.target.mesh);
     // On a thread, so that the game has the stack that it had on a relay.
     std::async(std::launch::async, [&] {
-      replay_recording(args.file, args.game, has_mesh ? args.target.mesh : "");
+      replay_recording(args.file, args.game, has_mesh ? args.target.mesh : "", args.flag);
     }).get();
   });
 }

@@ -80,6 +80,14 @@ std::shared_ptr<const Game> game_for(const recording::Opening& opening, const Ga
           api::to_text(opening.game_name), to_hex(opening.game), whence, fmt::join(versions, ", ")));
 }
 
+api::Json rerun_fault(const Game& game, const recording::Opening& opening,
+                      const recording::Replayed& replayed) {
+  const auto fault = find_fault(game, opening.setup, replayed.last_calls, replayed.result.final_tick);
+  api::Json report{{"run", true}, {"recurred", fault.has_value()}};
+  if (fault) report.update({{"tick", fault->tick.value}, {"error", fault->cause}});
+  return report;
+}
+
 }  // namespace
 
 void download_recording(const Target& target, const std::string& match, fs::path path, bool wait) {
@@ -95,7 +103,7 @@ void download_recording(const Target& target, const std::string& match, fs::path
   fmt::print("{}\n", path.string());
 }
 
-void replay_recording(const fs::path& path, const GameEntry& game, const fs::path& mesh) {
+void replay_recording(const fs::path& path, const GameEntry& game, const fs::path& mesh, bool into_fault) {
   if (fs::is_directory(path)) throw std::runtime_error(fmt::format("{} is a folder", path.string()));
   std::ifstream in(path, std::ios::binary);
   if (!in) fail_with_errno(path);
@@ -104,8 +112,14 @@ void replay_recording(const fs::path& path, const GameEntry& game, const fs::pat
     const std::shared_ptr<const Game> played = game_for(file.opening(), game, mesh);
     const HangWatch watch;
     const recording::Replayed replayed = replay(file, *played);
-    const api::Json report{
+    api::Json report{
         {"verified", true}, {"state_hashes", replayed.hashes}, {"result", api::result_json(replayed.result)}};
+    if (replayed.result.reason == EndReason::kGameFault)
+      report["fault"] =
+          into_fault
+              ? rerun_fault(*played, file.opening(), replayed)
+              : api::Json{{"run", false},
+                          {"hint", "the game broke after these states: --fault makes that call again"}};
     print_json(report);
   } catch (const recording::ReplayError& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));

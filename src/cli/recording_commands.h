@@ -12,6 +12,6 @@ void download_recording(const Target& target, const std::string& match, std::fil
 
 /// With no `game.path`, looks among the mesh file's games, or else takes Skyline Brawl.
 void replay_recording(const std::filesystem::path& path, const GameEntry& game,
-                      const std::filesystem::path& mesh);
+                      const std::filesystem::path& mesh, bool into_fault);
 
 }  // namespace tw::cli

@@ -115,6 +115,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Seeking& seeking) { player_searches_.start(seeking.match, shard); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },
+                 [&](report::Divergence& divergence) { inspections_.on(std::move(divergence)); },
                  [&](report::Load& load) {
                    builds.on(shard, load);
                    link_prober_.on(shard, load);

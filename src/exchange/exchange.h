@@ -113,6 +113,14 @@ using Order = std::variant<order::UseView, order::UseGames, order::Found, order:
                            order::SeatCopy, order::Sighting, order::Drain, order::Describe, order::Obey,
                            order::ProbeLink, order::LimitMemory>;
 
+/// By which one version of a game is judged.
+struct BuildCounters {
+  std::string game_name;
+  std::uint64_t matches_ended = 0;  ///< Of those that the shard led.
+  std::uint64_t game_faults = 0;
+  std::uint64_t divergences = 0;
+};
+
 /// Totals since the shard started.
 struct ShardCounters {
   std::uint64_t ticks = 0;        ///< That came due in matches that it was serving.
@@ -131,9 +139,12 @@ struct ShardCounters {
   std::uint64_t handoffs = 0;
   std::uint64_t snapshots_sent = 0;
   std::uint64_t checkpoints_sent = 0;
-  std::uint64_t divergences = 0;
-  std::uint64_t game_faults = 0;
   spectate::Figures spectating;
+  std::map<GameVersion, BuildCounters> builds;
+
+  BuildCounters& of(const Game& game) {
+    return builds.try_emplace(game.version(), BuildCounters{game.table().name}).first->second;
+  }
 };
 
 /// From a shard to the control plane.
@@ -346,11 +357,30 @@ struct Activity {
   std::uint32_t deep_ticks = 0;  ///< At which it replayed more than three earlier ticks.
 };
 
+/// A standby's state and its authority's, at one tick soon after they began to differ. Once for each seat.
+struct Divergence {
+  struct Facts {
+    std::string game_name;
+    GameVersion game{};
+    Tick agreed;   ///< They were the same at this tick,
+    Tick noticed;  ///< and not at this.
+    Tick tick;
+
+    void fields(auto& io) { io(game_name, game, agreed, noticed, tick); }
+  };
+
+  MatchId match;
+  Facts facts;
+  Bytes authority{};
+  Bytes standby{};
+};
+
 }  // namespace report
 
-using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Seeding,
-                            report::Finished, report::Unsaved, report::Orphaned, report::Seeking,
-                            report::Details, report::Load, report::Activity, report::Obeyed, recording::Cut>;
+using Report =
+    std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Seeding, report::Finished,
+                 report::Unsaved, report::Orphaned, report::Seeking, report::Details, report::Load,
+                 report::Activity, report::Obeyed, report::Divergence, recording::Cut>;
 
 /// The shards that judge one shard's health.
 struct Company {

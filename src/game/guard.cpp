@@ -108,7 +108,7 @@ Place place_of(std::uintptr_t instruction) {
   dl_find_object found{};
   if (_dl_find_object(reinterpret_cast<void*>(instruction), &found) != 0) return {};
   const std::string_view path = found.dlfo_link_map->l_name;
-  return {path.starts_with("/proc/self/fd/") ? "module" : path.substr(path.rfind('/') + 1),
+  return {path.starts_with("/proc/") ? "module" : path.substr(path.rfind('/') + 1),
           instruction - found.dlfo_link_map->l_addr};
 }
 

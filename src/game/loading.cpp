@@ -93,8 +93,8 @@ int prepare_copy(Bytes content, const std::string& name, std::size_t versions_lo
   return copy;
 }
 
-void* open_library(int copy) {
-  const std::string path = fmt::format("/proc/self/fd/{}", copy);
+void* open_library(int copy, const std::string& process) {
+  const std::string path = fmt::format("{}/fd/{}", process, copy);
   reclaim_signals();  // So that no handler of the module's is taken for the program's.
   void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library != nullptr) return library;

@@ -19,7 +19,8 @@ struct BadModule : std::runtime_error {
 [[nodiscard]] int prepare_copy(Bytes content, const std::string& name, std::size_t versions_loaded);
 /// Runs the module's start-up code. The descriptor must then stay open for good: the loader knows a library
 /// by its path, and would answer a reused number with the earlier library.
-[[nodiscard]] void* open_library(int copy);
+/// `process` is our folder in /proc.
+[[nodiscard]] void* open_library(int copy, const std::string& process = "/proc/self");
 /// The game may keep pointing at `options`.
 [[nodiscard]] tw_game enter(void* library, const std::string& options);
 [[nodiscard]] tw_game validated(const tw_game& given);

@@ -41,7 +41,9 @@ class Modules {
 
   static void* open_or_close(int copy) {
     try {
-      return open_library(copy);
+      // A debugger opens the module by that name, and would take "self" for itself.
+      std::error_code no_proc;
+      return open_library(copy, std::filesystem::weakly_canonical("/proc/self", no_proc));
     } catch (const BadModule&) {
       close(copy);
       throw;

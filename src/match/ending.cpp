@@ -23,7 +23,14 @@ void Referee::compare_outcome(const std::string& outcome) {
     ledger_.write(0, entry::Checked{ledger_.sealed()}, draft_.entries);
 }
 
+void Referee::date_the_start() {
+  if (wall_clock_ != nullptr && wall_clock_->offset_ms && ledger_.begun() == MatchDate{} &&
+      !ledger_.outcome())
+    ledger_.write(0, entry::Begun{wall_clock_->date_at(began_at_)}, draft_.entries);
+}
+
 void Referee::conclude(entry::Ending ending, std::string outcome) {
+  date_the_start();
   const entry::Settled settled{knows_the_events_ ? std::optional(ledger_.next_event()) : std::nullopt};
   ledger_.write(0, settled, draft_.entries);
   if (wall_clock_ != nullptr && wall_clock_->offset_ms)
@@ -109,6 +116,7 @@ void Ledger::withdraw_presence(Tick final_tick) {
 bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
   const auto& [from, final_tick] = withdrawn;
   if (outcome_ || final_tick < sealed_) return false;
+  if (ignores_withdrawals_) return true;
   withdraw_presence(final_tick);
   withdraw_orders(final_tick);
   for (std::size_t at = 0; at < open_.size(); ++at) {

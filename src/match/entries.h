@@ -209,6 +209,13 @@ struct Dated {
   void fields(auto& io) { io(ended); }
 };
 
+/// When tick 0 was due. The match's clock tells that until it slips, so it is logged then, or at the end.
+struct Begun {
+  MatchDate date;
+
+  void fields(auto& io) { io(date); }
+};
+
 /// An order was refused for a reason that may pass. Copies of it that come later must be refused too.
 struct Declined {
   OrderKey key{};
@@ -227,10 +234,10 @@ struct Located {
 
 }  // namespace entry
 
-using Entry =
-    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded,
-                 entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged, entry::Heard,
-                 entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked, entry::Stirred,
-                 entry::Issued, entry::Passed, entry::Metered, entry::Dated, entry::Declined, entry::Located>;
+using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
+                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
+                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
+                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated,
+                           entry::Declined, entry::Located, entry::Begun>;
 
 }  // namespace tw

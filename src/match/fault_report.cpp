@@ -41,4 +41,11 @@ std::string fault_report(const std::string& cause, const tw_tick* failed_step) {
   return text();
 }
 
+std::optional<std::uint32_t> failed_step_of(const std::string& report) {
+  const auto parsed = nlohmann::json::parse(report, nullptr, false);
+  const auto tick = parsed.find("tick");
+  return tick != parsed.end() && tick->is_number_unsigned() ? std::optional(tick->get<std::uint32_t>())
+                                                            : std::nullopt;
+}
+
 }  // namespace tw

@@ -182,6 +182,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             settle(settled);
             return true;
           },
+          [&](const entry::Begun& begun) {
+            begun_ = begun.date;
+            return true;
+          },
           [&](const entry::Dated& dated) {
             ended_ = dated.ended;
             return true;
@@ -403,6 +407,7 @@ void Ledger::fields(Writer& io) const {
                                              (has_checked ? kCheckedFlag : 0) | (is_dated ? kDatedFlag : 0)));
   if (has_checked) io(checked_);
   if (is_dated) io(ended_);
+  marked_part(io, 1, begun_ != MatchDate{}, begun_);
   io(outcome_, settlement_, fenced_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
@@ -427,6 +432,7 @@ void Ledger::fields(Reader& io) {
   diverged_ = (flags & kDivergedFlag) != 0;
   checked_ = (flags & kCheckedFlag) != 0 ? io.read<Tick>() : Tick{};
   ended_ = (flags & kDatedFlag) != 0 ? io.read<MatchDate>() : MatchDate{};
+  marked_part(io, 1, begun_ != MatchDate{}, begun_);
   io(outcome_, settlement_, fenced_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)

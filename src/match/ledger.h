@@ -129,6 +129,8 @@ class Ledger {
   void keep_all_recent_events() { keeps_all_recent_events_ = true; }
   /// For such a copy: takes back events that it has forgotten, as far as they lead up to its oldest.
   void recall(std::span<const Event> earlier);
+  /// For a copy that is to hold all that a game was given when it broke.
+  void ignore_withdrawals() { ignores_withdrawals_ = true; }
   [[nodiscard]] Tenure tenure(PlayerIndex player) const;
   [[nodiscard]] bool has_fenced(PlayerIndex player, ConnectionId connection) const {
     return std::ranges::count(fenced_, Fenced{player, connection}) != 0;
@@ -150,6 +152,7 @@ class Ledger {
   }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
+  [[nodiscard]] MatchDate begun() const { return begun_; }
   [[nodiscard]] MatchDate ended() const { return ended_; }
   [[nodiscard]] const Settlement& settlement() const { return settlement_; }
 
@@ -220,10 +223,12 @@ class Ledger {
   EventNumber heard_until_;
   std::uint32_t deferring_ = 0;  ///< One bit for each player that has a `deferred_from`.
   bool keeps_all_recent_events_ = false;
+  bool ignores_withdrawals_ = false;
   bool diverged_ = false;
   Tick checked_;
   std::optional<entry::Passed> passed_;
   std::optional<std::string> outcome_;
+  MatchDate begun_;
   MatchDate ended_;
   Settlement settlement_;
   std::vector<Fenced> fenced_;  ///< Oldest first.

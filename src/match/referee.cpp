@@ -63,7 +63,8 @@ Referee::Referee(const HostedGame& hosted, Replica replica, Succession successio
       first_limit_(first_limit_after(ledger_, succession.committed_head, window_ticks_)),
       closed_(ledger_.closed()),
       sealed_hash_(rollback_.hash(ledger_.sealed())),
-      backlog_(succession.arrived.begin(), succession.arrived.end()) {
+      backlog_(succession.arrived.begin(), succession.arrived.end()),
+      began_at_(clock.due(Tick{})) {
   std::ranges::transform(ledger_.players(), inherited_seq_.begin(), &Ledger::Player::next_stepped_seq);
   for (PlayerIndex player = 0; const Ledger::Player& entrant : ledger_.players()) {
     // Its join was logged in the middle of a rewind.
@@ -221,6 +222,7 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   const std::int64_t steps = std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
+  if (slipped_) date_the_start();
   if (draft_.sealed_ticks > 1) ledger_.write(0, draft_.passed, draft_.entries);
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;

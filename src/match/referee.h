@@ -191,6 +191,7 @@ class Referee {
   void look_for_the_end();
   // ending.cpp
   void compare_outcome(const std::string& outcome);
+  void date_the_start();
   void conclude(entry::Ending ending, std::string outcome);
   /// `played` if this record has simulated all but the inputs that are held.
   void log_deferrals(bool played);
@@ -233,6 +234,7 @@ class Referee {
   Bytes payload_;
   std::vector<Offer> uncommitted_;
   std::vector<Offer> backlog_;
+  Instant began_at_;  ///< Unless the clock had slipped before it came to us.
   Duration unattended_max_ = std::chrono::seconds(MatchSpec::kUsualEmptyTimeoutS);
   std::array<InputSeq, TW_PLAYERS_MAX> inherited_seq_{};  ///< first_unstepped() before our first record.
 };

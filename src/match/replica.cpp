@@ -34,6 +34,16 @@ Fills fills_of(const OrderBook& book) {
 
 }  // namespace
 
+std::optional<Summary> read_record(Ledger& ledger, ByteView payload) {
+  Reader reader(payload);
+  const auto summary = reader.read<Summary>();
+  if (!ledger.read(reader) || summary.sealed < ledger.sealed() ||
+      summary.head - ledger.sealed() > Ledger::kOpenTicksMax)
+    return std::nullopt;
+  ledger.reach(summary.head);
+  return summary;
+}
+
 std::optional<std::int64_t> Replica::replay(const HostedGame& game, ByteView payload,
                                             const std::function<void()>& stepped) {
   RecordBatch batch(*this, game);
@@ -47,14 +57,10 @@ RecordBatch::RecordBatch(Replica& replica, const HostedGame& game)
 
 bool RecordBatch::read(ByteView payload, const std::function<void()>& stepped) {
   Ledger& ledger = replica_.ledger;
-  Reader reader(payload);
-  const auto summary = reader.read<Summary>();
-  if (!ledger.read(reader) || summary.sealed < ledger.sealed() ||
-      summary.head - ledger.sealed() > Ledger::kOpenTicksMax)
-    return false;
-  ledger.reach(summary.head);
-  while (ledger.sealed() < summary.sealed) {
-    seal_next(summary);
+  const std::optional<Summary> summary = read_record(ledger, payload);
+  if (!summary) return false;
+  while (ledger.sealed() < summary->sealed) {
+    seal_next(*summary);
     if ((stepped || count_ == unstepped_.size()) && !step(stepped)) return false;
   }
   return true;
@@ -122,7 +128,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .settlement = ledger.settlement(),
                      .checked = ledger.is_cleared(),
                      .ended = ledger.ended(),
-                     .fills = fills_of(ledger.orders())};
+                     .fills = fills_of(ledger.orders()),
+                     .begun = ledger.begun()};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

@@ -9,6 +9,9 @@
 
 namespace tw {
 
+/// Applies a record's entries, and leaves its ticks to be sealed. Nothing if it is malformed.
+[[nodiscard]] std::optional<Summary> read_record(Ledger& ledger, ByteView payload);
+
 struct Replica {
   Ledger ledger;
   /// Reading it may fetch it from its host.
@@ -34,6 +37,9 @@ struct Replica {
 /// is ahead of its state, and nothing else may use either.
 class RecordBatch {
  public:
+  /// More are stepped in several jobs, and none after the one in which a state differs.
+  static constexpr std::int64_t kStepsPerJob = 32;
+
   RecordBatch(Replica& replica, const HostedGame& game);
 
   [[nodiscard]] bool read(ByteView payload, const std::function<void()>& stepped = {});
@@ -55,7 +61,7 @@ class RecordBatch {
 
   Replica& replica_;
   Tick first_;
-  std::array<Sealed, 32> unstepped_;
+  std::array<Sealed, kStepsPerJob> unstepped_;
   std::size_t count_ = 0;
   entry::Passed passed_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "crypto/keys.h"
+#include "match/fault_report.h"
 #include "match/replica.h"
 
 namespace tw::recording {
@@ -66,16 +67,34 @@ void check_result(const MatchResult& result, const MatchResult& saved, const Rep
   require(encode(result) == encode(saved), "the log does not add up to the saved result");
 }
 
+void catch_up(LastCalls& last, const Replica& replica) {
+  while (last.ledger.sealed() < replica.ledger.sealed()) last.ledger.seal_next({});
+}
+
+void take_state(LastCalls& last, const Replica& replica) {
+  const ByteView state = replica.state.state().value_or(ByteView{});
+  last.state.assign(state.begin(), state.end());
+}
+
+/// `replica` has yet to read that record, and will say if it is malformed.
+void read_ahead(LastCalls& last, ByteView payload, const Replica& replica) {
+  catch_up(last, replica);
+  if (read_record(last.ledger, payload) && last.ledger.cut_short()) take_state(last, replica);
+}
+
 }  // namespace
 
 Replayed replay(FileReader& file, const Game& game) {
   Replica replica = first_state(file.opening(), game);
   Replayed replayed;
+  replayed.last_calls.ledger = replica.ledger;
+  replayed.last_calls.ledger.ignore_withdrawals();
   Tick stepped;
   const std::function<void()> count_step = [&] { ++stepped; };
   while (const std::optional<ByteView> payload = file.next()) {
     if (!replica.ledger.outcome()) ++replayed.length;
     if (payload->empty()) continue;
+    if (!replica.ledger.outcome()) read_ahead(replayed.last_calls, *payload, replica);
     const Tick agreed = replica.ledger.sealed();
     const std::optional<std::int64_t> steps = replica.replay(game, *payload, count_step);
     if (!steps) {
@@ -89,6 +108,12 @@ Replayed replay(FileReader& file, const Game& game) {
     throw ReplayError(Kind::kDamaged, "it is damaged: its log stops before the match's end");
   replayed.result = result_of(file.match(), file.opening().spec(), game, replica.ledger);
   check_result(replayed.result, file.saved_result(), replica, game);
+  // Then the authority had stepped no late input that the end withdrew.
+  if (replica.ledger.cut_short() &&
+      failed_step_of(replayed.result.outcome) == replica.ledger.sealed().value + 1) {
+    catch_up(replayed.last_calls, replica);
+    take_state(replayed.last_calls, replica);
+  }
   return replayed;
 }
 

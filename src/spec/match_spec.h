@@ -143,6 +143,7 @@ struct MatchResult {
   bool checked = false;  ///< Other seats replayed every tick, and agreed on the states and the outcome.
   MatchDate ended{};
   Fills fills{};
+  MatchDate begun{};
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
@@ -153,6 +154,7 @@ struct MatchResult {
     marked_flag(io, 0x16, checked);
     marked_part(io, 0x17, ended != MatchDate{}, ended);
     marked_part(io, 0x18, !fills.empty(), fills);
+    marked_part(io, 0x19, begun != MatchDate{}, begun);
   }
 };
 

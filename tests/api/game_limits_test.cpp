@@ -66,6 +66,14 @@ TEST_F(GameLimits, NoCallReachesAnotherGamesMatch) {
   EXPECT_GE(tried, 9U);
 }
 
+TEST_F(GameLimits, OnlyItsOwnGamesTokenGetsDivergedStates) {
+  const Reply kept = reply::Inspected{{.states = Inspection::States{{game}}}};
+  for (const auto& [token, status] : {std::pair{"Bearer ours-token", 200}, {"Bearer theirs-token", 404}}) {
+    const auto outcome = route({"GET", "/v1/relays/london-1/states", {{"match", kMatch}}, token}, context, 0);
+    EXPECT_EQ(std::get<Question>(outcome).render(kept, context).status, status);
+  }
+}
+
 TEST_F(GameLimits, TheLogNamesWhoGaveEachOrder) {
   send("POST", match + "/end", "theirs-token", live);
   send("POST", match + "/end", "ours-token", live);

@@ -31,6 +31,7 @@ class MeshTest(unittest.TestCase):
     """Each site has one relay, and is called by the site's name."""
 
     sites = ("london", "paris", "oslo", "rome", "bern")
+    vandal_state_bytes = 20_000
     maxDiff = None
 
     def setUp(self):
@@ -122,6 +123,30 @@ class MeshTest(unittest.TestCase):
         """Returns the match's path."""
         players = [{"name": name, "team": team, "rtt_ms": {self.sites[0]: 5}} for team, name in enumerate(("ada", "bob"))]
         return "/v1/matches/" + self.ok("POST", "/v1/matches", {"players": players, **more})["match"]
+
+    def host_vandal(self):
+        """Has the relays host tests/game/modules/vandal.c too."""
+        games = (os.environ["SKYLINE_BRAWL"], ""), (os.environ["VANDAL"], self.vandal_state_bytes)
+        entries = (f'[[games]]\npath = "{path}"\noptions = "{options}"\n' for path, options in games)
+        self.file.write_text(self.file.read_text() + "".join(entries))
+        self.signal_all()
+        for site in self.relays:
+            eventually(lambda: len(self.call(site, "GET", "/v1/status")[1]["games"]) == 2)
+
+    def diverge(self):
+        """Returns the path of a match of that game, once a relay has both its states."""
+
+        def has_states(match):
+            paths = [f"/v1/relays/{site}-1/states?match={match.rsplit('/', 1)[1]}" for site in self.relays]
+            return any(self.insist("GET", path)[0] == 200 for path in paths)
+
+        def attempt():
+            match = self.create(game="vandal", setup="clock 20")
+            # On a busy machine a takeover can end it first.
+            eventually(lambda: has_states(match) or self.ok("GET", match)["state"] != "running")
+            return has_states(match) and match
+
+        return eventually(attempt)
 
     def finish(self, match):
         """Returns its result."""

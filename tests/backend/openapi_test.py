@@ -93,6 +93,8 @@ class OpenApi(MeshTest):
         self.ok("POST", roomy + "/fill", {"order_id": "1", "rtt_ms": {"oslo": 5}})
         for path in (match + "/recording", "/v1/endings", "/v1/activity", "/v1/relays/oslo-1", "/metrics", "/healthz", "/readyz"):
             self.ok("GET", path)
+        self.host_vandal()
+        self.diverge()
         self.call("oslo", "GET", "/v1/activity")
         self.ok("POST", "/v1/ping-tickets")
         self.call("london", "POST", "/v1/relays/bern-1/drain")

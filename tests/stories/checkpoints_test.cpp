@@ -116,7 +116,7 @@ TEST_F(Checkpoints, HideADivergenceOnlyUntilThereIsRoom) {
   bool noticed = false;
   story_.on_report = [&](Node /*relay*/, const Report& report) {
     const auto* const load = std::get_if<report::Load>(&report);
-    noticed = noticed || (load != nullptr && load->counters.divergences > 0);
+    noticed = noticed || (load != nullptr && ShardCounters(load->counters).of(*story_.game).divergences > 0);
   };
   EXPECT_FALSE(story_.run_until([&] { return noticed; }, 2s));
   EXPECT_TRUE(story_.run_until([&] { return noticed; }, 4s));

@@ -122,6 +122,8 @@ test("Drain warns of the page's own relay, is forgotten at a restart, and is not
     assert.match(await asked, /serves this page/);
     await page.getByRole("status").waitFor();
     assert.ok(await page.getByRole("button", { name: "Drain" }).isDisabled());
+    restarted = { draining: true, drain_waits_for: "3 matches to end" };
+    await card(page, "Its drain waits for").getByText("3 matches to end").waitFor();
     restarted = { uptime_us: 0 };
     await page.getByRole("status").waitFor({ state: "detached" });
 

@@ -17,7 +17,7 @@
  *   counters: Totals & {ticks_by_steps: number[]},
  *   trunks: {site: string, relays: number, heard: number, rtt_ms: number | null}[],
  *   matches: {match: string, epoch: number, seats: (string | null)[], whole: boolean}[],
- *   more_matches: boolean, events: Happening[]}} Inspection
+ *   drain_waits_for: string, more_matches: boolean, events: Happening[]}} Inspection
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
  *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number}} Network
  * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, open?: boolean,

@@ -185,6 +185,7 @@ export function relayPage(name, query) {
             ),
         ),
         outcome,
+        body.drain_waits_for && card("Its drain waits for", note(body.drain_waits_for)),
         body.results.trouble && card("Its disk is failing", note(body.results.trouble)),
         headline(body),
         timeCharts(samples),

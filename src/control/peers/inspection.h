@@ -17,10 +17,23 @@ struct Inspection {
 
   /// Which of the relay's matches and events to list.
   struct Filter {
-    std::optional<MatchId> after;  ///< Only matches with greater ids.
-    std::optional<MatchId> about;  ///< Only the events of this match, and no matches or trunks.
+    std::optional<MatchId> after;                ///< Only matches with greater ids.
+    std::optional<MatchId> about;                ///< Only the events of this match, and no matches or trunks.
+    std::optional<std::uint32_t> states_from{};  ///< With `about`: also its States, from this offset.
 
-    void fields(auto& io) { io(after, about); }
+    void fields(auto& io) { io(after, about, states_from); }
+  };
+
+  /// A page of a report::Divergence.
+  struct States {
+    static constexpr std::size_t kBytesMax = 8 << 10;
+
+    report::Divergence::Facts facts;
+    std::uint32_t state_bytes = 0;
+    Bytes authority;
+    Bytes standby;
+
+    void fields(auto& io) { io(facts, state_bytes, authority, standby); }
   };
 
   struct Trunk {
@@ -48,6 +61,7 @@ struct Inspection {
   std::uint64_t run = 0;  ///< Differs for each run of the process.
   std::uint64_t uptime_us = 0;
   bool draining = false;
+  std::string drain_waits_for{};
   RelayLoad load;
   std::uint64_t results_stored = 0;
   std::string store_trouble;
@@ -66,11 +80,13 @@ struct Inspection {
   std::vector<Whereabouts> matches;  ///< That it leads, in order of id.
   bool more_matches = false;
   std::vector<Event> events;  ///< The newest first.
+  std::optional<States> states{};
 
   void fields(auto& io) {
     io(run, uptime_us, draining, load, results_stored, store_trouble, ticks, late_ticks, gated_ticks,
        ticks_by_steps, player_bytes_out, trunk_bytes_out, trunks, matches, more_matches, events);
     io(disk_free_bytes, disk_low, link_use_bytes_per_s, link_limit_bytes_per_s, link_queueing_us);
+    io(drain_waits_for, states);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/peers/drain_wait.h"
 #include "control/peers/link_figures.h"
 
 namespace tw::control {
@@ -70,6 +71,7 @@ void Inspections::answer(RelayId from, const Inspect& inspect, const reply::Stat
   Inspection inspection{.run = run_,
                         .uptime_us = static_cast<std::uint64_t>(to_us(status.uptime)),
                         .draining = status.draining,
+                        .drain_waits_for = drain_waits_for(status),
                         .load = view.of(view.me()).load,
                         .results_stored = status.results_stored,
                         .store_trouble = status.store_trouble,
@@ -86,6 +88,8 @@ void Inspections::answer(RelayId from, const Inspect& inspect, const reply::Stat
     inspection.matches = leads_.list(inspect.filter.after, Inspection::kMatchesMax + 1);
     inspection.more_matches = inspection.matches.size() > Inspection::kMatchesMax;
     if (inspection.more_matches) inspection.matches.pop_back();
+  } else if (inspect.filter.states_from) {
+    inspection.states = divergences_.page(*inspect.filter.about, *inspect.filter.states_from);
   }
   context_.send(from, Inspected{inspect.question, std::move(inspection)});
 }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/peers/activity_log.h"
+#include "control/peers/divergences.h"
 #include "control/results/leads.h"
 
 namespace tw::control {
@@ -19,6 +20,7 @@ class Inspections {
 
   void start(RequestId id, const request::Inspect& request);
   void on(RelayId from, Inspected inspected);
+  void on(report::Divergence divergence) { divergences_.add(std::move(divergence)); }
   void beat();
 
   [[nodiscard]] bool orders_drain(const Inspect& inspect) const { return inspect.drain_run == run_; }
@@ -42,6 +44,7 @@ class Inspections {
   const ActivityLog& feed_;
   std::uint64_t run_;
   std::map<Question, Pending> pending_;
+  Divergences divergences_;
 };
 
 }  // namespace tw::control

@@ -67,6 +67,7 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   note_seeded();
   adopted_at_ = now;
   begin_checking_after(replica_.ledger.sealed());
+  if (diverged_copy_ && !broken_) diverged_copy_->follow(replica_, log(), index_);
   fetch_.reset();
 }
 
@@ -198,7 +199,9 @@ bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
 
 void CommittedState::catch_up_fully(Instant now) {
   fetch_.reset();
+  diverged_copy_.reset();
   advance_to(log().committed(), now);
+  diverged_copy_.reset();
 }
 
 bool CommittedState::keep_warm(Instant now) {
@@ -273,11 +276,31 @@ void CommittedState::advance(Reading& reading, Instant now) {
   next_turn_ = index_ + (step_time_ > kSlowStep || (final_tick_ && !is_verified()) ? 1 : kRecordsPerBatch);
   if (testimonies_owed_ > 0 || (is_verified() && !reading.was_verified)) testify();
   testimonies_owed_ = std::max(testimonies_owed_ - 1, 0);
+  if (diverged_copy_) advance_diverged_copy();
   if (!reading.was_fit || replica_.fit) return;
+  keep_diverged_copy(reading.batch.steps());
   hot_until_ = kNever;
-  ++context_.counters.divergences;
+  ++context_.counters.of(*charter_.game).divergences;
   context_.host.report(
       report::Activity{report::Activity::Kind::kNondeterminism, now, charter_.id, group_.epoch()});
+}
+
+void CommittedState::keep_diverged_copy(std::int64_t steps) {
+  if (diverged_copy_ || has_reported_states_ || steps > RecordBatch::kStepsPerJob || replica_.state.failure())
+    return;
+  if (const std::optional<ByteView> own = replica_.state.state())
+    diverged_copy_ = std::make_unique<DivergedCopy>(hosted_game(), replica_.ledger, *own, index_,
+                                                    replica_.ledger.sealed() - steps);
+}
+
+void CommittedState::advance_diverged_copy() {
+  diverged_copy_->follow(replica_, log(), index_);
+  const Instant until = context_.host.now() + kJobTime;
+  while (diverged_copy_->step() && context_.host.now() < until) {
+  }
+  has_reported_states_ = diverged_copy_->is_whole();
+  if (has_reported_states_) context_.host.report(diverged_copy_->take());
+  if (has_reported_states_ || diverged_copy_->has_failed()) diverged_copy_.reset();
 }
 
 std::optional<Replica> CommittedState::inherit(Instant now) {

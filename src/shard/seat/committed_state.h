@@ -8,6 +8,7 @@
 #include "shard/context.h"
 #include "shard/seat/charter.h"
 #include "shard/seat/checkpoint_fetch.h"
+#include "shard/seat/diverged_copy.h"
 
 namespace tw {
 
@@ -114,6 +115,9 @@ class CommittedState {
   [[nodiscard]] bool take_checkpoint();
   void advance_to(LogIndex index, Instant now);
   void advance(Reading& reading, Instant now);
+  /// The last so many steps have left its state wrong.
+  void keep_diverged_copy(std::int64_t steps);
+  void advance_diverged_copy();
   void begin_checking_after(Tick tick) { checked_after_ = std::max(checked_after_, tick); }
   void verify(Tick final_tick, Instant now);
   /// Tells the authority how far it agrees.
@@ -145,6 +149,8 @@ class CommittedState {
   std::optional<Tick> final_tick_;  ///< Once it has been asked to verify.
   std::optional<std::uint64_t> outcome_hash_;
   std::vector<Testimony> testimony_;
+  std::unique_ptr<DivergedCopy> diverged_copy_;
+  bool has_reported_states_ = false;
   Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
   /// Has no jobs. It keeps the match's process while replicas come and go, so that no takeover waits for one.
   std::unique_ptr<GameHost::Slot> own_process_;
