@@ -37,9 +37,18 @@ the others' witnesses by its own broken path. Eight rounds with no answer at all
 While a path is not trusted, the XDP program diverts only the pings' answers. Taking the program off instead would reset many cards' links.
 For the same reason `auto` never asks for zero-copy, which gives the card our memory for all that the queue receives.
 
+## Players as witnesses (F371)
+
+A router then dropped only what AF_XDP sent to players. Peers still answered, so none of four relays fell back, and none of 24 clients saw its match end.
+
+Players answer no ping, and frames' acknowledgements exist only at an authority. But every released client repeats its Hello, unchanged, on any link where it hears nothing. So a thread
+also gives the path up once over four fifths of its speaking links have done that for eight rounds, unless it was ignoring probes for lack of time. In one run all four were on sockets within 2.9 s, and the longest
+wait was 1.9 s, for 0.5.0's clients too. I did not build a true witness, which would answer repeated Hellos by the socket: one player could then convict a full thread by ignoring the other answers.
+The price is a needless fall back if players are cut off altogether, or if an idle thread's only player is deaf.
+
 ## Limits
 
-- It tests paths to three peers, with small datagrams. A fault that strikes only players, or only large packets, is not seen.
+- A fault that strikes only some players, or only large packets, is not seen.
 - A firewall that drops replies to the witness still lets a path be proved, but only total silence then convicts it.
 - The simulator has no ports, so the rule runs in `ProofOfAPath.*` with seeded loss, and the rest in `AutoIo.*`.
 

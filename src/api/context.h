@@ -63,7 +63,7 @@ struct Network {
   /// Why a relay that was asked for AF_XDP is doing without it, or nothing.
   [[nodiscard]] std::string shortfall() const {
     if (counters.unreached)
-      return counters.unreached->to_string() + " answers only what goes through a socket";
+      return counters.unreached->to_string() + " did not answer what went round the kernel";
     if (counters.untrusted_paths > 0) return "too few peers have answered through the interface to prove it";
     return counters.bypassed ? "players' datagrams do not arrive through the interface that it was given"
                              : refusal;

@@ -36,8 +36,13 @@ void PathProof::hear(Way way, const Address& from) {
 }
 
 void PathProof::excuse_round() {
-  silent_rounds_ = 0;
+  silent_rounds_ = unheard_rounds_ = 0;
   for (Peer& peer : peers_) peer.heard[kWitness] = 0;
+}
+
+void PathProof::hear_of_players(const std::optional<Address>& unreached) {
+  unheard_rounds_ = trusted_ && unreached ? unheard_rounds_ + 1 : 0;
+  if (unreached && unheard_rounds_ == kSilentRoundsMax) convict(*unreached);
 }
 
 PathProof::Round PathProof::next_round(bool diverted) {
@@ -50,7 +55,7 @@ PathProof::Round PathProof::next_round(bool diverted) {
     if (weigh(peer)) suspect = &peer;
     for (const Doubt& doubt : peer.doubts) in_doubt |= doubt.rounds > 0;
   }
-  if (silent_rounds_ == kSilentRoundsMax) convict(peers_.front());
+  if (silent_rounds_ == kSilentRoundsMax) convict(peers_.front().address);
   if (good_rounds_ >= 2 * kProofRoundsMax) rounds_needed_ = kFirstProofRounds;
   if (!in_doubt && good_rounds_ >= rounds_needed_) {
     trusted_ = true;
@@ -70,16 +75,16 @@ bool PathProof::weigh(Peer& peer) {
     has_grown = true;
     peer.address.local = 0;  // That address of ours may be gone.
     doubt = {doubt.answers + heard[kWitness], doubt.rounds + 1};
-    if (doubt.answers >= kAnswersToConvict && doubt.rounds >= kRoundsToConvict) convict(peer);
+    if (doubt.answers >= kAnswersToConvict && doubt.rounds >= kRoundsToConvict) convict(peer.address);
   }
   return has_grown;
 }
 
-void PathProof::convict(const Peer& peer) {
+void PathProof::convict(const Address& unreached) {
   if (std::exchange(trusted_, false))
     rounds_needed_ = std::min(rounds_needed_ * kProofGrowth, kProofRoundsMax);
   good_rounds_ = 0;
-  unreached_ = peer.address;
+  unreached_ = unreached;
 }
 
 }  // namespace tw

@@ -26,6 +26,8 @@ class PathProof {
   void hear(Way way, const Address& from);
   /// Answers that the relay itself had no room for say nothing of the path.
   void excuse_round();
+  /// Before each round: one of the thread's players, if hardly any hear it. Peers may be reached another way.
+  void hear_of_players(const std::optional<Address>& unreached);
   /// Judges what was heard since the last call. `diverted` says whether any of it came round the kernel.
   Round next_round(bool diverted);
 
@@ -51,12 +53,13 @@ class PathProof {
 
   /// Says whether a doubt has grown.
   bool weigh(Peer& peer);
-  void convict(const Peer& peer);
+  void convict(const Address& unreached);
 
   std::vector<Peer> peers_;
   std::size_t next_ = 0;
   unsigned good_rounds_ = 0;
   unsigned silent_rounds_ = 0;
+  unsigned unheard_rounds_ = 0;  ///< By players.
   unsigned rounds_needed_ = kFirstProofRounds;
   bool trusted_ = false;
   std::optional<Address> unreached_;

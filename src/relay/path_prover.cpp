@@ -9,6 +9,8 @@ namespace {
 /// A broken path is left within four rounds.
 constexpr Duration kProofRound = 200ms;
 constexpr std::size_t kRelaysAsked = 3;
+/// A client that hears nothing repeats its Hello within so many. It takes more to convict, so one cannot.
+constexpr int kRoundsBetweenHellos = 6;
 
 /// Spread over the mesh's list, whose neighbours tend to share a site. Each is asked at both its addresses.
 std::vector<Address> peers_to_ask(const MeshView& view, PortIndex index) {
@@ -57,12 +59,13 @@ bool PathProver::hear(const net::Datagram& datagram) {
   return true;
 }
 
-void PathProver::run(Instant heard_until) {
+void PathProver::run(const Shard& shard, Instant heard_until) {
   if (heard_until < next_round_) return;
   next_round_ = heard_until + kProofRound;
   for (const net::Datagram& datagram : witness_->receive().datagrams) take(datagram);
   if (const std::uint64_t before = std::exchange(overflowed_, path_.overflowed()); before != overflowed_)
     proof_.excuse_round();
+  proof_.hear_of_players(shard.unreached_player(heard_until - kRoundsBetweenHellos * kProofRound));
   const PathProof::Round round =
       proof_.next_round(std::exchange(diverted_, path_.diverted()) != path_.diverted());
   path_.trust(proof_.is_trusted());

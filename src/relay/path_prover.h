@@ -6,6 +6,7 @@
 #include "net/port.h"
 #include "protocol/link.h"
 #include "relay/path_proof.h"
+#include "shard/shard.h"
 
 namespace tw {
 
@@ -22,7 +23,7 @@ class PathProver {
     return static_cast<DatagramType>(datagram.bytes[0]) == DatagramType::kWelcome && hear(datagram);
   }
   /// After each turn.
-  void run(Instant heard_until);
+  void run(const Shard& shard, Instant heard_until);
 
   [[nodiscard]] const PathProof& proof() const { return proof_; }
 

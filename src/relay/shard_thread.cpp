@@ -99,7 +99,7 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
         port_->receive_batches([&](std::span<const Received> batch) { receive(shard, batch); });
     const Instant next = shard.run(turn.heard_until, std::exchange(slept, {}));
     port_->hurry(next);
-    if (prover_) prover_->run(turn.heard_until);
+    if (prover_) prover_->run(shard, turn.heard_until);
     const Instant finished = net::now();
     pass_news(finished);
 

@@ -74,10 +74,30 @@ void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber t
     if (link == nullptr) return;
     link->ticket = ticket;
     siblings.push_back(link);
+  } else {
+    link->greeted_again_at = now;
   }
   // Its earlier Welcomes may have been lost, and a client that gets this one will count on the link.
   if (!link->proven) link->heard = std::max(link->heard, now);
   outlet_.send(from, write_welcome({link->hello.tag, link->handle, link->nonce}, link->hello, player_key));
+}
+
+std::optional<Address> Links::unreached(Instant since) const {
+  constexpr std::size_t kDeafForEachOther = 4;
+  std::optional<Address> example;
+  std::size_t deaf = 0;
+  std::size_t others = 0;
+  for (const Slot& slot : slots_) {
+    if (!slot.link) continue;
+    if (slot.link->greeted_again_at > since) {
+      ++deaf;
+      example = slot.link->address;
+    } else if (slot.link->proven && slot.link->heard > since &&
+               ++others * kDeafForEachOther > slots_.size()) {
+      break;
+    }
+  }
+  return deaf > others * kDeafForEachOther ? example : std::nullopt;
 }
 
 void Links::pong(const Hello& hello, const Secret& player_key, const Address& from) {

@@ -41,6 +41,7 @@ struct Link {
   Instant offered_at = kLongAgo;  ///< When an entry relay last told its client of ways in.
   Instant spared_at = kLongAgo;   ///< When its client was last known to need it no more.
   Instant told_saved_at = kLongAgo;
+  Instant greeted_again_at = kLongAgo;  ///< A client repeats its Hello for as long as it hears nothing.
 
   struct Move {
     Address to;
@@ -74,6 +75,8 @@ class Links {
                LocalMatch* local, std::vector<Link*>& siblings, Instant now);
   /// Answers the Hello of a ping ticket, and remembers nothing.
   void pong(const Hello& hello, const Secret& player_key, const Address& from);
+  /// The address of a client that hears nothing, if that goes for nearly all who have spoken `since`.
+  [[nodiscard]] std::optional<Address> unreached(Instant since) const;
 
   /// Enough to sort a datagram by, without a trip to its link.
   struct Slot {

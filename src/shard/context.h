@@ -61,6 +61,9 @@ struct ShardContext {
     egress.trunks.flush(now);
   }
 
+  [[nodiscard]] bool ignores_probes() const {
+    return egress.flooded || transport.liveness.starvation() > Duration{};
+  }
   [[nodiscard]] const Mesh& mesh() const { return *view->mesh; }
 
   [[nodiscard]] std::shared_ptr<const Game> game(const GameVersion& version) const {

@@ -91,6 +91,7 @@ class Shard::Parts {
   void receive(std::span<const Received> batch);
   Instant run(Instant heard_until, Duration slept);
   Seat* seat_of(const MatchId& match);
+  [[nodiscard]] const ShardContext& context() const { return context_; }
 
  private:
   /// One message in a trunk's datagram.
@@ -467,6 +468,11 @@ void Shard::receive(std::span<const Received> batch) {
 
 Instant Shard::run(Instant heard_until, Duration slept) {
   return parts_->run(heard_until, slept);
+}
+
+std::optional<Address> Shard::unreached_player(Instant since) const {
+  const ShardContext& context = parts_->context();
+  return context.ignores_probes() ? std::nullopt : context.egress.links.unreached(since);
 }
 
 std::optional<Shard::Timekeeping> Shard::timekeeping(const MatchId& match) const {

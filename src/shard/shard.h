@@ -48,6 +48,8 @@ class Shard {
   };
   /// Nothing unless it leads the match.
   [[nodiscard]] std::optional<Timekeeping> timekeeping(const MatchId& match) const;
+  /// One of its players, if hardly any have heard it `since`, though it has been answering them.
+  [[nodiscard]] std::optional<Address> unreached_player(Instant since) const;
 
  private:
   class Parts;

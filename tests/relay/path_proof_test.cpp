@@ -82,6 +82,17 @@ TEST_F(ProofOfAPath, IsLostWhenNoPeerAnswersAtAllThoughTheyAreUp) {
   EXPECT_LE(rounds_until(false), 9U);
 }
 
+TEST_F(ProofOfAPath, IsLostWhenPlayersGoOnHearingNothing) {
+  ASSERT_LT(rounds_until(true), kLong);
+  const Address player = Address::from_v4({198, 51, 100, 1}, 1);
+  for (int round = 0; round <= 15; ++round) {
+    EXPECT_EQ(rounds_until(false, 1), 1U);
+    proof.hear_of_players(round == 7 ? std::nullopt : std::optional(player));
+  }
+  EXPECT_FALSE(proof.is_trusted());
+  EXPECT_EQ(proof.unreached(), player);
+}
+
 TEST_F(ProofOfAPath, AnswersByAnotherInterfaceProveNothing) {
   diverted = false;
   EXPECT_EQ(rounds_until(true), kLong);

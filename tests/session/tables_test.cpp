@@ -36,6 +36,16 @@ class LinkTable : public testing::Test, Outlet {
   std::array<std::uint8_t, kDatagramBytesMax> sent_{};
 };
 
+TEST_F(LinkTable, PlayersAreUnreachedOnlyIfNearlyAllRepeatTheirHellos) {
+  for (PlayerIndex player = 0; player < 10; ++player) greet(player, 1).proven = true;
+  for (PlayerIndex player = 0; player < 9; ++player) {
+    EXPECT_FALSE(links.unreached(start - 1s));
+    greet(player, 1);
+  }
+  EXPECT_TRUE(links.unreached(start - 1s));
+  EXPECT_FALSE(links.unreached(start));
+}
+
 TEST_F(LinkTable, APacedFrameGoesOnlyWithinItsLeaseAndUntilTheNext) {
   Link& link = greet(0, 1);
   link.proven = true;

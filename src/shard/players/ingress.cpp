@@ -109,8 +109,7 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
     return directions_.answer_where(*link, *where, arrival);
   // Late frames have every client probe every path. Answers would take the time or the bytes that the frames
   // lack, and each would have a client try that path again.
-  if (std::holds_alternative<up::Probe>(*message) &&
-      (context_.egress.flooded || context_.transport.liveness.starvation() > Duration{}))
+  if (std::holds_alternative<up::Probe>(*message) && context_.ignores_probes())
     return void(++counters.throttled_datagrams);
 
   take(*link->local,
