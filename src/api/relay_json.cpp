@@ -240,7 +240,7 @@ Json inspection_json(RelayId relay, const Inspection& inspection, const Mesh& me
           {"events", events_json(inspection.events, mesh)}};
 }
 
-Json states_json(const Inspection::States& states) {
+Json states_json(const StatesPage& states) {
   return {{"game", {{"name", states.facts.game_name}, {"version", to_hex(states.facts.game)}}},
           {"agreed_tick", states.facts.agreed.value},
           {"noticed_tick", states.facts.noticed.value},

@@ -67,7 +67,7 @@ TEST_F(GameLimits, NoCallReachesAnotherGamesMatch) {
 }
 
 TEST_F(GameLimits, OnlyItsOwnGamesTokenGetsDivergedStates) {
-  const Reply kept = reply::Inspected{{.states = Inspection::States{{game}}}};
+  const Reply kept = reply::Inspected{{.states = StatesPage{{game}}}};
   for (const auto& [token, status] : {std::pair{"Bearer ours-token", 200}, {"Bearer theirs-token", 404}}) {
     const auto outcome = route({"GET", "/v1/relays/london-1/states", {{"match", kMatch}}, token}, context, 0);
     EXPECT_EQ(std::get<Question>(outcome).render(kept, context).status, status);

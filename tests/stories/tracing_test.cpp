@@ -49,8 +49,8 @@ TEST(Tracing, ARecordingBreaksTheGameAgainAsItBrokeUnderASuccessor) {
 
 class DivergedStates : public testing::Test {
  protected:
-  static std::vector<Inspection::States> kept_of(Stage& stage, const MatchId& match) {
-    std::vector<Inspection::States> kept;
+  static std::vector<StatesPage> kept_of(Stage& stage, const MatchId& match) {
+    std::vector<StatesPage> kept;
     for (const auto& machine : stage.machines) {
       const Reply reply =
           stage.ask(4, request::Inspect{machine->relay().id, {.about = match, .states_from = 0}});
@@ -59,7 +59,7 @@ class DivergedStates : public testing::Test {
     return kept;
   }
 
-  static void expect_to_differ_only_by_the_glitch(const Inspection::States& states) {
+  static void expect_to_differ_only_by_the_glitch(const StatesPage& states) {
     Witness right;
     Witness wrong;
     std::memcpy(&right, states.authority.data(), sizeof right);
@@ -79,9 +79,9 @@ TEST_F(DivergedStates, AreOfOneTickWhicheverSeatWentWrongOnce) {
     const bool at_a_standby = tick % 2 == 0;
     fault::glitch(stage, tick, at_a_standby ? 1 : 0);
     stage.run_for(7s);
-    const std::vector<Inspection::States> kept = kept_of(stage, match);
+    const std::vector<StatesPage> kept = kept_of(stage, match);
     EXPECT_EQ(kept.size(), at_a_standby ? 1U : 2U);
-    for (const Inspection::States& states : kept) {
+    for (const StatesPage& states : kept) {
       EXPECT_LT(states.facts.agreed.value, tick);
       EXPECT_GE(states.facts.noticed.value, tick);
       expect_to_differ_only_by_the_glitch(states);
@@ -97,9 +97,9 @@ TEST_F(DivergedStates, OutlastTheAuthorityAndTheMatchOfAGameThatNeverAgrees) {
   fault::crash(stage, stage.seat(match, 0), 1s);
   stage.run_for(2s);
   ASSERT_TRUE(stage.saves(4, match, 30s));
-  const std::vector<Inspection::States> kept = kept_of(stage, match);
+  const std::vector<StatesPage> kept = kept_of(stage, match);
   EXPECT_EQ(kept.size(), 2U);
-  for (const Inspection::States& states : kept) expect_to_differ_only_by_the_glitch(states);
+  for (const StatesPage& states : kept) expect_to_differ_only_by_the_glitch(states);
   stage.heal();
 }
 

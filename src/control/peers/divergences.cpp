@@ -10,16 +10,16 @@ void Divergences::add(report::Divergence divergence) {
     bytes_ -= 2 * kept_.front().authority.size();
 }
 
-std::optional<Inspection::States> Divergences::page(const MatchId& match, std::size_t offset) const {
+std::optional<StatesPage> Divergences::page(const MatchId& match, std::size_t offset) const {
   const auto found = std::ranges::find(kept_, match, &report::Divergence::match);
   if (found == kept_.end()) return std::nullopt;
   const auto part_of = [&](ByteView state) {
     state = state.subspan(std::min(offset, state.size()));
-    state = state.first(std::min(Inspection::States::kBytesMax, state.size()));
+    state = state.first(std::min(StatesPage::kBytesMax, state.size()));
     return Bytes(state.begin(), state.end());
   };
-  return Inspection::States{found->facts, static_cast<std::uint32_t>(found->authority.size()),
-                            part_of(found->authority), part_of(found->standby)};
+  return StatesPage{found->facts, static_cast<std::uint32_t>(found->authority.size()),
+                    part_of(found->authority), part_of(found->standby)};
 }
 
 }  // namespace tw::control

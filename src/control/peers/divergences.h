@@ -15,7 +15,7 @@ class Divergences {
 
   /// A match's first is kept, so that the pages of a download belong together.
   void add(report::Divergence divergence);
-  [[nodiscard]] std::optional<Inspection::States> page(const MatchId& match, std::size_t offset) const;
+  [[nodiscard]] std::optional<StatesPage> page(const MatchId& match, std::size_t offset) const;
 
  private:
   std::deque<report::Divergence> kept_;

@@ -10,6 +10,18 @@
 
 namespace tw {
 
+/// A page of a report::Divergence.
+struct StatesPage {
+  static constexpr std::size_t kBytesMax = 8 << 10;
+
+  report::Divergence::Facts facts;
+  std::uint32_t state_bytes = 0;
+  Bytes authority;
+  Bytes standby;
+
+  void fields(auto& io) { io(facts, state_bytes, authority, standby); }
+};
+
 /// Its size does not grow with the relay's load.
 struct Inspection {
   static constexpr std::size_t kMatchesMax = 25;
@@ -22,18 +34,6 @@ struct Inspection {
     std::optional<std::uint32_t> states_from{};  ///< With `about`: also its States, from this offset.
 
     void fields(auto& io) { io(after, about, states_from); }
-  };
-
-  /// A page of a report::Divergence.
-  struct States {
-    static constexpr std::size_t kBytesMax = 8 << 10;
-
-    report::Divergence::Facts facts;
-    std::uint32_t state_bytes = 0;
-    Bytes authority;
-    Bytes standby;
-
-    void fields(auto& io) { io(facts, state_bytes, authority, standby); }
   };
 
   struct Trunk {
@@ -80,7 +80,7 @@ struct Inspection {
   std::vector<Whereabouts> matches;  ///< That it leads, in order of id.
   bool more_matches = false;
   std::vector<Event> events;  ///< The newest first.
-  std::optional<States> states{};
+  std::optional<StatesPage> states{};
 
   void fields(auto& io) {
     io(run, uptime_us, draining, load, results_stored, store_trouble, ticks, late_ticks, gated_ticks,
