@@ -193,6 +193,16 @@ TEST(ProcessHost, ALargerBlockHoldsNothingThatAnotherMatchWrotePastItsOwn) {
   EXPECT_EQ(host.counters().lost, 0U);
 }
 
+TEST(ProcessHost, ABlockThatAGlobalLeadsToIsKept) {
+  const auto game = load_build(VANDAL_MODULE, "1013").game;
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& match = batch.add(*game, 1, "kept-block 1");
+  batch.play_until(10);
+  EXPECT_EQ(match.fault, std::nullopt);
+  EXPECT_GT(game->process_bytes(), 0U) << "It has its process for good, and not as a suspect";
+}
+
 TEST_F(Neighbourhood, AMatchFindsNothingOfAnothersInTheHeap) {
   use(VANDAL_MODULE, "1000");
   EXPECT_EQ(play("stale-heap 5"), "");
@@ -281,12 +291,22 @@ TEST_F(Neighbourhood, AGameInRustSharesAChildAndFailsAlone) {
 #endif
 }
 
-TEST(ProcessHost, ABuildWhoseMatchesAllWriteGlobalsGetsAProcessForEach) {
+TEST(ProcessHost, MatchesWithScratchMemoryAndAFewGlobalsShareAChildButNeitherOfThose) {
+  const auto game = load_build(VANDAL_MODULE, "1012").game;
+  ProcessHost host;
+  Batch batch(host);
+  for (const char* const setup : {"engine 1", "engine 2", "engine 3"}) batch.add(*game, 1, setup);
+  batch.play_until(10);
+  EXPECT_EQ(host.counters().lost, 0U);
+  EXPECT_EQ(game->process_bytes(), 0U);
+}
+
+TEST(ProcessHost, ABuildWhoseMatchesAllWriteManyGlobalsGetsAProcessForEach) {
   const auto game = load_build(VANDAL_MODULE, "1003").game;
   ProcessHost host;
   Batch batch(host);
   for (std::uint32_t seed = 1; seed <= 10; ++seed) {
-    const Batch::Match& match = batch.add(*game, seed, "global 1");
+    const Batch::Match& match = batch.add(*game, seed, "scratch 1");
     batch.play_until(seed);
     EXPECT_EQ(match.fault, std::nullopt);
   }

@@ -125,16 +125,15 @@ void GameMemory::survey() {
     call_heap::hide_blocks(false);
     if (programs_own_.contains(library.dlpi_addr)) continue;
     for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
-      if (segment.p_type == PT_TLS && local != nullptr)
-        locals_.push_back({{local, segment.p_memsz}, Bytes(local, local + segment.p_memsz)});
+      if (segment.p_type != PT_TLS || local == nullptr) continue;
+      locals_.emplace_back(local, segment.p_memsz);
+      fresh_locals_.insert(fresh_locals_.end(), local, local + segment.p_memsz);
     }
   }
 }
 
 bool GameMemory::can_be_shared() const {
-  std::size_t bytes = stack_top_ - stack_open_from_;
-  for (const Local& local : locals_) bytes += local.bytes.size();
-  return !shares_heap_ && bytes <= kWipedBytesMax;
+  return !shares_heap_ && stack_top_ - stack_open_from_ + fresh_locals_.size() <= kWipedBytesMax;
 }
 
 void GameMemory::protect(int access) const {
@@ -196,7 +195,10 @@ bool GameMemory::extend_stack(std::uintptr_t address) {
 }
 
 void GameMemory::wipe() const {
-  for (const Local& local : locals_) copy_bytes(local.fresh, local.bytes.data());
+  for (ByteView fresh = fresh_locals_; const ByteSpan local : locals_) {
+    copy_bytes(fresh.first(local.size()), local.data());
+    fresh = fresh.subspan(local.size());
+  }
   if (stack_top_ != 0)
     std::memset(reinterpret_cast<void*>(stack_open_from_), 0, stack_top_ - stack_open_from_);
 }

@@ -26,6 +26,7 @@ class GameMemory {
   /// After that, on the thread that will make the calls. It must be another, so as to have a heap of its own.
   void survey();
   [[nodiscard]] bool can_be_shared() const;
+  [[nodiscard]] std::span<const ByteSpan> thread_locals() const { return locals_; }
 
   void seal() const;
   void unseal() const;
@@ -44,11 +45,6 @@ class GameMemory {
   void wipe() const;
 
  private:
-  struct Local {
-    ByteSpan bytes;
-    Bytes fresh;
-  };
-
   void protect(int access) const;
 
   std::set<std::uintptr_t> programs_own_;  ///< Libraries, by where they are loaded.
@@ -57,7 +53,8 @@ class GameMemory {
   std::vector<ByteSpan> sealed_;
   std::vector<ByteSpan> globals_;
   bool shares_heap_ = false;
-  std::vector<Local> locals_;
+  std::vector<ByteSpan> locals_;
+  Bytes fresh_locals_;
   std::uintptr_t stack_bottom_ = 0;
   std::uintptr_t stack_open_from_ = 0;
   std::uintptr_t stack_top_ = 0;

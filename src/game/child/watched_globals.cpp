@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "game/child/call_heap.h"
+
 namespace tw::child {
 namespace {
 
@@ -19,6 +21,11 @@ __attribute__((no_sanitize("address", "thread"))) bool differ(const std::uint64_
   return bits != 0;
 }
 
+__attribute__((no_sanitize("address", "thread"))) void poke(volatile std::uint64_t* word,
+                                                            std::uint64_t value) {
+  *word = value;
+}
+
 }  // namespace
 
 std::span<WatchedGlobals::Page> WatchedGlobals::pages() const {
@@ -26,7 +33,7 @@ std::span<WatchedGlobals::Page> WatchedGlobals::pages() const {
 }
 
 bool WatchedGlobals::watch(std::uint8_t* page) {
-  const auto* const live = reinterpret_cast<const Word*>(page);
+  auto* const live = reinterpret_cast<Word*>(page);
   if (std::ranges::count(pages(), live, &Page::live) != 0) return true;
   if (count_ == kPagesMax) return false;
   Page& added = *std::to_address(pages().end());
@@ -48,6 +55,37 @@ std::uint32_t WatchedGlobals::count_first_changes() {
     }
   }
   return count;
+}
+
+void OwnGlobals::enter() {
+  for (const Change& change : changes_) poke(change.at, change.own);
+}
+
+void OwnGlobals::leave() {
+  for (Change& change : changes_) {
+    change.own = peek(change.at);
+    poke(change.at, change.fresh);
+  }
+  for (const WatchedGlobals::Page& page : shared_.pages()) {
+    if (!differ(page.live, page.seen.data())) continue;
+    for (Word* at = page.live; const Word fresh : page.seen) {
+      if (peek(at) != fresh) changes_.push_back({at, fresh, peek(at)});
+      poke(at++, fresh);
+    }
+  }
+}
+
+std::uint32_t OwnGlobals::count_first_changes() {
+  const std::size_t before = changes_.size();
+  leave();
+  enter();
+  return static_cast<std::uint32_t>(changes_.size() - before);
+}
+
+bool OwnGlobals::can_be_kept() const {
+  constexpr std::size_t kChangesMax = 2048;
+  return changes_.size() <= kChangesMax &&
+         !(call_heap::has_blocks() && std::ranges::any_of(changes_, call_heap::holds, &Change::own));
 }
 
 }  // namespace tw::child

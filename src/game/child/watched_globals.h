@@ -20,6 +20,7 @@ class WatchedGlobals final : public Executor::Globals {
   std::uint32_t count_first_changes() override;
 
  private:
+  friend class OwnGlobals;
   using Word = std::uint64_t;
   static constexpr std::size_t kPagesMax = 32;
   static constexpr std::size_t kPageWords = kPageBytes / sizeof(Word);
@@ -27,13 +28,37 @@ class WatchedGlobals final : public Executor::Globals {
   struct Page {
     std::array<Word, kPageWords> seen;
     std::bitset<kPageWords> changed;
-    const Word* live;
+    Word* live;
   };
 
   [[nodiscard]] std::span<Page> pages() const;
 
   Fenced room_{kPagesMax * sizeof(Page)};
   std::atomic<std::size_t> count_ = 0;
+};
+
+/// One slot's, in a process that it shares. Between jobs the watched pages are as loading left them.
+class OwnGlobals final : public Executor::Globals {
+ public:
+  explicit OwnGlobals(const WatchedGlobals& shared) : shared_(shared) {}
+
+  void enter() override;
+  std::uint32_t count_first_changes() override;
+  /// Takes its changes away.
+  void leave();
+  /// They are few, and do not lead into the heap of calls.
+  [[nodiscard]] bool can_be_kept() const;
+
+ private:
+  using Word = WatchedGlobals::Word;
+  struct Change {
+    Word* at;
+    Word fresh;
+    Word own;
+  };
+
+  const WatchedGlobals& shared_;
+  std::vector<Change> changes_;
 };
 
 }  // namespace tw::child

@@ -64,7 +64,7 @@ void Worker::serve() {
     stream = {inbox, copy_bytes(ByteView(shared_.bytes).first(await_bell()), inbox + stream.size())};
     while (const std::optional<mailbox::Parcel> parcel = unpacker_.take(stream)) {
       if (parcel->label.kind == Kind::kClose) {
-        executors_.erase(parcel->label.slot);
+        slots_.erase(parcel->label.slot);
         continue;
       }
       if (outbox_size_ >= mailbox::kBytes) deliver(Notice::Kind::kPart);
@@ -88,8 +88,17 @@ void Worker::run_job(const mailbox::Parcel& job) {
   const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
-  Executor& executor = executors_.try_emplace(*slot_, game_).first->second;
-  switch (executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, &globals_})) {
+  Slot& slot = slots_.try_emplace(*slot_, game_, globals_).first->second;
+  Executor::Globals* globals = &globals_;
+  if (is_shared_) globals = &slot.globals;
+  const Executor::Result result =
+      slot.executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, globals});
+  if (memory_ != nullptr && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {
+    call_heap::end_job(memory_->thread_locals());
+    if (is_shared_) slot.globals.leave();
+    if (!slot.globals.can_be_kept()) keep_memory();
+  }
+  switch (result) {
     case Executor::Result::kDone:
       return answer(Kind::kDone);
     case Executor::Result::kEmpty:
@@ -160,8 +169,7 @@ bool Worker::admit(std::uintptr_t address) {
     if (!memory_->can_be_shared()) keep_memory();
     return true;
   }
-  if (!memory_->is_sealed(address)) return false;
-  keep_memory();
+  if (!memory_->is_sealed(address)) return call_heap::admit(address);
   if (!memory_->open_global(address, globals_)) give_up_process();
   return true;
 }

@@ -12,8 +12,8 @@
 
 namespace tw::child {
 
-/// Matches share a process only while nothing of a game's outlasts a job but its states. A call that writes a
-/// global, keeps a block of the heap or starts a thread ends a shared process, and is let do so in one of its
+/// Matches share a process only while nothing of one's outlasts its job but its states and a few globals,
+/// which are put aside. A job that keeps anything else ends a shared process, and is let do so in one of its
 /// own.
 class Worker final : private Supervisor {
  public:
@@ -24,6 +24,13 @@ class Worker final : private Supervisor {
   [[noreturn]] void serve();
 
  private:
+  struct Slot {
+    Slot(const Game& game, const WatchedGlobals& shared) : executor(game), globals(shared) {}
+
+    Executor executor;
+    OwnGlobals globals;
+  };
+
   std::uintptr_t begin_call() override;
   void end_call() override;
   bool admit(std::uintptr_t address) override;
@@ -51,7 +58,7 @@ class Worker final : private Supervisor {
   std::size_t outbox_size_ = 0;
   mailbox::Unpacker unpacker_;
   mailbox::Packer packer_;
-  std::unordered_map<std::uint32_t, Executor> executors_;
+  std::unordered_map<std::uint32_t, Slot> slots_;
 
   // Of the job that is running.
   std::optional<std::uint32_t> slot_;

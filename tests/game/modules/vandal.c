@@ -37,6 +37,8 @@ static volatile uint64_t steps_taken;
 static uint64_t* mapped_asset;
 static _Thread_local uint64_t local_asset = 5;
 static _Thread_local State* last_state;
+static _Thread_local uint64_t* local_scratch;
+static uint64_t* kept_block;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 
 static uint64_t roll(uint64_t* dice) {
@@ -84,6 +86,22 @@ __attribute__((noinline)) static void use_unset_pointer(State* state, int writes
   deep[0] = state;
 }
 
+/* It would be given away by anything that another match had left there. */
+static void use_local_scratch(const State* state) {
+  if (local_scratch == NULL) local_scratch = calloc(8, 1 << 20);
+  for (size_t word = 0; word < 1 << 20; word += 100000) {
+    if (local_scratch[word] != 0 && local_scratch[word] != state->at) abort();
+    local_scratch[word] = state->at;
+  }
+  if (lazy_table != 0 && lazy_table != state->at) abort();
+  lazy_table = state->at;
+}
+
+static void use_kept_block(void) {
+  if (kept_block == NULL) *(kept_block = local_scratch = malloc(sizeof *kept_block)) = 7;
+  if (*kept_block != 7) abort();
+}
+
 static int finds_a_way_out(void) {
   for (int file = 3; file < 1024; ++file) {
     struct stat status;
@@ -109,6 +127,8 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
     if (is(state, "overrun-heap")) memset((char*)block, 0x41, 8000);  // NOLINT(clang-analyzer-*)
   }
   if (is(state, "scratch")) memset(scratch + (tick->number % 32 << 20), 1, 1 << 20);
+  if (is(state, "engine")) use_local_scratch(state);
+  if (is(state, "kept-block")) use_kept_block();
   if (is(state, "lazy-counted")) ++steps_taken;
   if ((is(state, "lazy") || is(state, "lazy-counted")) && tick->number == state->at) lazy_table = 1;
   if (strncmp(state->deed, "lazy", 4) == 0 && !lazy_table) abort();
