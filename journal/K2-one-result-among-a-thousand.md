@@ -29,3 +29,8 @@ The dead site's disks are counted. One reading of the second run got no HTTP ans
 so one such reading would have looked like K2. That is a lead, and no proof. A first run of 384 saved 3,128 results and logged no wrong answer, but its script hung before its summary, so it is not counted.
 
 The matches had no players and the trunks no delay. 384 relays nearly fill these cores, so 1,000 still need many machines.
+
+## At full size
+
+**The question.** Among 1,000 real relays, with a site killed and 30 disks emptied, is every saved result read back? One machine holds only 384. That run suggests 40 cores and more for the start, so we take 12 machines of 8.
+The same machines can say what an idle joined relay costs among 998 when the cores are not full, as they were on one machine.
