@@ -15,6 +15,7 @@ All 300 now end within 3.1 s. We had guessed that the first cause was the only o
 
 **Not done.** The dismissal could name the proposed seating instead. But a later epoch can reuse that index for a seating that has the recruit, which would then obey a late dismissal.
 
-**Left.** A recruit that has its snapshot when its authority *dies* may be in a seating that has not reached it. It still waits 17 s for the homes' word.
+**When the authority dies (F325).** A recruit that has its snapshot may be in a seating that has not reached it, so it waited 17 s for the homes' word. Its roll call, after 5 s, now also asks the seats that it knows.
+One that has committed a record of a later authority, under a seating without the recruit, proves that no such seating can take effect. If the match is lost, the 17 s stay, as for any seat.
 
-**Test.** `JoinedSeats.LeaveWithinSecondsWhileOthersDrainOrDie`.
+**Test.** `JoinedSeats.LeaveWithinSecondsWhileOthersDrainOrDie` and `Recruit.WhoseSeatingDiedWithItsAuthority...`.

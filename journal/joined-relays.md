@@ -45,6 +45,7 @@ with no listed relay, and by a drain, which gives up nothing that SIGTERM would 
 With seats that drain never ended, since nobody could answer their roll call. An exit on the bare refusal would let a forger end matches while the listed relays are down.
 So the refusal now carries a hash of the retired secret, which only a holder can make, and none shows before the retirement. It opens nothing, and a replay of it is still true.
 On that proof the relay exits, unless it has a result to save or plays with others like it. A listed relay that has restarted, or seen a later rotation, lacks the proof.
+Keeping it in `layout` would cover only the restart. So a bare refusal is now enough after five minutes with no listed relay and no match in play. Players give up after two, so a forger could end only a match that they have left, and only while every listed relay is out.
 
 ## What forgetting may decide
 

@@ -27,7 +27,7 @@ void Parts::follow_directory() {
   directory.beat();
   if (directory.may_drain_first()) {
     drain();
-    drained |= directory.is_shut_out() && saver_.unsaved() == 0 && !directory.plays_with_outcasts();
+    drained |= directory.is_shut_out() && saver_.unsaved() == 0;
   } else {
     drained |= !directory.dismissal().empty();
   }

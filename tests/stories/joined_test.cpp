@@ -117,9 +117,8 @@ TEST_P(AStopOfTheWholeMesh, WaitsForTheResultsOfMatchesOnJoinedRelays) {
 INSTANTIATE_TEST_SUITE_P(, AStopOfTheWholeMesh,
                          testing::Combine(testing::Values(3, 9), testing::Values(0s, 1s)));
 
-TEST(JoinedSeats, KeepNoRelayThatHasMissedAWholeRotation) {
-  for (const std::size_t rank : {0, 1}) {
-    Story story(three_sites_with_joined());
+/// Returns the relay that has that seat.
+const Machine& miss_a_whole_rotation(Story& story, std::size_t rank) {
     const Node late = node_of(play_on_joined(story).roll().newest().seats[rank]);
     story.network.on_send = [](const Datagram& /*the wiretap knows only the first secret*/) {};
     fault::isolate(story, late, 7s);
@@ -135,8 +134,25 @@ TEST(JoinedSeats, KeepNoRelayThatHasMissedAWholeRotation) {
     take_up();
     file.other_secret.reset();
     take_up();
-    EXPECT_TRUE(story.run_until([&] { return !story.machines[late]->is_running(); }, kJoinedForgottenAfter));
+  return *story.machines[late];
+}
+
+TEST(JoinedSeats, KeepNoRelayThatHasMissedAWholeRotation) {
+  for (const std::size_t rank : {0, 1}) {
+    Story story(three_sites_with_joined());
+    const Machine& late = miss_a_whole_rotation(story, rank);
+    EXPECT_TRUE(story.run_until([&] { return !late.is_running(); }, kJoinedForgottenAfter));
   }
+}
+
+TEST(JoinedSeats, KeepItForFiveMinutesIfNoListedRelayCanProveThat) {
+  Story story(three_sites_with_joined());
+  const Machine& late = miss_a_whole_rotation(story, 0);
+  story.fixtures.front()->end();
+  for (Node listed = 0; listed < 3; ++listed) fault::crash(story, listed, 100ms);
+  story.run_for(4min);
+  EXPECT_TRUE(late.is_running());
+  EXPECT_TRUE(story.run_until([&] { return !late.is_running(); }, 2min));
 }
 
 TEST(JoinedSeats, HoldUpTheSecondOfThreeListedRelaysOnlyUntilTheFirstIsBack) {

@@ -144,10 +144,9 @@ TEST(Drain, OfEveryRelayAtOnceBecomesARollingRestart) {
   }
 }
 
-/// One standby dies, and `strike` is called with its replacement just as the record that seats it is sent.
-void upon_seating_a_recruit(Story& story, const Fixture& match, const std::function<void(Node)>& strike) {
+/// Calls `strike` with a recruit just as the record that seats it is sent.
+void upon_the_next_seating(Story& story, const Fixture& match, const std::function<void(Node)>& strike) {
   const NodeSet before = match.roll().nodes();
-  fault::crash(story, node_of(match.roll().newest().seats[2]), kForGood);
   bool struck = false;
   const auto tap = story.network.on_send;
   story.network.on_send = [&](const Datagram& datagram) {
@@ -157,6 +156,29 @@ void upon_seating_a_recruit(Story& story, const Fixture& match, const std::funct
   };
   EXPECT_TRUE(story.run_until([&] { return struck; }, 2s));
   story.network.on_send = tap;
+}
+
+/// In the place of a standby that dies.
+void upon_seating_a_recruit(Story& story, const Fixture& match, const std::function<void(Node)>& strike) {
+  fault::crash(story, node_of(match.roll().newest().seats[2]), kForGood);
+  upon_the_next_seating(story, match, strike);
+}
+
+TEST(Recruit, WhoseSeatingDiedWithItsAuthorityHoldsUpNoDrain) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  const Node authority = match.authority();
+  story.machines[node_of(match.roll().newest().seats[2])]->drain();
+  Node recruit = 0;
+  upon_the_next_seating(story, match, [&](Node seated) {
+    recruit = seated;
+    fault::isolate(story, authority, 1s);
+  });
+  fault::crash(story, authority, kForGood);
+  story.machines[recruit]->drain();
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[recruit]->is_running(); }, 8s));
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
 }
 
 TEST(Recruit, ThatDiesAsItJoinsCostsTheTwoOldSeatsNothing) {

@@ -169,11 +169,16 @@ void Directory::on(const joining::Refused& refused) {
 /// Anybody could have sent it, so it counts only once the listed relays must have forgotten us.
 void Directory::on(const joining::Bounce& bounced) {
   if (context_.now > followed_at_ + kJoinedForgottenAfter) on(joining::Refused{bounced.why});
-  shut_out_ = bounced.retirement &&
+  retired_ = bounced.retirement &&
               secrets_equal(*bounced.retirement, joining::proof_of_retirement(context_.mesh->secret));
   if (std::exchange(refusal_, bounced.why) == bounced.why) return;
   context_.host.log(ControlHost::Severity::kWarning,
                     fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), bounced.why));
+}
+
+/// Without proof, a forger could end only matches that have stood still until their players gave up.
+bool Directory::is_shut_out() const {
+  return retired_ ? !plays_with_outcasts() : context_.now > of_use_at_ + 5 * kJoinedForgottenAfter;
 }
 
 bool Directory::plays_with_outcasts() const {
@@ -268,6 +273,7 @@ void Directory::beat() {
     const Relay* const source = choose_source();
     source_ = source != nullptr ? source->id : kNoRelay;
     if (source != nullptr && !is_joined(source_)) followed_at_ = context_.now;
+    if (followed_at_ == context_.now || !is_joined(context_.self) || plays_with_outcasts()) of_use_at_ = context_.now;
     review_members(source);
     poll(source);
   }

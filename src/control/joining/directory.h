@@ -31,10 +31,8 @@ class Directory {
   [[nodiscard]] const std::string& dismissal() const { return dismissal_; }
   /// The others still know us, so we can hand our matches over first.
   [[nodiscard]] bool may_drain_first() const { return may_drain_first_; }
-  /// A listed relay has proved that our secret is retired, so none will hear our seats again.
-  [[nodiscard]] bool is_shut_out() const { return shut_out_; }
-  /// We hear other relays, which are then shut out too, and a match may be in play among us.
-  [[nodiscard]] bool plays_with_outcasts() const;
+  /// For a relay that is dismissed: nobody will hear its seats again, so its drain cannot end by itself.
+  [[nodiscard]] bool is_shut_out() const;
   [[nodiscard]] std::vector<RelayId> departed() const { return members_.departed(); }
 
  private:
@@ -50,6 +48,8 @@ class Directory {
   /// Whether it answers a poll of ours, and no later one has been answered.
   bool takes_answer_to(Question question);
   [[nodiscard]] joining::PageDigests told_digests() const;
+  /// We hear other relays, which may be shut out too, and a match may be in play among us.
+  [[nodiscard]] bool plays_with_outcasts() const;
   [[nodiscard]] bool is_told(RelayId id) const;
   [[nodiscard]] const Relay* choose_source();
   void poll(const Relay* source);
@@ -73,6 +73,7 @@ class Directory {
   std::vector<Address> join_addresses_;
   RelayId source_{};
   Instant followed_at_ = context_.now;  ///< When our source was last a listed relay.
+  Instant of_use_at_ = context_.now;  ///< That, or when a match was last in play.
   Instant polled_at_ = kLongAgo;
   Question asked_;
   Question answered_ = asked_ + 1;
@@ -81,7 +82,7 @@ class Directory {
   std::string refusal_;  ///< The last that was logged.
   std::string dismissal_;
   bool may_drain_first_ = false;
-  bool shut_out_ = false;
+  bool retired_ = false;  ///< Our secret is, as a listed relay has proved.
 };
 
 }  // namespace tw::control

@@ -31,14 +31,24 @@ between::Present RollCall::answer(const between::Call& call, const Mesh& mesh, c
                            .joined_roll = roll_of(mesh.joined())};
   if (group == nullptr) return present;
   present.seat = group->self().token;
-  present.end = group->log().end();
-  if (!group->log().seating().seats.empty()) present.seating = group->log().seating();
+  const Log& log = group->log();
+  present.end = log.end();
+  if (log.seating().seats.empty()) return present;
+  present.seating = log.seating();
+  if (log.seating().revision <= log.committed()) present.settled_in = log.epoch_at(log.committed());
   return present;
 }
 
 void RollCall::hear(RelayId from, const between::Present& present) {
   between::Present& known = answers_.try_emplace(from, present).first->second;
   if (present.called_ms > known.called_ms) known = present;
+}
+
+bool RollCall::is_passed_over() const {
+  return is_recruit() && std::ranges::any_of(answers_, [&](const auto& entry) {
+    const between::Present& its = entry.second;
+    return its.seating && its.settled_in > group_.last_authority().epoch && !its.seating->has(group_.self());
+  });
 }
 
 bool RollCall::could_win_with_us(const between::Present& candidate, bool awaits_joined) const {
@@ -64,6 +74,10 @@ void RollCall::review(Instant now) {
   for (const auto& [relay, present] : answers_) {
     if (!could_win_with_us(present, awaits_joined)) continue;
     for (const SeatId seat : present.seating->members()) to_call.insert(seat.relay);
+  }
+  // A successor knows nothing of the recruits of the authority before it.
+  for (const SeatId seat : group_.log().seating().members()) {
+    if (is_recruit() && !to_call.contains(seat.relay)) call(seat.relay, now);
   }
   // The whole mesh is troubled only when that could settle the matter.
   if (to_call.empty()) {

@@ -29,8 +29,12 @@ class RollCall {
   void hear(RelayId from, const between::Present& present);
   /// Once true, it stays so.
   [[nodiscard]] bool is_spare() const { return spare_; }
+  /// An authority that this recruit has never heard from has committed a seating without it, which no seating
+  /// of an earlier one can follow.
+  [[nodiscard]] bool is_passed_over() const;
 
  private:
+  [[nodiscard]] bool is_recruit() const { return !group_.log().seating().has(group_.self()); }
   /// A seat whose relay has not answered counts as alive.
   [[nodiscard]] bool could_win_with_us(const between::Present& candidate, bool awaits_joined) const;
   void call(RelayId relay, Instant now);

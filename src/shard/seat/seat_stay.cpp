@@ -44,7 +44,9 @@ bool Seat::finished(Instant now) const {
   if (group_.log().closed() || left_over_) return true;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
   if (!state_.seeded()) return context_.draining || silence(now) > kSnapshotWait;
-  if (!roll_call_ || !roll_call_->is_spare()) return false;
+  if (!roll_call_) return false;
+  if (roll_call_->is_passed_over() && !group_.is_wanted(now)) return true;
+  if (!roll_call_->is_spare()) return false;
   // The shorter wait gives this relay time to feed the loss, if it is the only home that knows of the match.
   const bool hurries = context_.draining && !state_.replica().ledger.outcome();
   return silence(now) > (hurries ? kSightingAgeMax : kOrphanWait);
