@@ -1,4 +1,4 @@
-# K2: one saved result was not read back among 1,000 relays (not explained, and not seen again)
+# K2: one saved result was not read back among 1,000 relays (not explained, and not seen again at that size)
 
 **Found by** a [fleet run](control-among-a-thousand.md) whose logs are gone.
 
@@ -34,3 +34,20 @@ The matches had no players and the trunks no delay. 384 relays nearly fill these
 
 **The question.** Among 1,000 real relays, with a site killed and 30 disks emptied, is every saved result read back? One machine holds only 384. That run suggests 40 cores and more for the start, so we take 12 machines of 8.
 The same machines can say what an idle joined relay costs among 998 when the cores are not full, as they were on one machine.
+
+`lab/many_relays/many_relays.py upheaval` ran once, on virtual EPYCs with an MTU of 1,500, and with 1% of loss and 10 ms of delay each way between machines. All 1,000 relays were listed, on 48 sites.
+For 60 s, 96 backends created and ended matches and 48 readers asked any relay. After 20 s a site of 21 was killed, and 30 other relays were started on empty disks.
+
+| | |
+|---|---|
+| Saved, and read back unchanged at the first try | 6,051 of 6,051 |
+| On four living disks at the end, and on five | 607 and 5,444 |
+| Readings meanwhile | 23,811: none denied, changed or `unavailable`. Three found their relay in the instant of its restart. |
+| A reading's time: median, p99 and worst | 0.07, 1.1 and 3.6 s, with a new TCP connection through that loss |
+| Created, and never saved | One, of whose seats one was killed and one emptied |
+| Not yet caught up, some 45 s after the faults | 23 of 979 |
+
+So K2 has not recurred among two thirds more results than it was found in. It stays unexplained: the machines were about half busy, where those of the first run were saturated, and the matches had no players.
+The two bugs above remain the likeliest cause.
+
+**The rehearsal caught a fault of the script.** A machine that had read its results back killed its relays while another was still reading. That would have looked like K2.

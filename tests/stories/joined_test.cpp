@@ -119,21 +119,20 @@ INSTANTIATE_TEST_SUITE_P(, AStopOfTheWholeMesh,
 
 /// Returns the relay that has that seat.
 const Machine& miss_a_whole_rotation(Story& story, std::size_t rank) {
-    const Node late = node_of(play_on_joined(story).roll().newest().seats[rank]);
-    story.network.on_send = [](const Datagram& /*the wiretap knows only the first secret*/) {};
-    fault::isolate(story, late, 7s);
-    Mesh file = *story.mesh;
-    const auto take_up = [&] {
-      for (Node listed = 0; listed < 3; ++listed)
-        story.machines[listed]->reload(std::make_shared<Mesh>(file));
-      story.run_for(2s);
-    };
-    file.other_secret = derive({}, "new");
-    take_up();
-    std::swap(file.secret, *file.other_secret);
-    take_up();
-    file.other_secret.reset();
-    take_up();
+  const Node late = node_of(play_on_joined(story).roll().newest().seats[rank]);
+  story.network.on_send = [](const Datagram& /*the wiretap knows only the first secret*/) {};
+  fault::isolate(story, late, 7s);
+  Mesh file = *story.mesh;
+  const auto take_up = [&] {
+    for (Node listed = 0; listed < 3; ++listed) story.machines[listed]->reload(std::make_shared<Mesh>(file));
+    story.run_for(2s);
+  };
+  file.other_secret = derive({}, "new");
+  take_up();
+  std::swap(file.secret, *file.other_secret);
+  take_up();
+  file.other_secret.reset();
+  take_up();
   return *story.machines[late];
 }
 
@@ -148,8 +147,11 @@ TEST(JoinedSeats, KeepNoRelayThatHasMissedAWholeRotation) {
 TEST(JoinedSeats, KeepItForFiveMinutesIfNoListedRelayCanProveThat) {
   Story story(three_sites_with_joined());
   const Machine& late = miss_a_whole_rotation(story, 0);
-  story.fixtures.front()->end();
-  for (Node listed = 0; listed < 3; ++listed) fault::crash(story, listed, 100ms);
+  for (const auto& player : story.fixtures.front()->players) player->leave();
+  for (const auto& machine : story.machines) {
+    if (machine.get() != &late) machine->crash();
+  }
+  story.machines[0]->start();
   story.run_for(4min);
   EXPECT_TRUE(late.is_running());
   EXPECT_TRUE(story.run_until([&] { return !late.is_running(); }, 2min));

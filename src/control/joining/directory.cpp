@@ -170,7 +170,7 @@ void Directory::on(const joining::Refused& refused) {
 void Directory::on(const joining::Bounce& bounced) {
   if (context_.now > followed_at_ + kJoinedForgottenAfter) on(joining::Refused{bounced.why});
   retired_ = bounced.retirement &&
-              secrets_equal(*bounced.retirement, joining::proof_of_retirement(context_.mesh->secret));
+             secrets_equal(*bounced.retirement, joining::proof_of_retirement(context_.mesh->secret));
   if (std::exchange(refusal_, bounced.why) == bounced.why) return;
   context_.host.log(ControlHost::Severity::kWarning,
                     fmt::format("poll_refused relay={} why={:?}", context_.name_of(source_), bounced.why));
@@ -273,7 +273,8 @@ void Directory::beat() {
     const Relay* const source = choose_source();
     source_ = source != nullptr ? source->id : kNoRelay;
     if (source != nullptr && !is_joined(source_)) followed_at_ = context_.now;
-    if (followed_at_ == context_.now || !is_joined(context_.self) || plays_with_outcasts()) of_use_at_ = context_.now;
+    if (followed_at_ == context_.now || !is_joined(context_.self) || plays_with_outcasts())
+      of_use_at_ = context_.now;
     review_members(source);
     poll(source);
   }

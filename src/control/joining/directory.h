@@ -73,7 +73,7 @@ class Directory {
   std::vector<Address> join_addresses_;
   RelayId source_{};
   Instant followed_at_ = context_.now;  ///< When our source was last a listed relay.
-  Instant of_use_at_ = context_.now;  ///< That, or when a match was last in play.
+  Instant of_use_at_ = context_.now;    ///< That, or when a match was last in play.
   Instant polled_at_ = kLongAgo;
   Question asked_;
   Question answered_ = asked_ + 1;

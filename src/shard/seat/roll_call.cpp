@@ -46,9 +46,10 @@ void RollCall::hear(RelayId from, const between::Present& present) {
 
 bool RollCall::is_passed_over() const {
   return is_recruit() && std::ranges::any_of(answers_, [&](const auto& entry) {
-    const between::Present& its = entry.second;
-    return its.seating && its.settled_in > group_.last_authority().epoch && !its.seating->has(group_.self());
-  });
+           const between::Present& its = entry.second;
+           return its.seating && its.settled_in > group_.last_authority().epoch &&
+                  !its.seating->has(group_.self());
+         });
 }
 
 bool RollCall::could_win_with_us(const between::Present& candidate, bool awaits_joined) const {
