@@ -4,7 +4,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 if(TIDEWATER_SDK_ONLY)
-  foreach(folder base crypto congestion protocol client)
+  foreach(folder base crypto congestion protocol state client)
     add_subdirectory(src/${folder})
   endforeach()
 endif()

@@ -41,7 +41,9 @@ const std::shared_ptr<const Mesh>& three_relays() {
 }
 
 const GameList& games() {
-  static const GameList recording_store{adopt_game(brawl::table()).game};
+  tw_game table = brawl::table();
+  table.shares_world = 1;  // So that a player's wish for it leads somewhere.
+  static const GameList recording_store{adopt_game(table).game};
   return recording_store;
 }
 

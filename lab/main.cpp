@@ -217,6 +217,7 @@ void add_sim(CLI::App& app, int& status) {
   command->add_flag("--trace", sweep->trace, "Print every fault, report and message");
   command->add_flag("--entries", sweep->entries, "Put every player behind entry relays");
   command->add_flag("--joined", sweep->joined, "Add relays that join, and leave or vanish for good");
+  command->add_flag("--world", sweep->world, "Have most players predict the whole world");
   command->add_flag("--stop-at-failure", sweep->stop_at_failure, "Start no seed after one has failed");
   command->callback([&status, sweep] { status = sim::run_sweep(*sweep, std::cout); });
 }

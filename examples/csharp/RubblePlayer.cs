@@ -1,13 +1,19 @@
 // A player of Rubble in C#. In Unity or Godot, call Frame from Update or _Process, and Dispose at the end.
 using System;
+using System.Runtime.InteropServices;
 using Tidewater;
 
 public sealed class RubblePlayer : IDisposable {
   readonly byte[] input = new byte[3];
   bool disposed;
 
-  public RubblePlayer(string ticket) {
+  [DllImport("rubble")]
+  static extern IntPtr tw_game_entry(string options);
+
+  /// <param name="predictsWorld">It needs Rubble's module, built for this platform.</param>
+  public RubblePlayer(string ticket, bool predictsWorld = false) {
     Client = new Client(ticket);
+    if (predictsWorld) Client.UseWorld(tw_game_entry(""));
     View = new byte[Client.Info.ViewBytes];
   }
 
@@ -36,8 +42,8 @@ public sealed class RubblePlayer : IDisposable {
         break;
     }
 
-    Screen screen;
-    if (Client.Screen(now, out screen)) Client.CopyView(screen.ToView, View);
+    WholeWorld world;
+    if (Client.World(now, out world)) Client.CopyView(world.Screen.ToView, View);
   }
 
   public void Dispose() {

@@ -193,6 +193,7 @@ const tw_game* tw_game_entry(const char* options) {
       .step = step,
       .view = view,
       .result = result,
-      .bot = bot};
+      .bot = bot,
+      .shares_world = 1};
   return &game;
 }

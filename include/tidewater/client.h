@@ -1,7 +1,6 @@
 /* The Tidewater client: one player's side of a match.
  *
- * It runs on no thread of its own, and has no callback into the game and no clock. The game drives it from
- * its own loop, at any frame rate:
+ * It runs on no thread of its own, and has no clock. The game drives it from its own loop, at any frame rate:
  *
  *   tw_client_options options = {.ticket = ticket_from_your_backend};
  *   tw_error error;
@@ -49,7 +48,8 @@ enum {
   TW_INTERFACES_MAX = 2,
   TW_DATAGRAM_BYTES_MAX = 1200,
   TW_SEED_BYTES = 32,
-  TW_PREFETCH_STAGES = 3
+  TW_PREFETCH_STAGES = 3,
+  TW_INPUT_DELAY_MAX = 16
 };
 
 /* Why something could not be opened, in words for a developer. */
@@ -359,6 +359,46 @@ TW_EXPORT int tw_client_screen(tw_client* client, int64_t now_ns, tw_screen* scr
  * NULL before the first frame. Good until the next call of this function. */
 TW_EXPORT const void* tw_client_predict(tw_client* client,
                                         void (*predict)(void* view, const tw_input* input));
+
+/* ---- The whole world ------------------------------------------------------------------------- */
+
+/* For a game with `shares_world`: has the client fetch the state and then step it itself, from everybody's
+ * inputs. Events stay as they are, and their views are checked against the authority's hashes.
+ *
+ * `game` is what tw_game_entry returns, for the relays' version and options. From now on tw_client_update,
+ * tw_client_receive and tw_client_world call its `init`, `step` and `view`. Returns 0 if it cannot be the
+ * match's game. */
+TW_EXPORT int tw_client_use_world(tw_client* client, const tw_game* game, tw_error* error);
+
+/* Has tw_client_world show each input so many ticks after its own, up to TW_INPUT_DELAY_MAX. As many fewer
+ * are then guessed, so corrections are smaller. Inputs leave no later for it. It starts at 0. */
+TW_EXPORT void tw_client_set_input_delay(tw_client* client, uint32_t ticks);
+
+typedef enum tw_world_status {
+  TW_WORLD_PREDICTED,
+  TW_WORLD_FETCHING,  /* The client has no recent state that is right, or its play is over. */
+  TW_WORLD_NOT_SHARED /* The relays' game has no `shares_world`, or tw_client_use_world was not called. */
+} tw_world_status;
+
+typedef struct tw_world {
+  /* It leads to the newest tick that has been given to stamp, less the input delay, with the player's own
+   * inputs in it. Where another's are not yet known, its last is repeated. Unless the world is predicted,
+   * this is what tw_client_screen gives. */
+  tw_screen screen;
+  const void* state; /* At `screen.to_tick`. NULL unless the world is predicted. */
+  /* Both NULL, unless the last call's `to_view` has proved wrong: that view, and what it should have been.
+   * Add the difference to an offset for each body, draw with the offsets, and let them fade. */
+  const void* mistaken_view;
+  const void* corrected_view;
+  uint32_t status;          /* tw_world_status */
+  uint32_t predicted_ticks; /* How far `screen.to_tick` is past the newest frame. */
+  uint32_t steps;           /* How often the game has been stepped so far. */
+  uint32_t mismatches;      /* How often the state has differed from the authority's, and was thrown away. */
+} tw_world;
+
+/* What to draw. Call it once a frame, after submitting. Returns 0 before the first frame. The pointers are
+ * good until the next call of this function, update or receive. */
+TW_EXPORT int tw_client_world(tw_client* client, int64_t now_ns, tw_world* world);
 
 /* ---- Figures --------------------------------------------------------------------------------- */
 

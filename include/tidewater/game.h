@@ -18,7 +18,7 @@ extern "C" {
 #endif
 
 /* Each ABI only adds to the one before, and a relay loads modules built for any from 2 up to its own. */
-#define TW_GAME_ABI 3
+#define TW_GAME_ABI 4
 #if !defined(_WIN32)
 #define TW_EXPORT __attribute__((visibility("default")))
 #elif defined(TW_BUILDING_CLIENT)
@@ -191,6 +191,11 @@ typedef struct tw_game {
    * each TW_BLOCK_BYTES of the state. Set to 1 the byte of every block that may have changed, and neither
    * read nor clear any. */
   uint32_t (*marking_step)(void* state, const tw_tick* tick, tw_game_event* events, uint8_t* written);
+
+  /* Optional, from ABI 4: if not 0, a player's client may have the setup, the whole state, and every input,
+   * command and order, so as to predict the whole world (see tw_client_use_world). Nothing in them is then
+   * secret, so `view_scope` must be TW_SCOPE_EVERYONE. */
+  uint32_t shares_world;
 } tw_game;
 
 /* Called once, before any other call. `options` is the text given with the module's path in the mesh

@@ -44,6 +44,8 @@ void Bot::open(Instant now) {
   tw_error error{};
   client_.reset(tw_client_open(&options, &error));
   if (!client_) throw std::runtime_error(std::string("a bot could not use its ticket: ") + error.message);
+  if (kind_.predicts_world && tw_client_use_world(client_.get(), &game_, &error) == 0)
+    throw std::runtime_error(std::string("a bot cannot predict the world: ") + error.message);
   tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);
   tw_match_info info{};
   tw_client_info(client_.get(), &info);
@@ -194,12 +196,14 @@ void Bot::command(Instant now) {
 
 InputBytes Bot::choose_input(Instant now, Tick stamp) {
   InputBytes input;
-  tw_screen screen{};
+  tw_world world{};
+  tw_screen& screen = world.screen;
   if (game_.bot == nullptr) {
     const std::uint64_t noise = dice_.next();
     input.size = 4;
     std::memcpy(input.data.data(), &noise, input.size);
-  } else if (tw_client_screen(client_.get(), local_ns(now), &screen) != 0) {
+  } else if ((kind_.predicts_world ? tw_client_world(client_.get(), local_ns(now), &world)
+                                   : tw_client_screen(client_.get(), local_ns(now), &screen)) != 0) {
     const tw_bot_turn turn{screen.to_view, screen.to_tick, stamp.value, player_, seed_, memory_.data()};
     std::uint32_t size = 0;
     if (!guarded("bot", [&] { size = game_.bot(&turn, input.data.data()); }))

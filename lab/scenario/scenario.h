@@ -67,6 +67,7 @@ struct PlayerKind {
   Duration reconnect_every{};
   std::optional<DurationRange> leave_after;
   Duration command_every{};
+  bool predicts_world = false;
 };
 
 struct SpectatorKind {

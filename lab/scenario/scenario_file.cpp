@@ -75,7 +75,7 @@ std::string read_name(const TomlTable& table, const char* fallback) {
 
 PlayerKind read_player_kind(const TomlTable& table) {
   table.allow_only({"name", "share", "per_match", "link", "second_link", "clock_drift_ppm", "late_by_ms",
-                    "reconnect_every_s", "leave_after_s", "command_every_s"});
+                    "reconnect_every_s", "leave_after_s", "command_every_s", "predicts_world"});
   if (table.has("share") && table.has("per_match")) table.fail("share", "cannot be given with per_match");
   PlayerKind kind{.name = read_name(table, "player"),
                   .share = table.number("share", 0, kWeightMax, table.has("per_match") ? 0 : 1),
@@ -85,7 +85,8 @@ PlayerKind read_player_kind(const TomlTable& table) {
                   .late_by = milliseconds(table, "late_by_ms"),
                   .reconnect_every = seconds(table, "reconnect_every_s"),
                   .leave_after = range(table, "leave_after_s"),
-                  .command_every = seconds(table, "command_every_s")};
+                  .command_every = seconds(table, "command_every_s"),
+                  .predicts_world = table.flag("predicts_world", false)};
   if (table.has("second_link")) kind.links.push_back(read_link(table.table("second_link")));
   return kind;
 }

@@ -31,6 +31,7 @@ Auditor::Auditor(const Timeline& timeline, Failures& failures, const KnownLinks&
     : timeline_(timeline),
       failures_(failures),
       links_(links),
+      game_(game.table()),
       tick_rate_(game.table().tick_rate),
       padded_view_bytes_(padded_view_bytes(game.table().view_bytes)),
       players_(setup.players.size()),
@@ -134,8 +135,21 @@ void Auditor::sent_down(const Hello& link, const down::Standing& standing) {
   }
 }
 
-/// Nothing if another relay held the frame up until its baseline was forgotten.
+void Auditor::drew(PlayerIndex player, const tw_world& world, bool differed) {
+  sound_client_differed_ |= differed;
+  const auto is_at = [](const void* shown, std::uint32_t tick) {
+    return shown == nullptr || static_cast<const Witness*>(shown)->tick == tick;
+  };
+  const tw_screen& screen = world.screen;
+  if (!is_at(screen.from_view, screen.from_tick) || !is_at(screen.to_view, screen.to_tick) ||
+      !is_at(world.state, screen.to_tick))
+    failures_.add("protocol", "player {}'s world is not at tick {}", player, screen.to_tick);
+}
+
+/// Nothing if another relay held the frame up until its baseline was forgotten. Views that a client makes
+/// from steps are checked in its diary.
 const Auditor::Published* Auditor::decode_head(const Hello& link, const down::FrameBody& body) {
+  if (body.has_steps()) return nullptr;
   auto& ring = reigns_[body.epoch].frames[link.player];
   Published& slot = ring[body.number.value % ring.size()];
   if (slot.number > body.number) return nullptr;

@@ -13,6 +13,7 @@
 #include "lab/sim/witness/witness.h"
 #include "protocol/down.h"
 #include "protocol/up.h"
+#include "tidewater/client.h"
 
 namespace tw::sim {
 
@@ -52,7 +53,11 @@ class Auditor {
   void forget_passed_by(Node via) { refused_through_[via] = timeline_.now(); }
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
+  /// `differed` if its state has just proved wrong, though nothing had led it astray.
+  void drew(PlayerIndex player, const tw_world& world, bool differed);
 
+  [[nodiscard]] const tw_game& game() const { return game_; }
+  [[nodiscard]] bool has_sound_client_differed() const { return sound_client_differed_; }
   /// The earliest that a frame which a client has just got can have been published.
   [[nodiscard]] Instant published_since(Epoch epoch, Tick head) const;
   [[nodiscard]] bool has_published(Epoch epoch) const {
@@ -155,6 +160,7 @@ class Auditor {
   const Timeline& timeline_;
   Failures& failures_;
   const KnownLinks& links_;
+  const tw_game& game_;
   std::uint32_t tick_rate_;
   std::size_t padded_view_bytes_;
   std::vector<Player> players_;
@@ -168,6 +174,7 @@ class Auditor {
   std::vector<Appeal> appeals_;
   Bytes scratch_;
   bool saw_the_end_ = false;
+  bool sound_client_differed_ = false;
   std::uint64_t frames_checked_ = 0;
   std::uint64_t arrivals_checked_ = 0;
 };

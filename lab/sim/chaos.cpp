@@ -88,6 +88,10 @@ MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
     entrant = draw_entrant(dice, home);
     entrant.habits.fills_inputs = largest_inputs;
     if (largest_inputs) entrant.habits.input_bytes_max = TW_INPUT_BYTES_MAX;
+    if (!layout.rules.shares_world) continue;
+    entrant.habits.predicts_world = dice.chance(0.8);
+    entrant.habits.input_delay = one_of<std::uint8_t>(dice, {0, 0, 3, TW_INPUT_DELAY_MAX});
+    entrant.habits.astray_share = one_of(dice, {0.0, 0.0, 0.0, 0.003, 1.0});
   }
   plan.orders = one_of(dice, {0U, 0U, 5U, 40U});
   plan.insists = plan.orders > 0 && dice.chance(0.5);
@@ -136,11 +140,13 @@ void plan_joins(World& world, Dice& dice) {
 
 }  // namespace
 
-RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool joined) {
+RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries, bool joined, bool whole_world) {
   Dice dice(seed);
   Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
   for (Layout::Site& site : std::span(layout.sites).first(entries ? 2 : 0)) site.relays += site.entries = 1;
   for (Layout::Site& site : layout.sites) site.joined = joined ? one_of<std::uint8_t>(dice, {0, 1, 2, 2}) : 0;
+  layout.rules.shares_world = whole_world;
+  if (whole_world) layout.rules.view_scope = TW_SCOPE_EVERYONE;
   World world(layout, dice.next(), trace);
   plan_joins(world, dice);
   world.timeline.note(

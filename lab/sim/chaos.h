@@ -12,6 +12,6 @@ struct RunOutcome {
 };
 
 RunOutcome run_seed(std::uint64_t seed, std::ostream* trace = nullptr, bool entries = false,
-                    bool joined = false);
+                    bool joined = false, bool whole_world = false);
 
 }  // namespace tw::sim

@@ -165,6 +165,8 @@ void Fixture::conclude() {
   if (result_ && result_->diverged && world_.game_trusted)
     failures.add(check::Promise::kOneHistory, "{:02x} is saved as diverged, though its game is deterministic",
                  id().bytes[0]);
+  if (auditor().has_sound_client_differed() && world_.game_trusted && plan_.fails_at == 0)
+    failures.add("protocol", "a client of {:02x} threw away a state that was right", id().bytes[0]);
   orders_->stop();
   if (result_) orders_->check(*result_);
   history_.orders = orders_->history();

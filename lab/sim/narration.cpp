@@ -42,12 +42,14 @@ std::string describe(const report::NotLeading& report) {
 
 std::string describe(const down::Frame& frame) {
   const auto& [body, tail] = frame;
-  return fmt::format(
-      "frame {}.{} head {} confirmed {}{} verdicts {}+{} heard +{}{} ({}+{} bytes, {})", body.epoch,
-      body.number, body.head, body.confirmed, body.final ? " final" : "", tail.first_verdict,
-      tail.verdict_count, tail.heard_count, tail.exceptions.empty() ? "" : " with exceptions",
-      body.head_delta.size(), body.confirmed_delta.size(),
-      body.baseline_age == 0 ? "alone" : fmt::format("on {}", body.number - body.baseline_age));
+  return fmt::format("frame {}.{} head {} confirmed {}{} verdicts {}+{} heard +{}{} ({}+{} bytes, {})",
+                     body.epoch, body.number, body.head, body.confirmed, body.final ? " final" : "",
+                     tail.first_verdict, tail.verdict_count, tail.heard_count,
+                     tail.exceptions.empty() ? "" : " with exceptions", body.head_delta.size(),
+                     body.confirmed_delta.size(),
+                     body.has_steps()         ? "steps"
+                     : body.baseline_age == 0 ? "alone"
+                                              : fmt::format("on {}", body.number - body.baseline_age));
 }
 
 std::string describe(const down::Standing& standing) {
@@ -68,6 +70,23 @@ std::string describe(const down::Closed& closed) {
 std::string describe(const up::Inputs& inputs) {
   return fmt::format("inputs from {}+{} ({} bytes) has frame {}.{}{}", inputs.first_open, inputs.skipped,
                      inputs.run.size(), inputs.epoch, inputs.frame, inputs.primary ? " primary" : "");
+}
+
+std::string describe(const WorldParcel& parcel) {
+  return parcel.after ? fmt::format("ticks {} to {}", *parcel.after + 1, parcel.through)
+                      : fmt::format("state {}", parcel.through);
+}
+
+std::string describe(const up::World& world) {
+  return fmt::format("world {}{}", world.held ? fmt::format("at {}", *world.held) : "not held",
+                     world.progress ? fmt::format(", and {} units of {}", world.progress->first_missing,
+                                                  describe(world.progress->parcel))
+                                    : "");
+}
+
+std::string describe(const down::WorldPart& part) {
+  return fmt::format("world's {}, from unit {} of {} ({} bytes)", describe(part.parcel), part.first_unit,
+                     part.parcel.units(), part.bytes.size());
 }
 
 std::string describe(const up::Command& command) {

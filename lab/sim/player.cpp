@@ -58,6 +58,8 @@ void Player::restart() {
   client_.reset(tw_client_open(&options, nullptr));
   TW_CHECK(client_ != nullptr);
   tw_client_info(client_.get(), &info_);
+  TW_CHECK(!habits_.predicts_world || tw_client_use_world(client_.get(), &auditor_->game(), nullptr) != 0);
+  tw_client_set_input_delay(client_.get(), habits_.input_delay);
   diaries_.emplace_back(info_.player);
   leaving_ = false;
   experience_.closed.reset();
@@ -114,6 +116,8 @@ void Player::wake_at(Instant when) {
 }
 
 void Player::turn() {
+  if (habits_.astray_share > 0 && dice_.chance(habits_.astray_share)) go_astray(1ns);
+  lead_astray(timeline_.now() < astray_until_);
   for (const auto& [bytes, arrived_ns] : socket_) {
     tw_client_receive(client_.get(), arrived_ns, bytes.data(), static_cast<std::uint32_t>(bytes.size()));
     poll();
@@ -123,7 +127,9 @@ void Player::turn() {
     tw_client_update(client_.get(), now_ns());
     poll();
     while (const std::uint32_t tick = tw_client_tick_to_stamp(client_.get(), now_ns())) submit(tick);
+    if (habits_.predicts_world) draw();
   }
+  lead_astray(false);
   if (experience_.closed) return client_.reset();
   const Duration wait{tw_client_next_call_ns(client_.get()) - now_ns()};
   wake_at(timeline_.now() + clock_.true_span(std::clamp(wait, kSleepMin, kSleepMax)));
@@ -152,6 +158,14 @@ void Player::submit(std::uint32_t tick) {
   if (status != TW_SUBMITTED) return;
   diaries_.back().write(timeline_.now(), history::Submitted{seq, input});
   auditor_->submitted(info_.player, connection_, seq, input);
+}
+
+void Player::draw() {
+  const std::uint32_t mismatches = world_.mismatches;
+  if (tw_client_world(client_.get(), now_ns(), &world_) == 0) return;
+  auditor_->drew(info_.player, world_, world_.mismatches > mismatches && astray_until_ == kLongAgo);
+  experience_.predictions += world_.status == TW_WORLD_PREDICTED ? 1 : 0;
+  experience_.corrections += world_.corrected_view != nullptr ? 1 : 0;
 }
 
 void Player::poll() {

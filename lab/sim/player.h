@@ -20,6 +20,9 @@ struct Habits {
   std::int64_t drift_ppm = 0;
   double commands_per_s = 0;
   bool fills_inputs = false;  ///< Each has `input_bytes_max` bytes, and all of them are new.
+  bool predicts_world = false;
+  std::uint8_t input_delay = 0;
+  double astray_share = 0;  ///< Of its turns, in which its own copy of the game steps wrongly.
 };
 
 /// Mostly short, and now and then as long as may be.
@@ -39,6 +42,8 @@ class Player : public Host {
     std::uint32_t verdicts = 0;
     std::uint32_t game_events = 0;
     std::uint32_t gaps = 0;
+    std::uint32_t predictions = 0;  ///< Pictures of the whole world.
+    std::uint32_t corrections = 0;
     bool saw_final = false;
     std::optional<tw_close_cause> closed;
   };
@@ -55,6 +60,8 @@ class Player : public Host {
   /// As in a debugger: the loop stops, and its socket fills.
   void freeze(Duration span);
   void leave();
+  /// Its own copy of the game steps wrongly for so long.
+  void go_astray(Duration span) { astray_until_ = timeline_.now() + span; }
   /// Does nothing if the client does not take it.
   void command(ByteView bytes);
   void set_frame_rate(std::uint32_t frames_per_s) { tw_client_set_frame_rate(client_.get(), frames_per_s); }
@@ -72,6 +79,8 @@ class Player : public Host {
     tw_client_get_stats(client_.get(), &stats);
     return stats;
   }
+  /// As it was last drawn, but for the pointers.
+  [[nodiscard]] const tw_world& world() const { return world_; }
   [[nodiscard]] const Experience& experience() const { return experience_; }
   [[nodiscard]] const std::vector<history::Diary>& diaries() const { return diaries_; }
 
@@ -80,6 +89,7 @@ class Player : public Host {
   void wake_at(Instant when);
   void turn();
   void submit(std::uint32_t tick);
+  void draw();
   void poll();
   void note(const tw_event& event);
   [[nodiscard]] std::int64_t now_ns() const {
@@ -102,6 +112,8 @@ class Player : public Host {
   std::uint16_t port_ = 1000;
   bool leaving_ = false;
   Instant frozen_until_ = kLongAgo;
+  Instant astray_until_ = kLongAgo;
+  tw_world world_{.status = TW_WORLD_FETCHING};
   Instant next_turn_ = kNever;
   Instant started_at_;
   std::vector<std::pair<Bytes, std::int64_t>> socket_;

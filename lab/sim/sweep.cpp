@@ -56,8 +56,8 @@ struct Scoreboard {
     ++self.runs;
     const itimerval limit{.it_value = {.tv_sec = kHangSeconds}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const RunOutcome outcome =
-        run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr, sweep.entries, sweep.joined);
+    const RunOutcome outcome = run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr,
+                                        sweep.entries, sweep.joined, sweep.world);
     self.tally += outcome.tally;
     if (!outcome.failures.empty()) board.fail(self.seed, outcome.failures.front());
   }
@@ -91,10 +91,10 @@ void summarize(const Sweep& sweep, const Scoreboard& board, std::ostream& out) {
                      sum.inputs, sum.arrivals, sum.recordings);
   out << (board.failed == 0
               ? "No promise was broken.\n"
-              : fmt::format(
-                    "{} seeds failed. To follow one: tidewater-lab sim --seed SEED{} --trace\n",
-                    board.failed.load(),
-                    std::string(sweep.entries ? " --entries" : "") + (sweep.joined ? " --joined" : "")));
+              : fmt::format("{} seeds failed. To follow one: tidewater-lab sim --seed SEED{} --trace\n",
+                            board.failed.load(),
+                            std::string(sweep.entries ? " --entries" : "") +
+                                (sweep.joined ? " --joined" : "") + (sweep.world ? " --world" : "")));
 }
 
 /// Returns false, with the cause in errno, if a worker could not be started.

@@ -13,6 +13,7 @@ struct Sweep {
   bool trace = false;    ///< Tell each run in full, one after the other.
   bool entries = false;  ///< Every player comes in by entry relays.
   bool joined = false;   ///< Over half of the relays join, and may vanish.
+  bool world = false;    ///< Most players predict the whole world.
   bool stop_at_failure = false;
 };
 

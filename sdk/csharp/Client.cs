@@ -62,6 +62,19 @@ namespace Tidewater {
     /// Marshal.GetFunctionPointerForDelegate.</param>
     public IntPtr Predict(IntPtr predict) => Native.tw_client_predict(handle, predict);
 
+    /// <param name="game">What tw_game_entry of the game's native module returns.</param>
+    /// <exception cref="TidewaterException">It cannot be the match's game.</exception>
+    public void UseWorld(IntPtr game) {
+      var error = new byte[Native.ErrorBytes];
+      if (Native.tw_client_use_world(handle, game, error) == 0)
+        throw new TidewaterException(Native.Text(error));
+    }
+
+    public void SetInputDelay(uint ticks) => Native.tw_client_set_input_delay(handle, ticks);
+    public bool World(long nowNs, out WholeWorld world) {
+      return Native.tw_client_world(handle, nowNs, out world) != 0;
+    }
+
     /// <summary>Copies a view out of the library, into an array of at least Info.ViewBytes.</summary>
     public void CopyView(IntPtr view, byte[] into) => Marshal.Copy(view, into, 0, (int)Info.ViewBytes);
 

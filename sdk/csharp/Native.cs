@@ -5,7 +5,7 @@ using System.Text;
 
 namespace Tidewater {
 
-  /// <summary>A ticket could not be used. The message says why, in words for a developer.</summary>
+  /// <summary>A ticket or a game could not be used. The message says why, in words for a developer.</summary>
   public sealed class TidewaterException : Exception {
     internal TidewaterException(string message) : base(message) {}
   }
@@ -38,7 +38,7 @@ namespace Tidewater {
 
   static class Native {
     const string Library = "tidewater_client";
-    const int ErrorBytes = 200;
+    public const int ErrorBytes = 200;
 
     [StructLayout(LayoutKind.Sequential)]
     public struct Options {
@@ -155,6 +155,12 @@ namespace Tidewater {
     public static extern int tw_client_screen(ClientHandle client, long nowNs, out Screen screen);
     [DllImport(Library)]
     public static extern IntPtr tw_client_predict(ClientHandle client, IntPtr predict);
+    [DllImport(Library)]
+    public static extern int tw_client_use_world(ClientHandle client, IntPtr game, byte[] error);
+    [DllImport(Library)]
+    public static extern void tw_client_set_input_delay(ClientHandle client, uint ticks);
+    [DllImport(Library)]
+    public static extern int tw_client_world(ClientHandle client, long nowNs, out WholeWorld world);
     [DllImport(Library)]
     public static extern void tw_client_get_stats_sized(ClientHandle client, out Stats stats, UIntPtr size);
 

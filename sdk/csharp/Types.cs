@@ -179,6 +179,16 @@ namespace Tidewater {
     public IntPtr FromView, ToView;
   }
 
+  public enum WorldStatus : uint { Predicted, Fetching, NotShared }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct WholeWorld {
+    public Screen Screen;
+    public IntPtr State, MistakenView, CorrectedView;
+    public WorldStatus Status;
+    public uint PredictedTicks, Steps, Mismatches;
+  }
+
   [StructLayout(LayoutKind.Sequential)]
   public struct Stats {
     public ulong BytesSent, BytesReceived, DatagramsSent, DatagramsReceived, DatagramsDropped,

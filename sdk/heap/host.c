@@ -250,6 +250,7 @@ const tw_game* tw_game_entry(const char* options) {
                    .predict = table.has_predict ? predict : NULL,
                    .bot = table.has_bot ? bot : NULL,
                    .public_view = table.has_public_view ? public_view : NULL,
-                   .marking_step = table.has_step ? step : NULL};
+                   .marking_step = table.has_step ? step : NULL,
+                   .shares_world = table.shares_world};
   return opened ? &game : NULL;
 }

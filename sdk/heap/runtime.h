@@ -2,6 +2,8 @@
  * a match's state, or the thread's spare. It starts with the guest's stack, which is zero between calls. */
 #include <stdarg.h>
 #include <tidewater/game.h>
+
+#define WASM_RT_USE_STACK_DEPTH_COUNT 0 /* On Windows too. */
 #include <wasm-rt.h>
 
 enum {
@@ -12,8 +14,13 @@ enum {
 };
 
 /* In registers, or every store would oblige the compiler to fetch them again. */
+#ifdef __aarch64__
+register uint8_t* memory __asm__("x28");
+register uint8_t* marks __asm__("x27");
+#else
 register uint8_t* memory __asm__("r15");
 register uint8_t* marks __asm__("r14");
+#endif
 
 _Noreturn static void fail(const char* cause);
 

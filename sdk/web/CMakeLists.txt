@@ -28,7 +28,7 @@ target_include_directories(ciphers SYSTEM PUBLIC ${sodium}/include ${sodium}/inc
   ${PROJECT_BINARY_DIR}/include ${PROJECT_BINARY_DIR}/include/sodium)
 
 add_executable(core)
-foreach(folder src/base src/crypto src/congestion src/protocol src/client sdk/web/native)
+foreach(folder src/base src/crypto src/congestion src/protocol src/state src/client sdk/web/native)
   file(GLOB sources CONFIGURE_DEPENDS ${root}/${folder}/*.cpp)
   target_sources(core PRIVATE ${sources})
   string(MAKE_C_IDENTIFIER ${folder} group)
@@ -37,6 +37,7 @@ endforeach()
 target_sources(core PRIVATE ${root}/src/crypto/gcm/nettle.cpp ${root}/src/client/socket/no_websocket.cpp)
 set_target_properties(core PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
 target_include_directories(core PRIVATE ${root}/include ${root}/src ${root})
+target_include_directories(core SYSTEM PRIVATE ${XXHASH_SOURCE})
 target_compile_options(core PRIVATE -Wall -Wextra -fnew-alignment=16 -Wno-missing-field-initializers
   -ffile-prefix-map=${root}/=)
 target_link_libraries(core PRIVATE ciphers embind)

@@ -1,4 +1,4 @@
-tidewater_component(client tw_congestion tw_protocol)
+tidewater_component(client tw_congestion tw_protocol tw_state)
 target_sources(tw_client PRIVATE socket/posix.cpp socket/winsock.cpp)
 target_compile_definitions(tw_client PRIVATE TW_BUILDING_CLIENT)
 
@@ -23,7 +23,7 @@ endif()
 
 # What a game links: the same code, showing only the C API.
 add_library(tidewater_client SHARED $<TARGET_OBJECTS:tw_client>)
-target_link_libraries(tidewater_client PRIVATE tw_congestion tw_protocol ${fallback})
+target_link_libraries(tidewater_client PRIVATE tw_congestion tw_protocol tw_state ${fallback})
 target_include_directories(tidewater_client INTERFACE
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 if(WIN32)

@@ -1,5 +1,6 @@
 // The C API: it checks arguments and converts types, and decides nothing.
 #include "client/client.h"
+#include "client/error.h"
 #include "client/opening.h"
 #include "client/ping.h"
 
@@ -95,6 +96,26 @@ int tw_client_screen(tw_client* client, int64_t now_ns, tw_screen* screen) {
 
 const void* tw_client_predict(tw_client* client, void (*predict)(void* view, const tw_input* input)) {
   return client->client.play().predict(predict);
+}
+
+int tw_client_use_world(tw_client* client, const tw_game* game, tw_error* error) {
+  const std::variant<LocalGame, std::string> local = LocalGame::of(game, client->client.ticket());
+  if (const auto* const fault = std::get_if<std::string>(&local)) {
+    report(error, *fault);
+    return 0;
+  }
+  client->client.use_world(std::get<LocalGame>(local));
+  return 1;
+}
+
+void tw_client_set_input_delay(tw_client* client, uint32_t ticks) {
+  client->client.set_input_delay(ticks);
+}
+
+int tw_client_world(tw_client* client, int64_t now_ns, tw_world* world) {
+  const std::optional<tw_world> shown = client->client.world(client->clock.instant(now_ns));
+  if (shown) *world = *shown;
+  return shown ? 1 : 0;
 }
 
 void tw_client_set_frame_rate(tw_client* client, uint32_t frames_per_s) {

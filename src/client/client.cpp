@@ -66,6 +66,10 @@ void Client::update(Instant now) {
     uplink_.update(now);
     commands_.update(paths_, now);
     reports_.update(paths_, play_.epoch(), now);
+    if (prediction_ && paths_.primary() != nullptr) {
+      if (const std::optional<up::World> report = prediction_->copy().report())
+        paths_.primary()->link.send(encode(up::Message{*report}), now);
+    }
     paths_.update(now);
   } else {
     request(now);
@@ -227,7 +231,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   const Piece* const scrap = std::get_if<Piece>(&*message);
   const bool telling = scrap == nullptr || scrap->index + 1U < Piece::kCountMax;
   paths_.size_limit().take_datagram(telling ? datagram.size() : 0, lost, arrived);
-  std::visit(Overloaded{[&](const down::Frame& frame) { take_frame(frame, *path, arrived); },
+  std::visit(Overloaded{[&](down::Frame& frame) { take_frame(frame, *path, arrived); },
                         [&](const Piece& piece) {
                           if (path->link.is_of_a_view(piece)) served_at_ = arrived;
                           reports_.take_piece(piece.count);
@@ -253,16 +257,27 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                           if (is_exchanging()) play_.take_final_view(scene);
                         },
                         [&](down::Events& events) { take_events(events, *path, arrived); },
+                        [&](const down::WorldPart& part) {
+                          if (prediction_ && is_exchanging()) prediction_->copy().take_part(part);
+                        },
                         [](const auto& /*for spectators*/) {}},
              *message);
   return true;
 }
 
-void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
+void Client::take_frame(down::Frame& frame, Path& path, Instant arrived) {
   if (!is_exchanging()) return;
   if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
   served_at_ = arrived;
   paths_.take_frame(path, frame.body.epoch, arrived);
+  if (frame.body.has_steps()) {
+    const std::optional<down::FrameBody> viewed =
+        prediction_ ? prediction_->copy().take_steps(frame.body) : std::nullopt;
+    if (!viewed) return;
+    frame.body = *viewed;
+  } else if (prediction_) {
+    prediction_->copy().take_views(frame.body);
+  }
   const Play::News news = play_.take_frame(frame, arrived, path.link.spread(), paths_.rtt(path));
   if (!news.decoded) return paths_.size_limit().take_fragment(arrived);
   alive_at_ = std::max(alive_at_, arrived);
@@ -338,6 +353,7 @@ tw_submit_status Client::submit(const Input& input, Instant now, InputSeq& seq) 
   if (play_.inputs().is_full()) return TW_SUBMIT_FULL;
   seq = play_.inputs().add(input);
   uplink_.take_input(now);
+  if (prediction_) prediction_->take_input(seq, input);
   return TW_SUBMITTED;
 }
 
@@ -351,6 +367,17 @@ tw_submit_status Client::command(ByteView bytes, CommandNumber& number) {
 void Client::set_frame_rate(std::uint32_t frames_per_s) {
   const std::uint32_t stride = frames_per_s == 0 ? 1 : (ticket_.tick_rate - 1U) / frames_per_s + 1;
   reports_.set_stride(static_cast<std::uint8_t>(std::min<std::uint32_t>(stride, down::kStrideMax)));
+}
+
+std::optional<tw_world> Client::world(Instant now) {
+  const std::optional<tw_screen> views = play_.screen(now);
+  if (!views) return std::nullopt;
+  if (!prediction_) return tw_world{.screen = *views, .status = TW_WORLD_NOT_SHARED};
+  if (phase_ != Phase::kPlaying || play_.is_over()) return prediction_->show(std::nullopt, *views);
+  const std::chrono::duration<float, std::nano> into = now - play_.clock().given_at();
+  return prediction_->show(
+      {{play_.clock().given() - std::int64_t{input_delay_}, std::clamp(into / play_.period(), 0.0F, 1.0F)}},
+      *views);
 }
 
 tw_client_stats Client::stats() const {

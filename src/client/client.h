@@ -1,11 +1,13 @@
 // One connection's life, from joining to closing. api.cpp gives it its C face.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "client/commands.h"
 #include "client/paths.h"
 #include "client/play.h"
+#include "client/prediction.h"
 #include "client/reports.h"
 #include "client/uplink.h"
 
@@ -34,6 +36,12 @@ class Client {
 
   void set_frame_rate(std::uint32_t frames_per_s);
 
+  void use_world(const LocalGame& game) { prediction_ = std::make_unique<Prediction>(game, ticket_); }
+  void set_input_delay(std::uint32_t ticks) {
+    input_delay_ = std::min<std::uint32_t>(ticks, TW_INPUT_DELAY_MAX);
+  }
+  std::optional<tw_world> world(Instant now);
+
   [[nodiscard]] const Ticket& ticket() const { return ticket_; }
   [[nodiscard]] Play& play() { return play_; }
   [[nodiscard]] tw_client_stats stats() const;
@@ -52,7 +60,7 @@ class Client {
     return phase_ == Phase::kPlaying || phase_ == Phase::kFinishing;
   }
   bool dispatch(ByteSpan datagram, Instant arrived);
-  void take_frame(const down::Frame& frame, Path& path, Instant arrived);
+  void take_frame(down::Frame& frame, Path& path, Instant arrived);
   void take_events(down::Events& events, const Path& path, Instant arrived);
   void take_hold(const down::Hold& hold, Path& path, Instant arrived);
   void take_standing(const down::Standing& standing, Path& path, Instant arrived);
@@ -92,6 +100,8 @@ class Client {
   std::optional<down::Reckoning> reckoning_;
   std::optional<std::uint8_t> end_mark_link_;  ///< The tag of the link that owes its acknowledgement.
   unsigned times_told_saved_ = 0;
+  std::uint32_t input_delay_ = 0;
+  std::unique_ptr<Prediction> prediction_;  ///< Null unless the game has asked for the whole world.
 
   Ticket ticket_;
   LinkContext context_;

@@ -40,6 +40,10 @@ class InputClock {
     return due <= wait_from_ ? due : kNever;
   }
 
+  /// The newest tick that has been given, and when its time came.
+  [[nodiscard]] Tick given() const { return next_ - 1; }
+  [[nodiscard]] Instant given_at() const { return send_origin_ + rate_.time_of(given()); }
+
   /// Inputs may wait this long to share a datagram, so they are stamped that much sooner.
   void set_batching(Duration wait) { batching_ = wait; }
 

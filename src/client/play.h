@@ -45,6 +45,7 @@ class Play {
 
   std::optional<Tick> take_tick(Instant now);
   [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }
+  [[nodiscard]] const InputClock& clock() const { return clock_; }
   [[nodiscard]] OpenInputs& inputs() { return inputs_; }
   /// The part of an Inputs message that acknowledges what came down.
   [[nodiscard]] up::Inputs acknowledgement(Instant now) const;

@@ -95,6 +95,7 @@ class Controller {
   }
   /// Bytes a second that may be sent, or 0 if the path is not known to be full.
   [[nodiscard]] std::uint32_t rate_limit() const { return static_cast<std::uint32_t>(rate_); }
+  [[nodiscard]] std::uint32_t window() const { return window_; }
   [[nodiscard]] std::uint32_t in_flight() const { return sent_ - confirmed_; }
   /// The sender has been refused in the last tenth of a second or two.
   [[nodiscard]] bool is_limiting() const { return held_ || was_held_; }

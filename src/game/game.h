@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "game/state_memory.h"
+#include "state/game_setup.h"
 #include "state/game_table.h"
 #include "tidewater/game.h"
 
@@ -17,25 +18,6 @@ namespace tw {
 
 /// Names one build of a game with one set of options, by content.
 using GameVersion = std::array<std::uint8_t, 16>;
-
-/// The owning form of tw_setup.
-struct GameSetup {
-  struct Player {
-    std::uint8_t team = 0;
-    Bytes blob;
-
-    void fields(auto& io) { io(team, blob); }
-  };
-
-  std::uint64_t seed = 0;
-  Bytes blob;
-  std::vector<Player> players;
-
-  void fields(auto& io) {
-    io(seed, blob, players);
-    io.require(!players.empty() && players.size() <= TW_PLAYERS_MAX);
-  }
-};
 
 /// A module that other processes run for this one: see game_host/build.h.
 struct Build {

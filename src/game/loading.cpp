@@ -36,13 +36,13 @@ bool is_name(const char* text) {
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
 }
 
-/// A module for ABI 2 has a shorter table, and the earliest of them one without public_view.
+/// A module for an earlier ABI has a shorter table, and the earliest one without public_view.
 tw_game whole_table(const tw_game& table) {
   require(table.abi >= 2 && table.abi <= TW_GAME_ABI,
           "it was built for game ABI {}, and this is ABI {}: build it again with this release's game.h",
           table.abi, TW_GAME_ABI);
   constexpr std::array kSizes{offsetof(tw_game, public_view), offsetof(tw_game, marking_step),
-                              sizeof(tw_game)};
+                              offsetof(tw_game, shares_world), sizeof(tw_game)};
   require(std::ranges::count(kSizes, table.struct_bytes) != 0,
           "struct_bytes is {}, and must be sizeof(tw_game), {}", table.struct_bytes, sizeof(tw_game));
   tw_game whole{};
@@ -63,6 +63,8 @@ tw_game validated(const tw_game& given) {
           int{TW_UNMARKED_STATE_BYTES_MAX});
   require_range("view_bytes", table.view_bytes, 1, TW_VIEW_BYTES_MAX);
   require_range("view_scope", table.view_scope, TW_SCOPE_EVERYONE, TW_SCOPE_PLAYER);
+  require(table.shares_world == 0 || table.view_scope == TW_SCOPE_EVERYONE,
+          "shares_world shows every player the whole state, so view_scope must be TW_SCOPE_EVERYONE");
   require(table.init != nullptr, "init is NULL");
   require(table.step != nullptr || table.marking_step != nullptr, "step is NULL");
   require(table.view != nullptr, "view is NULL");

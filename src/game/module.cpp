@@ -77,9 +77,10 @@ LoadedGame load_game(Bytes image, const std::string& options) {
   return attempt("in memory", [&] { return modules().load(std::move(image), options, "game"); });
 }
 
-LoadedGame adopt_game(const tw_game& table) {
+LoadedGame adopt_game(const tw_game& given) {
+  tw_game table{};
   try {
-    std::ignore = validated(table);
+    table = validated(given);
   } catch (const BadModule& refusal) {
     return {.error = refusal.what()};
   }

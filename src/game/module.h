@@ -26,7 +26,7 @@ struct LoadedGame {
 [[nodiscard]] LoadedGame load_game(Bytes image, const std::string& options);
 
 /// The version is a hash of the table's name and numbers.
-[[nodiscard]] LoadedGame adopt_game(const tw_game& table);
+[[nodiscard]] LoadedGame adopt_game(const tw_game& given);
 
 [[nodiscard]] GameVersion version_of(ByteView content, std::string_view options);
 

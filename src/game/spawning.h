@@ -26,13 +26,14 @@ struct Greeting {
   std::uint32_t view_scope = 0;
   bool has_public_view = false;
   bool marks_writes = false;
+  bool shares_world = false;
   bool can_share = false;  ///< As far as loading shows, its matches can share a process.
   std::uint64_t loading_bytes =
       0;  ///< The memory that each child takes, if each must load the module itself.
 
   void fields(auto& io) {
     io(refusal, name, abi, players_max, tick_rate, state_bytes, view_bytes, view_scope, has_public_view,
-       marks_writes, can_share, loading_bytes);
+       marks_writes, shares_world, can_share, loading_bytes);
   }
 };
 

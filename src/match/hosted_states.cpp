@@ -58,6 +58,8 @@ void HostedStates::run_in(const HostedGame& hosted) {
   if (!hosted_) history_.facts(made_).hash = StateHash::of_whole(*hosted.game, *history_.checkpoint().state);
   await();
   hosted_ = hosted;
+  if (game().table().shares_world != 0 && !recent_ticks_)
+    recent_ticks_ = std::make_unique<RecentTicks>(game().table());
   slot_.reset();
   is_resident_ = is_primed_ = false;
 }
@@ -66,6 +68,7 @@ HostedStates HostedStates::copy_of(std::size_t at) const {
   HostedStates copy(history_.of(number(at)));
   copy.hosted_ = hosted_;
   copy.primer_ = primer_;
+  if (recent_ticks_) copy.recent_ticks_ = std::make_unique<RecentTicks>(*recent_ticks_);
   return copy;
 }
 

@@ -3,6 +3,7 @@
 
 #include "match/hosted_game.h"
 #include "match/primer.h"
+#include "match/recent_ticks.h"
 #include "match/state_history.h"
 
 namespace tw {
@@ -62,7 +63,12 @@ class HostedStates final : GameHost::Receiver {
   void drop_after(std::size_t at);
 
   /// One more step. Nothing else may be asked until the planned steps are made or queued.
-  void plan(const tw_tick& tick) { history_.add(tick); }
+  void plan(const tw_tick& tick) {
+    history_.add(tick);
+    if (recent_ticks_) recent_ticks_->note(tick);
+  }
+  /// Only for a game that shares its world.
+  [[nodiscard]] const RecentTicks& recent_ticks() const { return *recent_ticks_; }
   [[nodiscard]] bool step();
   /// Of the states before the newest, only the hashes and events are left. Forget them before the next job.
   /// Its caller cannot try again, so it waits even for a process to start. Ask is_ready() first.
@@ -139,6 +145,7 @@ class HostedStates final : GameHost::Receiver {
 
   std::optional<HostedGame> hosted_;
   std::unique_ptr<GameHost::Slot> slot_;
+  std::unique_ptr<RecentTicks> recent_ticks_;
   StateHistory history_;
   StateNumber made_ = 0;        ///< Later states in the history are only planned.
   std::optional<Job> job_;      ///< Until its reply.

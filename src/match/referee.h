@@ -138,6 +138,7 @@ class Referee {
 
   [[nodiscard]] const Game& game() const { return game_; }
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] const Rollback& states() const { return rollback_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const MatchClock& clock() const { return clock_; }
   /// What the clock is at that instant, with any slip that is due by then.

@@ -66,6 +66,7 @@ class Rollback {
     return states_.outcome(place(tick), Wait::kOneBatch);
   }
   [[nodiscard]] HostedStates copy_of(Tick tick) const;
+  [[nodiscard]] const RecentTicks& recent_ticks() const { return states_.recent_ticks(); }
 
   struct Failure {
     HostedStates::Failure::Kind kind{};

@@ -11,6 +11,7 @@
 #include "protocol/link.h"
 #include "protocol/pieces.h"
 #include "protocol/terms.h"
+#include "protocol/world.h"
 
 namespace tw::down {
 
@@ -55,12 +56,17 @@ struct FrameBody {
     return confirmed == Tick{} && reference_age == 0 && confirmed_delta.empty() && baseline_age != 0;
   }
 
+  /// As a `reference_age`: `head_delta` holds Steps, from which the client makes both views itself.
+  static constexpr std::uint8_t kStepped = 0x80;
+  [[nodiscard]] bool has_steps() const { return reference_age == kStepped; }
+
   void fields(auto& io) {
     auto flags = static_cast<std::uint8_t>(corrected_ticks << 2 | (one_path ? 2 : 0) | (final ? 1 : 0));
     auto ages = static_cast<std::uint8_t>(baseline_age << 3 | stride);
     auto unconfirmed = static_cast<std::uint32_t>(head - confirmed);
     io(epoch, number, head, flags, ages, head_delta, unconfirmed, reference_age, confirmed_delta);
-    io.require(unconfirmed <= head.value && reference_age < kFramesRemembered && (ages & 7) != 0);
+    io.require(unconfirmed <= head.value && (reference_age < kFramesRemembered || has_steps()) &&
+               (ages & 7) != 0);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       corrected_ticks = flags >> 2;
       one_path = (flags & 2) != 0;
@@ -345,6 +351,6 @@ inline constexpr std::array<std::uint8_t, kDatagramBytesMax> kPadding{};
 
 /// One that is too large for a datagram is sent as Pieces.
 using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler,
-                             Hold, Reckoning, Events>;
+                             Hold, Reckoning, Events, WorldPart>;
 
 }  // namespace tw::down

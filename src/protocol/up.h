@@ -158,6 +158,6 @@ struct EventsApart {
 };
 
 using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
-                             FewerConfirmed, EventsApart, CommandPart>;
+                             FewerConfirmed, EventsApart, CommandPart, World>;
 
 }  // namespace tw::up

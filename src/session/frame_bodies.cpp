@@ -84,6 +84,21 @@ std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape
   return encode_body(made) ? std::optional<ByteView>(made.bytes) : std::nullopt;
 }
 
+std::optional<down::FrameBody> FrameBodies::without_views(PlayerIndex player, const Shape& shape) {
+  const std::uint8_t audience = audience_of_[player];
+  if ((claim(head_viewed_, audience) && !copy_view(frame_.head, audience, view(audience, frame_.number))) ||
+      !view_confirmed(audience)) {
+    head_viewed_ = confirmed_viewed_ = 0;  // So that body() meets the failure too.
+    return std::nullopt;
+  }
+  down::FrameBody body = frame_;
+  body.number = shape.number;
+  body.corrected_ticks = shape.corrected_ticks;
+  body.stride = shape.stride;
+  body.one_path = shape.one_path;
+  return body;
+}
+
 std::optional<down::Scene> FrameBodies::final_scene(PlayerIndex player) {
   const Tick tick = referee_.ledger().sealed();
   Bytes view(view_bytes_);

@@ -53,6 +53,8 @@ class FrameBodies {
 
   /// The start of a down::Message for one player. Good until the next frame. Nothing if the game failed.
   [[nodiscard]] std::optional<ByteView> body(PlayerIndex player, const Shape& shape);
+  /// The same frame with no deltas. Both views are made all the same, and the head's can become a baseline.
+  [[nodiscard]] std::optional<down::FrameBody> without_views(PlayerIndex player, const Shape& shape);
 
   /// Whether the newest frame has had the game make that player's view.
   [[nodiscard]] bool has_viewed(PlayerIndex player) const {
@@ -81,7 +83,7 @@ class FrameBodies {
   [[nodiscard]] ByteView head_view(PlayerIndex player, FrameNumber number) {
     return view(audience_of_[player], number);
   }
-  /// Of the newest frame, once a settled body has been made for that player.
+  /// Of the newest frame, once a settled body or one without views has been made for that player.
   [[nodiscard]] ByteView confirmed_view(PlayerIndex player) const {
     return scratch_.confirmed_views[audience_of_[player]];
   }

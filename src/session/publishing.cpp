@@ -79,7 +79,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     const bool owes_events = session.events.owes_apart(committed.next_event);
     const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
     // The frames' controller is not told of these. It finds the path that much thinner.
-    if (events_first) bytes += session.events.send_first(events_for(player), event_sender(path), now);
+    if (events_first) bytes += session.events.send_first(events_for(player), sender_beside(path), now);
     if (const std::optional<ByteView> again = has_room ? streams_.repeat(player, now) : std::nullopt) {
       keep_pacing(player, *again, terms.lease_end);
       bytes += again->size();
@@ -103,8 +103,10 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
       downlink_.send(session.paced_path = session.path, {}, paced, terms.lease_end);
     }
     bytes += size;
+    if (world_) [[unlikely]]
+      bytes += world_->send_parts(player, *shape, size, sender_beside(path), now);
     if (owes_events && !events_first) [[unlikely]] {
-      const std::size_t apart = session.events.send_apart(events_for(player), event_sender(path), now);
+      const std::size_t apart = session.events.send_apart(events_for(player), sender_beside(path), now);
       if (apart != 0) streams_.sent_apart(player, apart, now);
       bytes += apart;
     }
@@ -129,6 +131,9 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
 
 [[gnu::always_inline]] inline std::optional<ByteView> Sessions::make_body(PlayerIndex player,
                                                                           FrameBodies::Shape& shape) {
+  if (world_) [[unlikely]] {
+    if (const std::optional<ByteView> stepped = world_->body(player, shape)) return stepped;
+  }
   const std::optional<ByteView> body = bodies_.body(player, shape);
   if (!body || body->size() <= kDatagramBytesMax) return body;
   const std::optional<FrameBodies::Shape> other = streams_.alternative(player, shape);
@@ -200,14 +205,6 @@ EventFeed::Source Sessions::events_for(PlayerIndex player) const {
           referee_.clock().tick_rate};
 }
 
-EventFeed::Send Sessions::event_sender(const Path& path) {
-  return [this, &path](down::Events events) {
-    const ByteView message = scratch_.tail(down::Message{std::move(events)});
-    downlink_.send(path, {}, message, kNever);
-    return DownHeader::datagram_bytes(message.size()) + kPacketHeaderBytes;
-  };
-}
-
 void Sessions::tell(const Path& path, const down::Message& message) {
   downlink_.send(path, scratch_.tail(message), {}, kNever);
   downlink_.finish(match_);
@@ -266,7 +263,7 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
       tell_final_state(player);
     }
     if (frameless && referee_.knows_the_events())
-      session.events.send_apart(events_for(player), event_sender(session.path), now);
+      session.events.send_apart(events_for(player), sender_beside(session.path), now);
     tell_result(player, now);
   }
 }

@@ -75,6 +75,7 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                  [&](const up::CommandPart& part) { take_command_part(origin, part); },
                  [&](const up::Probe& probe) { tell(origin.path, down::Echo{probe.token}); },
                  [&](const up::Report& report) { take_report(origin, report); },
+                 [&](const up::World& report) { take_world(origin, report); },
                  [&](const up::FewerConfirmed& /*wish*/) {
                    if (origin.connection == entrant(origin.player).connection)
                      streams_.confirm_less(origin.player);
@@ -97,6 +98,13 @@ void Sessions::take_report(const Origin& origin, const up::Report& report) {
   const float loss = static_cast<float>(report.lost) / static_cast<float>(report.arrived + report.lost);
   session.reported_loss += (loss - session.reported_loss) * kReportWeight;
   if (session.reported_loss > kLossHeavy) session.losing_at = origin.arrival;
+}
+
+void Sessions::take_world(const Origin& origin, const up::World& report) {
+  if (origin.connection != entrant(origin.player).connection) return;
+  if (referee_.game().table().shares_world == 0) return tell(origin.path, down::WorldPart{});
+  if (!world_) world_ = std::make_unique<WorldFeed>(referee_, setup_, bodies_, streams_);
+  world_->take(origin.player, report);
 }
 
 void Sessions::join(const Origin& origin, const up::Join& join) {

@@ -9,6 +9,7 @@
 #include "session/event_feed.h"
 #include "session/frame_streams.h"
 #include "session/kept_inputs.h"
+#include "session/world_feed.h"
 
 namespace tw {
 
@@ -127,6 +128,7 @@ class Sessions {
   };
 
   void take_report(const Origin& origin, const up::Report& report);
+  void take_world(const Origin& origin, const up::World& report);
   void join(const Origin& origin, const up::Join& join);
   /// To a client that is not the player's present one, and never will be.
   void tell_gone(const Origin& origin);
@@ -164,8 +166,14 @@ class Sessions {
   [[nodiscard]] ByteView encode_tail(PlayerIndex player, const FrameBodies::Shape& shape,
                                      std::size_t body_bytes, Instant now);
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
-  /// The path must outlive it.
-  [[nodiscard]] EventFeed::Send event_sender(const Path& path);
+  /// For what goes beside frames. The path must outlive it.
+  [[nodiscard]] auto sender_beside(const Path& path) {
+    return [this, &path](auto beside) {
+      const ByteView message = scratch_.tail(down::Message{std::move(beside)});
+      downlink_.send(path, {}, message, kNever);
+      return DownHeader::datagram_bytes(message.size()) + kPacketHeaderBytes;
+    };
+  }
   void keep_pacing(PlayerIndex player, ByteView round, Instant lease_end);
   [[nodiscard]] Ledger::Tenure held_from(PlayerIndex player) const {
     return referee_.ledger().tenure(player);
@@ -183,9 +191,10 @@ class Sessions {
   Downlink& downlink_;
   FrameBodies::Scratch& scratch_;
   std::vector<Session> sessions_;
-  bool standing_awaited_ = false;  ///< By any of them.
-  std::uint32_t expected_ = 0;     ///< One bit for each player.
-  bool ran_out_of_time_ = false;   ///< For the last frame's views.
+  std::unique_ptr<WorldFeed> world_;  ///< Null until a client asks for the world, and may have it.
+  bool standing_awaited_ = false;     ///< By any of them.
+  std::uint32_t expected_ = 0;        ///< One bit for each player.
+  bool ran_out_of_time_ = false;      ///< For the last frame's views.
   Instant began_at_;
   Instant published_at_ = kLongAgo;
   Instant saved_at_ = kNever;  ///< When the end was first told.

@@ -24,6 +24,12 @@ constexpr std::size_t primer_bytes_max(std::size_t state_bytes) {
   return std::min<std::size_t>((128 << 10) + 3 * state_bytes, 1 << 20);
 }
 
+/// For a game that shares its world: a client has so many ticks in which to fetch a state.
+inline std::size_t recent_ticks_kept(const tw_game& table) {
+  constexpr std::size_t kFetchedPerTickMin = 512;
+  return 4 * kStatesMax + table.state_bytes / kFetchedPerTickMin;
+}
+
 /// What an authority holds while its commits stall and all its standbys need a state. A standby is booked at
 /// the same, since it cannot refuse to take over: so no run of failures takes a relay past its memory.
 inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
@@ -40,7 +46,11 @@ inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
   // Three to step in, three checkpoints, and for each standby a base and what is on its way there.
   const std::uint64_t copies = 6 + 2 * (group_size - 1);
   const std::uint64_t audiences = table.view_scope == TW_SCOPE_EVERYONE ? 1 : table.players_max;
-  return kBesideStates + game.process_bytes() + history + copies * state +
+  // Two packed states, and the ticks.
+  const std::uint64_t for_clients =
+      table.shares_world == 0 ? 0
+                              : 3 * state + recent_ticks_kept(table) * table.players_max * sizeof(tw_input);
+  return kBesideStates + game.process_bytes() + for_clients + history + copies * state +
          kViewsKept * audiences * table.view_bytes;
 }
 

@@ -6,7 +6,7 @@
 
 #ifdef TW_LINKS_XXHASH
 #include <xxh_x86dispatch.h>  // It has XXH3_64bits choose its instructions by the processor.
-#else
+#elif __has_include(<xxhash.h>)
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 #endif
@@ -16,8 +16,12 @@
 namespace tw {
 namespace {
 
-std::uint64_t hash(ByteView bytes) {
+std::uint64_t hash([[maybe_unused]] ByteView bytes) {
+#ifdef XXH_VERSION_NUMBER
   return XXH3_64bits(bytes.data(), bytes.size());
+#else
+  return 0;
+#endif
 }
 
 /// Blocks that change places must change the sum. Recordings hold these hashes, so this is fixed for good.
@@ -29,6 +33,10 @@ std::uint32_t hash_block(ByteView state, std::uint64_t number) {
 }
 
 }  // namespace
+
+bool can_hash_states() {
+  return hash({}) != 0;
+}
 
 std::uint64_t marked_among(ByteView marks) {
   std::uint64_t bits = 0;
@@ -78,6 +86,10 @@ std::uint32_t StateHash::of_whole(const GameTable& game, ByteView state) {
   std::uint32_t sum = 0;
   for (std::size_t block = 0; block < game.block_count(); ++block) sum += hash_block(state, block);
   return sum;
+}
+
+std::uint32_t hash_of_frame(std::uint32_t head_hash, ByteView head_view, ByteView confirmed_view) {
+  return static_cast<std::uint32_t>(head_hash + (hash(head_view) >> 32) + 2 * (hash(confirmed_view) >> 32));
 }
 
 }  // namespace tw

@@ -9,6 +9,9 @@
 
 namespace tw {
 
+/// False in a client library that was built without xxHash.
+[[nodiscard]] bool can_hash_states();
+
 /// A bit for each of up to 64 marks. Marks fall at random, so a branch on each would often be mispredicted.
 [[nodiscard]] std::uint64_t marked_among(ByteView marks);
 
@@ -41,5 +44,9 @@ class StateHash {
   std::vector<std::uint32_t> blocks_;
   std::uint32_t sum_ = 0;
 };
+
+/// By which a client knows that it has made a frame as the authority would have. The views are padded.
+[[nodiscard]] std::uint32_t hash_of_frame(std::uint32_t head_hash, ByteView head_view,
+                                          ByteView confirmed_view);
 
 }  // namespace tw

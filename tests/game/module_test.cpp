@@ -132,5 +132,17 @@ TEST_F(Module, ABadTableIsRefusedWithItsField) {
   EXPECT_THAT(error_after([](tw_game& table) { table.step = nullptr; }), HasSubstr("step is NULL"));
 }
 
+TEST(SharedWorld, IsRefusedForAGameWhoseViewsHideThings) {
+  tw_game table = brawl::table();
+  table.shares_world = 1;
+  EXPECT_NE(adopt_game(table).game, nullptr);
+  table.view_scope = TW_SCOPE_TEAM;
+  EXPECT_THAT(adopt_game(table).error, testing::HasSubstr("view_scope must be TW_SCOPE_EVERYONE"));
+  // In a module for ABI 3, whatever follows the table is no such choice.
+  table.abi = 3;
+  table.struct_bytes = offsetof(tw_game, shares_world);
+  EXPECT_EQ(adopt_game(table).game->table().shares_world, 0U);
+}
+
 }  // namespace
 }  // namespace tw

@@ -17,10 +17,10 @@ static class Player {
   }
 
   static int PrintSizes() {
-    Type[] types = { typeof(Native.Options), typeof(MatchInfo),  typeof(Native.Event),
-                     typeof(Native.Joined),  typeof(Frame),      typeof(Confirmed),
-                     typeof(Verdict),        typeof(MatchEvent), typeof(Native.Closed),
-                     typeof(Screen),         typeof(Stats),      typeof(SpectatorStatus) };
+    Type[] types = { typeof(Native.Options), typeof(MatchInfo), typeof(Native.Event), typeof(Native.Joined),
+                     typeof(Frame),          typeof(Confirmed), typeof(Verdict),      typeof(MatchEvent),
+                     typeof(Native.Closed),  typeof(Screen),    typeof(Stats),        typeof(SpectatorStatus),
+                     typeof(WholeWorld) };
     foreach (Type type in types) Console.WriteLine(Marshal.SizeOf(type));
     return 0;
   }
@@ -60,7 +60,8 @@ static class Player {
     var hashes = new List<uint>(TicksMax);
     Closed? end = null;
     long warm = -1, allocated = 0;
-    using (var player = new RubblePlayer(ticket)) {
+    WholeWorld world, predicted = new WholeWorld { Status = WorldStatus.Fetching };
+    using (var player = new RubblePlayer(ticket, Environment.GetEnvironmentVariable("WORLD") != null)) {
       player.Confirmed += state => {
         states.Add(state);
         hashes.Add(HashOf(state.View, player.Client.Info.ViewBytes));
@@ -73,10 +74,15 @@ static class Player {
         allocated = GC.GetAllocatedBytesForCurrentThread();
         if (frame == WarmUpFrames) warm = allocated;
         player.Frame((sbyte)frame, (sbyte)(frame / 3), player.Client.Stats.Frames % 2 == 0);
+        if (end == null && player.Client.World(Clock.NowNs, out world) &&
+            world.Status == WorldStatus.Predicted)
+          predicted = world;
       }
     }
     for (int i = 0; i < states.Count; ++i)
       Console.WriteLine($"confirmed {states[i].Epoch} {states[i].Tick} {hashes[i]}");
+    if (predicted.Status == WorldStatus.Predicted)
+      Console.WriteLine($"predicted with {predicted.Mismatches} mismatches");
     Console.WriteLine($"garbage {allocated - warm}");
     return Report(end.Value);
   }

@@ -1,5 +1,6 @@
 /* Plays Rubble, and prints a hash of each confirmed state and then the result. With no TICKET, it prints the
- * sizes of the API's structures. Player.cs does the same through the C# binding. */
+ * sizes of the API's structures. With WORLD it steps the game itself. Player.cs does the same through the C#
+ * binding. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <tidewater/spectator.h>
@@ -21,7 +22,8 @@ static int print_sizes(void) {
   const size_t sizes[] = {sizeof(tw_client_options), sizeof(tw_match_info),   sizeof(tw_event),
                           sizeof(tw_joined),         sizeof(tw_frame),        sizeof(tw_confirmed),
                           sizeof(tw_verdict),        sizeof(tw_match_event),  sizeof(tw_closed),
-                          sizeof(tw_screen),         sizeof(tw_client_stats), sizeof(tw_spectator_status)};
+                          sizeof(tw_screen),         sizeof(tw_client_stats), sizeof(tw_spectator_status),
+                          sizeof(tw_world)};
   for (size_t i = 0; i < sizeof sizes / sizeof *sizes; ++i) printf("%d\n", (int)sizes[i]);
   return 0;
 }
@@ -29,7 +31,7 @@ static int print_sizes(void) {
 static int play(tw_client* client) {
   tw_match_info info;
   tw_client_info(client, &info);
-  for (;; nanosleep(&(struct timespec){.tv_nsec = 5000000}, NULL)) {
+  for (uint32_t frame = 0;; nanosleep(&(struct timespec){.tv_nsec = 5000000}, NULL)) {
     const int64_t now = now_ns();
     tw_client_update(client, now);
     for (tw_event event; tw_client_poll(client, &event);) {
@@ -50,6 +52,10 @@ static int play(tw_client* client) {
       if (tw_client_submit(client, now, tick, input, sizeof input, TW_IF_LATE_REFUSE, NULL) != TW_SUBMITTED)
         break;
     }
+    /* Seldom, since an emulator is slow. Every frame is stepped and checked all the same. */
+    tw_world world;
+    if (++frame % 100 == 0 && tw_client_world(client, now, &world) && world.status == TW_WORLD_PREDICTED)
+      printf("predicted with %u mismatches\n", world.mismatches);
   }
 }
 
@@ -59,7 +65,7 @@ int main(void) {
   setvbuf(stdout, NULL, _IONBF, 0);
   tw_error error;
   tw_client* client = tw_client_open(&options, &error);
-  if (!client) {
+  if (!client || (getenv("WORLD") && !tw_client_use_world(client, tw_game_entry(""), &error))) {
     puts(error.message);
     return 1;
   }

@@ -21,6 +21,7 @@ struct Glitch {
 thread_local Glitch glitch;
 /// If it is not 0, every step adds it to the state and raises it.
 thread_local std::uint32_t noise = 0;
+thread_local bool is_astray = false;
 thread_local std::int64_t step_count = 0;
 thread_local Quirks quirks_now;
 thread_local bool* has_table = nullptr;
@@ -79,7 +80,7 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     ++witness.audience;
   }
   if (noise != 0) witness.audience += static_cast<decltype(witness.audience)>(mix(0, noise++));
-  std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
+  std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number) + (is_astray ? 1 : 0);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
     if (presence.kind == TW_JOINED)
@@ -179,7 +180,8 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
                                         .view = view,
                                         .result = result,
                                         .public_view = rules.has_public_view ? public_view : nullptr,
-                                        .marking_step = rules.marks_writes ? marking_step : nullptr});
+                                        .marking_step = rules.marks_writes ? marking_step : nullptr,
+                                        .shares_world = rules.shares_world ? 1U : 0U});
   TW_CHECK(loaded.game != nullptr);
   return loaded.game;
 }
@@ -194,6 +196,10 @@ void plant_glitch(std::uint32_t tick, unsigned right_steps) {
 
 void make_noisy(bool noisy) {
   noise = noisy ? 1 : 0;
+}
+
+void lead_astray(bool astray) {
+  is_astray = astray;
 }
 
 QuirkyGame::QuirkyGame(const Quirks& quirks) {

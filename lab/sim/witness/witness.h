@@ -61,6 +61,7 @@ struct WitnessRules {
   std::uint32_t players_max = Witness::kPlayersPerPage;
   /// After the ballast, and in no view. They never change, and do not compress.
   std::uint32_t hidden_bytes = 0;
+  bool shares_world = false;
 
   [[nodiscard]] std::uint32_t further_pages() const { return (players_max - 1) / Witness::kPlayersPerPage; }
   [[nodiscard]] std::uint32_t view_bytes() const {
@@ -76,6 +77,8 @@ std::unique_ptr<Executor::Globals> make_witness_globals();
 void plant_glitch(std::uint32_t tick, unsigned right_steps);
 /// Makes every step come out differently at every seat, in the same way.
 void make_noisy(bool noisy);
+/// While it is set, steps come out wrong in a way that views show. It is for the turn of a client.
+void lead_astray(bool astray);
 
 /// How the game departs from its usual self, on this thread and while one of these lives.
 struct Quirks {

@@ -115,6 +115,7 @@ class Spawner {
                  .view_scope = table.view_scope,
                  .has_public_view = table.public_view != nullptr,
                  .marks_writes = table.marking_step != nullptr,
+                 .shares_world = table.shares_world != 0,
                  .loading_bytes = has_threads ? own_bytes("RssAnon") : 0};
     if (!has_threads) serve();
     send(greeting_);

@@ -1,0 +1,203 @@
+#include "session/world_feed.h"
+
+#include "protocol/delta.h"
+#include "state/state_hash.h"
+
+namespace tw {
+namespace {
+
+/// Steps grow until a frame is acknowledged, and views do not. So past these sizes a frame has views again.
+constexpr std::size_t kStepBytesMax = 4 * kDatagramBytesMax;
+constexpr std::size_t kStepBytesOnFullPathMax = kDatagramBytesMax - 100;
+/// While frames are arriving, most repeat a tick only until it has gone so often. After a longer run of
+/// losses the client waits for a full one, which has all that is not acknowledged.
+constexpr std::int64_t kUsualCopies = 3;
+constexpr unsigned kFramesPerFullOne = 4;
+/// Until then a client plays the match from its setup, if that saves bytes.
+constexpr Tick kYoungUntil{600};
+constexpr std::size_t kPackedStatesMax = 2;
+/// Beside one frame: about 1 Mbit/s at 60 Hz.
+constexpr std::size_t kPartBytesMax = 2000;
+/// A path with no room to spare gets one byte of a parcel for so many of frames.
+constexpr std::size_t kFrameBytesPerCredit = 4;
+
+}  // namespace
+
+WorldFeed::WorldFeed(const Referee& referee, const GameSetup& setup, FrameBodies& bodies,
+                     FrameStreams& streams)
+    : referee_(referee),
+      bodies_(bodies),
+      streams_(streams),
+      setup_(encode(setup)),
+      followers_(referee.ledger().players().size()) {}
+
+WorldFeed::Follower& WorldFeed::follower(PlayerIndex player) {
+  const ConnectionId present = referee_.ledger().players()[player].connection;
+  if (followers_[player].connection != present) followers_[player] = {present};
+  return followers_[player];
+}
+
+/// A client reports only while it is not in step. If this report is stale, what it leads to brings another.
+void WorldFeed::take(PlayerIndex player, const up::World& report) {
+  Follower& client = follower(player);
+  client.wants_parcels = report.wants_parcels;
+  client.trusts_init = report.trusts_init;
+  client.acknowledged.reset();
+  client.under_way.clear();
+  if (std::exchange(client.held, report.held) != report.held) client.rounds.reset();
+  if (client.rounds && report.progress) client.rounds->take(*report.progress);
+}
+
+void WorldFeed::take_acknowledgement(Follower& client, FrameNumber frame) const {
+  std::erase_if(client.under_way, [&](const Stepped& stepped) {
+    if (stepped.frame == frame) {
+      client.acknowledged = stepped;
+      client.held = std::max(*client.held, stepped.confirmed);
+    }
+    return stepped.frame <= frame || bodies_.number() - stepped.frame > down::Steps::kCountMax;
+  });
+}
+
+std::optional<WorldFeed::Stepped> WorldFeed::frame_to_follow(PlayerIndex player) {
+  Follower& client = follower(player);
+  const congestion::Controller& path = streams_.controller(player);
+  const bool all_arrive = client.acknowledged && path.loss() == 0 &&
+                          bodies_.head() - client.acknowledged->head <=
+                              referee_.clock().ticks_in(path.base_round_trip()) + kUsualCopies;
+  if (!all_arrive || std::ssize(client.under_way) < kUsualCopies || ++client.turn % kFramesPerFullOne == 0)
+    return std::nullopt;
+  return client.under_way.end()[-kUsualCopies];
+}
+
+std::optional<ByteView> WorldFeed::body(PlayerIndex player, const FrameBodies::Shape& shape) {
+  drop_unused_states();
+  Follower& client = follower(player);
+  client.is_in_step = false;
+  if (!client.held || shape.settled || bodies_.is_final()) return std::nullopt;
+  take_acknowledgement(client, streams_.acknowledged(player));
+  Tick known = *client.held;
+  const std::optional<Stepped> unproven = frame_to_follow(player);
+  if (const std::optional<Stepped>& last = unproven ? unproven : client.acknowledged)
+    known = std::max(known, ticks().unchanged_through(last->head, last->revision));
+  const Tick head = bodies_.head();
+  const std::optional<ByteView> steps = ticks().between(known, head);
+  if (!steps || head - known > down::Steps::kCountMax ||
+      steps->size() > (shape.one_path ? kStepBytesOnFullPathMax : kStepBytesMax))
+    return std::nullopt;
+
+  std::optional<down::FrameBody> body = bodies_.without_views(player, shape);
+  if (!body) return std::nullopt;
+  if (std::exchange(checked_frame_, bodies_.number()) != bodies_.number()) {
+    check_ = hash_of_frame(referee_.states().hash(head), bodies_.head_view(player, bodies_.number()),
+                           bodies_.confirmed_view(player));
+  }
+  body->head_delta =
+      steps_(down::Steps{static_cast<std::uint32_t>(head - known), check_, *steps,
+                         static_cast<std::uint32_t>(unproven ? shape.number - unproven->own_number : 0)});
+  body->reference_age = down::FrameBody::kStepped;
+  client.under_way.push_back({bodies_.number(), shape.number, head, bodies_.confirmed(), ticks().revision()});
+  client.is_in_step = true;
+  client.rounds.reset();
+  return client.body(static_cast<std::uint8_t>(down::Message{down::Frame{}}.index()), *body);
+}
+
+std::size_t WorldFeed::send_parts(PlayerIndex player, const FrameBodies::Shape& shape,
+                                  std::size_t frame_bytes, const Send& send, Instant now) {
+  Follower& client = follower(player);
+  if (client.is_in_step || !client.wants_parcels || shape.settled || bodies_.is_final()) return 0;
+  const std::optional<ByteView> contents = parcel_for(client);
+  if (!contents) return 0;
+  client.credit = std::min(client.credit + frame_bytes / kFrameBytesPerCredit, kPartBytesMax);
+  const congestion::Controller& path = streams_.controller(player);
+  // A third of the window is left for frames.
+  const auto has_room = [&] {
+    return !shape.one_path && !path.is_worsening() &&
+           path.in_flight() + kDatagramBytesMax <= std::size_t{path.window()} / 3 * 2;
+  };
+  std::size_t sent = 0;
+  while (sent < kPartBytesMax && (client.credit >= kDatagramBytesMax || has_room())) {
+    const std::optional<ParcelRounds::Units> units =
+        client.rounds->next(bodies_.number(), streams_.acknowledged(player));
+    if (!units) break;
+    const ByteView rest = contents->subspan(std::size_t{units->first} * WorldParcel::kUnitBytes);
+    const std::size_t bytes =
+        send({client.rounds->parcel(), units->first,
+              rest.first(std::min(rest.size(), std::size_t{units->count} * WorldParcel::kUnitBytes))});
+    streams_.sent_apart(player, bytes, now);
+    client.credit -= std::min(client.credit, bytes);
+    sent += bytes;
+  }
+  return sent;
+}
+
+std::optional<ByteView> WorldFeed::parcel_for(Follower& client) {
+  if (const std::optional<ByteView> begun =
+          client.rounds ? contents_of(client.rounds->parcel()) : std::nullopt)
+    return begun;
+  client.rounds.reset();
+  const std::optional<WorldParcel> parcel = next_parcel(client);
+  if (!parcel) return std::nullopt;
+  client.rounds.emplace(*parcel);
+  // It will replace whatever the client has past its confirmed tick.
+  client.acknowledged.reset();
+  client.under_way.clear();
+  return contents_of(*parcel);
+}
+
+std::optional<WorldParcel> WorldFeed::next_parcel(const Follower& client) {
+  const Tick confirmed = bodies_.confirmed();
+  if (client.held >= confirmed) return std::nullopt;
+  const std::optional<ByteView> missed = ticks().between(client.held.value_or(Tick{}), confirmed);
+  if (!missed || missed->size() > WorldParcel::kBytesMax) return recent_state();
+  if (client.held)
+    return {{client.held, confirmed, referee_.states().hash(confirmed),
+             static_cast<std::uint32_t>(missed->size())}};
+  if (client.trusts_init && confirmed < kYoungUntil &&
+      setup_.size() + missed->size() < referee_.game().table().state_bytes)
+    return {{.bytes = static_cast<std::uint32_t>(setup_.size())}};
+  return recent_state();
+}
+
+std::optional<ByteView> WorldFeed::contents_of(const WorldParcel& parcel) const {
+  if (parcel.after) return ticks().between(*parcel.after, parcel.through);
+  if (parcel.through == Tick{}) return setup_;
+  const auto found = std::ranges::find(states_, parcel, &Packed::parcel);
+  return found != states_.end() ? std::optional<ByteView>(found->bytes) : std::nullopt;
+}
+
+/// However often clients ask, at most one is packed in a second.
+bool WorldFeed::is_recent(const Packed& state) const {
+  return bodies_.confirmed() - state.parcel.through < referee_.game().table().tick_rate;
+}
+
+std::optional<WorldParcel> WorldFeed::recent_state() {
+  if (!states_.empty() && (states_.size() == kPackedStatesMax || is_recent(states_.back())))
+    return states_.back().parcel;
+  const Tick tick = bodies_.confirmed();
+  std::optional<ByteView> contents = ticks().alone(tick);
+  if (!contents || referee_.states().is_delayed()) return std::nullopt;
+  const std::optional<ByteView> state = referee_.states().state(tick);
+  if (!state) return std::nullopt;
+  const Bytes zeros(padded_view_bytes(state->size()));
+  Bytes padded = zeros;
+  copy_bytes(*state, padded.data());
+  Bytes scratch;
+  ByteView delta = write_delta(zeros, padded, scratch);
+  Bytes bytes = encode(Rest{*contents}, Rest{delta});
+  const WorldParcel parcel{std::nullopt, tick, referee_.states().hash(tick),
+                           static_cast<std::uint32_t>(bytes.size())};
+  states_.push_back({parcel, std::move(bytes)});
+  return parcel;
+}
+
+void WorldFeed::drop_unused_states() {
+  std::erase_if(states_, [&](const Packed& state) {
+    const auto fetches = [&](const Follower& client) {
+      return client.rounds && client.rounds->parcel() == state.parcel;
+    };
+    return !ticks().between(state.parcel.through, bodies_.confirmed()) ||
+           (!is_recent(state) && std::ranges::none_of(followers_, fetches));
+  });
+}
+
+}  // namespace tw
