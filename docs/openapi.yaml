@@ -577,11 +577,12 @@ components:
       type: string
       enum: [born, took_over, inherited, handing_off, stepped_down, seat_lost, whole, nondeterminism, game_fault, tally]
     Status:
+      description: See api.md.
       type: object
       required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, mesh_file, reloads, reload_refusal,
                  leading, lacking_a_seat, standing_by, slowed, link, results, threads, games, sites, peers, counters]
       properties:
-        token_scope: {enum: [read, matchmake, operate], description: That of the token that asked.}
+        token_scope: {enum: [read, matchmake, operate]}
         relay: {type: string}
         id: *count
         site: {type: string}
@@ -591,22 +592,21 @@ components:
         uptime_us: *count
         ready: {type: boolean}
         draining: {type: boolean}
-        drained: {type: boolean, description: It is about to exit. Its drain failed if it still waits for anything.}
-        drain_waits_for: {type: string, description: What keeps a draining relay from exiting. Empty if nothing does.}
-        recordings_trouble: {type: string, description: Why it cannot store recordings. Empty if it can.}
+        drained: {type: boolean}
+        drain_waits_for: {type: string}
+        recordings_trouble: {type: string}
         io: {type: string}
         io_refusal: {type: string}
         mesh_file: {type: string}
         reloads: *count
         reload_refusal: {type: string}
-        unresolved_names: {type: array, items: {type: string}, description: The mesh file's DNS names whose last look-up failed.}
+        unresolved_names: {type: array, items: {type: string}}
         leading: *count
         standing_by: *count
         lacking_a_seat: *count
         slowed: *count
         link:
           type: object
-          description: The relay's own link. See congestion.md.
           required: [use_bytes_per_s, limit_bytes_per_s, share, queueing_ms, use_datagrams_per_s, limit_datagrams_per_s]
           properties:
             use_bytes_per_s: *count
@@ -662,7 +662,7 @@ components:
           type: [object, "null"]
           required: [names, begins_s, expires_s]
           properties: {names: {type: array, items: {type: string}}, begins_s: {type: integer}, expires_s: {type: integer}}
-        departed: {type: array, items: *count, description: The ids of joined relays whose drains ended well in the last minute.}
+        departed: {type: array, items: *count}
         peers:
           type: array
           items:
@@ -674,12 +674,12 @@ components:
               entry: {type: boolean}
               id: *count
               joined: {type: boolean}
-              drained: {type: boolean, description: It said that its drain had ended well.}
+              drained: {type: boolean}
               threads: *count
               up: {type: boolean}
               draining: {type: boolean}
               same_mesh: {type: boolean}
-              mismatch: {type: string, description: How its release differs from this relay's. Empty if it does not.}
+              mismatch: {type: string}
               rtt_ms: *maybe-number
               busy: {type: number}
               leading: *count
