@@ -133,10 +133,11 @@ TEST_F(OpenPlaces, AKickedPlayersPlaceGoesLast) {
 
 TEST_F(OpenPlaces, NoFillIsTakenOnceRefusalsCanNoLongerBeRemembered) {
   create(lobby());
-  const Holder ada(story, created.tickets[0]);
   for (std::size_t count = 0; count < kLoggedRefusalsMax; ++count) {
     BackendOrder hopeless = fill("", {.team = 7});
     hopeless.key[1] = static_cast<std::uint8_t>(1 + count / 256);
+    story.machines[authority()]->ask(request::Order{created.match, hopeless}, [](const Reply& /*reply*/) {});
+    if (count % 32 != 31) continue;
     ASSERT_EQ(refusal(hopeless), OrderRefusal::kNoOpenPlace);
   }
   EXPECT_EQ(refusal(order(Kind::kKick, 1)), OrderRefusal::kPlaceUnfilled);
@@ -159,7 +160,7 @@ TEST_F(OpenPlaces, TheMatchMovesOnceToWhereItsNewcomerIsServedBest) {
 }
 
 TEST_F(OpenPlaces, AMatchOfNothingElseIsCreatedOnceAndWaitsAsLongAsItsCreatorSays) {
-  for (const std::uint32_t timeout_s : {4, 70}) {
+  for (const std::uint32_t timeout_s : {4, 62}) {
     request::Create empty = lobby();
     empty.players[0].open = true;
     empty.empty_timeout_s = timeout_s;

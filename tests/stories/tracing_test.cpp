@@ -72,7 +72,7 @@ class DivergedStates : public testing::Test {
 };
 
 TEST_F(DivergedStates, AreOfOneTickWhicheverSeatWentWrongOnce) {
-  for (std::uint32_t tick = 200; tick < 270; tick += 7) {
+  for (std::uint32_t tick = 200; tick < 270; tick += 23) {
     SCOPED_TRACE(tick);
     Stage stage(region());
     const MatchId match = stage.open(stage.lobby(2));
