@@ -44,7 +44,7 @@ That branch also lets a simulated doze last 200 ms, as a real one does. It had b
 |---|---|---|
 | `Slips...` | [F326](F326-greeting-taken-for-round-trip.md), in the client. Why more dice met it with dozing is not known. | Mended |
 | `RecordedMatches...` | F327, a gap in the fix of F263 | Mended |
-| `FinalState...` | A game's fault ends a match between two rounds of duties, so its result waits for up to 200 ms. | Open, F367 |
+| `FinalState...` | A game's fault ends a match between two rounds of duties, so its result waits for up to 200 ms. | [Mended](F367-results-waited-for-a-round-of-duties.md) |
 | `LostFrames...` | A successor's second whole frame carries a confirmed view too, and overflows the buffer at the same player. The next goes 450 ms later. | Open, F365 |
 | `BadLine...` | The authority hands off, over its stalled line, to a standby that lacks seven records. Play resumes after more than a second. | Open, F366 |
 | `SlowGames...` | A standby's thread is silent for 48 ms, or four slow steps, and a neighbour waits 80.5 ms, where 80 is allowed. | Open |

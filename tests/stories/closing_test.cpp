@@ -73,9 +73,10 @@ TEST(Closing, ComesByAWayBackIfNoSeatIsEverHeardAgain) {
   story.conclude();
 }
 
-TEST(Closing, HidesNothingWhenTheAuthorityDiesOnceTheMatchIsSaved) {
+void lose_the_authority_once_saved(std::uint64_t seed) {
+  SCOPED_TRACE(seed);
   const QuirkyGame game(kTalkative);
-  Story story;
+  Story story(region(), seed);
   Fixture& match = story.play(wired(2));
   const Player& player = *match.players[1];
   fault::isolate(story, player.node(), 1500ms, fault::From::kAll, fault::Way::kInOnly);
@@ -86,6 +87,10 @@ TEST(Closing, HidesNothingWhenTheAuthorityDiesOnceTheMatchIsSaved) {
   EXPECT_TRUE(await_close(story, player, 6s));
   EXPECT_EQ(player.experience().closed, TW_CLOSE_SAVED);
   story.conclude();
+}
+
+TEST(Closing, HidesNothingWhenTheAuthorityDiesOnceTheMatchIsSaved) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) lose_the_authority_once_saved(seed);
 }
 
 /// Returns as the authority hands the result over to be saved.

@@ -40,6 +40,21 @@ TEST_F(FinalState, ComesFromTheSuccessorOfAnAuthorityThatLoggedTheFault) {
   EXPECT_TRUE(guest().saw_final);
 }
 
+TEST(BrokenGame, HasItsResultHandedOverAtOnceWhicheverTickFails) {
+  for (std::uint32_t tick = 400; tick < 413; ++tick) {
+    Stage stage(prop_region());
+    stage.open(stage.lobby(1, {.fails_at = tick}));
+    stage.game_trusted = false;
+    bool finished = false;
+    stage.on_report = [&](Node /*relay*/, const Report& report) {
+      finished |= std::holds_alternative<report::Finished>(report);
+    };
+    ASSERT_TRUE(stage.run_until([&] { return stage.guests[0].head >= tick - 1; }, 10s));
+    EXPECT_TRUE(stage.run_until([&] { return finished; }, 100ms)) << tick;
+    stage.on_report = nullptr;
+  }
+}
+
 TEST_F(FinalState, ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks) {
   ASSERT_TRUE(stage_.run_until([&] { return guest().head >= 396; }, 10s));
   fault::crash(stage_, stage_.seat(match_, 0), kForGood);

@@ -179,6 +179,7 @@ void Authority::take_commits(Instant now) {
   if (!referee_.commit_through(group_.log().committed())) return;
   office_.state.take_commits();
   if (!duties_.is_serving()) duties_.begin_serving(accession_, now);
+  if (referee_.gate().committed().concluded) duties_.concluded();
   sessions_.answer_settled(now);
   if (orders_.owes_answers()) orders_.answer(duties_.whereabouts().seats);
 }

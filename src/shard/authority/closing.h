@@ -15,6 +15,7 @@ class Closing {
   /// Whether that was news. It closes the log.
   bool note_saved(Instant now);
 
+  [[nodiscard]] bool has_begun() const { return saved_at_ || next_report_ != kLongAgo; }
   [[nodiscard]] bool is_saved() const { return saved_at_.has_value(); }
   /// And the players have had time to hear so.
   [[nodiscard]] bool done() const { return done_; }

@@ -33,6 +33,10 @@ class Duties {
   /// Tells the control plane, and the players if there is an heir.
   void announce_leaving(const StepDown& decision, Instant now);
 
+  /// The result has committed.
+  void concluded() {
+    if (!closing_.has_begun()) next_duties_ = kLongAgo;
+  }
   void saved(Instant now);
   [[nodiscard]] bool is_saved() const { return closing_.is_saved(); }
   /// The result is saved, and the players have had time to hear so.

@@ -39,6 +39,13 @@ void Forwarding::take_route(const down::Route& route, RelayId from, Instant now)
   unanswered_since_ = kNever;
 }
 
+void Forwarding::inherit(const down::Route& route, Instant silent_since) {
+  route_ = route;
+  authority_ = route.authority;
+  witness_ = kNoRelay;
+  unanswered_since_ = out_of_reach_since_ = silent_since;
+}
+
 void Forwarding::note_sender(RelayId from, bool straight, Instant now) {
   const Duration gap = now - std::exchange(served_at_, now);
   frame_gap_ -= frame_gap_ / 64;

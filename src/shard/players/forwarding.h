@@ -12,6 +12,8 @@ class Forwarding {
  public:
   /// `from` is the seat that sent it straight here, or else kNoRelay.
   void take_route(const down::Route& route, RelayId from, Instant now);
+  /// From our own seat as it leaves, whose authority has been silent since then.
+  void inherit(const down::Route& route, Instant silent_since);
   /// Any other message for a player, which only an authority sends.
   void note_sender(RelayId from, bool straight, Instant now);
 

@@ -302,6 +302,8 @@ void Scheduler::finish_turn(LocalMatch& local, Duration spent) {
 void Scheduler::tend(LocalMatch& local) {
   Seat& seat = *local.seat;
   if (seat.finished(moment_.now)) {
+    if (seat.authority() == nullptr && seat.adrift(moment_.now) && seat.group().log().closed())
+      local.forwarding.inherit(seat.route(), moment_.now - seat.silence(moment_.now));
     seat.leave(moment_.now);
     if (std::exchange(local.is_listed, false)) std::erase(nearly_behind_, seat.group().self().token);
     return matches_.remove_seat(local);

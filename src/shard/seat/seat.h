@@ -84,6 +84,8 @@ class Seat {
   // seat_stay.cpp
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
+  /// How long it has gone without an authority, while its thread was running.
+  [[nodiscard]] Duration silence(Instant now) const;
   /// Its group may yet come together and need its vote. This does not ask whether the relay is draining: the
   /// control plane may judge a drain by a report that the shard made before it had read the order.
   [[nodiscard]] bool holds_up_drain(Instant now) const;
@@ -131,8 +133,6 @@ class Seat {
   [[nodiscard]] Instant in_touch_at(Instant now) const {
     return standby() != nullptr ? standby()->follower.in_touch_at() : now;
   }
-  /// How long it has gone without an authority, while its thread was running.
-  [[nodiscard]] Duration silence(Instant now) const;
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
   void review_stay();
   [[nodiscard]] bool wants_to_go(Instant now) const;
