@@ -312,8 +312,9 @@ ByteView encode_into(Bytes& out, const auto&... values) {
 
 /// The same as `Writer{out}(bytes)`, without clearing memory beyond them that may be cold.
 inline void append_with_length(Bytes& out, ByteView bytes) {
-  if (bytes.size() >= 0x80) return Writer{out}(bytes);
-  out.push_back(static_cast<std::uint8_t>(bytes.size()));
+  std::size_t length = bytes.size();
+  for (; length >= 0x80; length >>= 7) out.push_back(static_cast<std::uint8_t>(length | 0x80));
+  out.push_back(static_cast<std::uint8_t>(length));
   out.insert(out.end(), bytes.data(), bytes.data() + bytes.size());
 }
 

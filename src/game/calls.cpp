@@ -25,44 +25,47 @@ void write_items(Writer& writer, const Item* items, std::uint32_t count) {
   }
 }
 
-/// Inputs are most of every tick. They travel by whole words, since a copy of any other size is a call.
-using Word = std::uint64_t;
-static_assert(header_bytes<tw_input>() == sizeof(Word) && TW_INPUT_BYTES_MAX % sizeof(Word) == 0);
-
+/// Inputs are most of every tick. Each is copied whole, since a copy of any other size is a call, and the
+/// next then covers its unused end.
 void write_items(Writer& writer, const tw_input* inputs, std::uint32_t count) {
-  const auto write_word = [&](const void* word) {
-    writer.raw({static_cast<const std::uint8_t*>(word), sizeof(Word)});
-  };
+  constexpr std::size_t kAtOnce = 32;
   writer(count);
-  for (const tw_input& input : std::span(inputs, count)) {
-    write_word(&input);
-    for (std::size_t at = 0, size = input.size; at < size; at += sizeof(Word)) {
-      Word word = 0;
-      std::memcpy(&word, &input.bytes[at], sizeof word);
-      word &= ~Word{0} >> 8 * (sizeof word - std::min(sizeof word, size - at));
-      write_word(&word);
+  for (std::span left(inputs, count); !left.empty(); left = left.subspan(std::min(left.size(), kAtOnce))) {
+    std::array<std::uint8_t, kAtOnce * sizeof(tw_input)>
+        packed;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    std::size_t size = 0;
+    for (const tw_input& input : left.first(std::min(left.size(), kAtOnce))) {
+      std::memcpy(&packed[size], &input, sizeof input);
+      size += header_bytes<tw_input>() + input.size;
     }
+    writer.raw({packed.data(), size});
   }
 }
 
 void read_items(Reader& reader, HiddenVector<tw_input>& inputs, const tw_input*& first,
                 std::uint32_t& count) {
+  static constexpr auto kMasks = [] {
+    std::array<std::uint8_t, std::size_t{2} * TW_INPUT_BYTES_MAX> masks{};
+    std::fill_n(masks.begin(), TW_INPUT_BYTES_MAX, 0xff);
+    return masks;
+  }();
   reader(count);
   ByteView rest = reader.rest();
-  if (count > rest.size() / sizeof(Word)) return reader.require(false);
+  if (count > rest.size() / header_bytes<tw_input>()) return reader.require(false);
   if (inputs.size() < count) inputs.resize(count);
   first = inputs.data();
-  const auto read_word = [&](void* to) {
-    std::memcpy(to, rest.data(), sizeof(Word));
-    rest = rest.subspan(sizeof(Word));
-  };
   for (tw_input& input : std::span(inputs).first(count)) {
-    if (rest.size() < sizeof(Word)) return reader.require(false);
-    const std::size_t words = (rest[offsetof(tw_input, size)] + sizeof(Word) - 1) / sizeof(Word);
-    input = {};
-    read_word(&input);
-    if (words * sizeof(Word) > std::min(rest.size(), sizeof input.bytes)) return reader.require(false);
-    for (std::size_t word = 0; word < words; ++word) read_word(&input.bytes[word * sizeof(Word)]);
+    if (rest.size() >= sizeof input) {
+      std::memcpy(&input, rest.data(), sizeof input);
+    } else {
+      copy_bytes(rest, reinterpret_cast<std::uint8_t*>(&input));
+    }
+    const std::size_t size = input.size;
+    if (size > sizeof input.bytes || header_bytes<tw_input>() + size > rest.size())
+      return reader.require(false);
+    for (std::size_t at = 0; at < sizeof input.bytes; ++at)
+      input.bytes[at] &= kMasks[sizeof input.bytes - size + at];
+    rest = rest.subspan(header_bytes<tw_input>() + size);
   }
   reader.raw(reader.rest().size() - rest.size());
 }

@@ -39,7 +39,7 @@ struct Check {
 /// Makes a state from the one before it, and drops any after it. Answered by Stepping, and then Stepped.
 struct Step {
   StateNumber number = 0;
-  bool in_place = false;  ///< The one before is the only state, and is not kept.
+  bool in_place = false;  ///< No earlier state is kept.
   ByteView tick;          ///< From write_tick().
   void fields(auto& io) { io(number, in_place, tick); }
 };
@@ -148,6 +148,12 @@ using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refu
 inline constexpr std::size_t kOverheadBytes = 16;
 
 }  // namespace answer
+
+/// The byte that precedes it as one of `Any`. Encoding it so is quicker than making a variant.
+template <class Any, class One>
+constexpr std::uint8_t kind_of(const One& /*one*/) {
+  return static_cast<std::uint8_t>(Any{One{}}.index());
+}
 
 /// Replaces the contents of `out`.
 ByteView write_tick(const tw_tick& tick, Encoder& out);

@@ -67,7 +67,9 @@ class Executor::Calls {
     // A step in place has forgotten it already.
     if (std::is_same_v<Call, call::ForgetBefore> && call.number < oldest_) return Result::kDone;
     const StateNumber used = call.number - (std::is_same_v<Call, call::Step> ? 1 : 0);
-    return oldest_ <= used && used <= newest_ ? make(call) : Result::kDamaged;
+    const StateNumber first =
+        std::is_same_v<Call, call::ForgetBefore> ? oldest_ : std::max(oldest_, first_held_);
+    return first <= used && used <= newest_ ? make(call) : Result::kDamaged;
   }
 
   static Result make_if_held(const call::Yield& /*yield*/) { return Result::kDone; }
@@ -102,7 +104,7 @@ class Executor::Calls {
     copy_bytes(load.state, only_.data());
     only_hash_ = {};
     trusts_marks_ = game_.marks_writes() && job_->trusts_marks && !load.doubts_marks;
-    oldest_ = newest_ = load.number;
+    oldest_ = first_held_ = newest_ = load.number;
     return Result::kDone;
   }
 
@@ -115,21 +117,25 @@ class Executor::Calls {
   Result make(const call::Step& step) {
     std::vector<tw_game_event>& events = scratch().events;
     const std::optional<tw_tick> tick = scratch().ticks.read(step.tick);
-    if (!tick || (step.in_place && run_)) return Result::kDamaged;
+    if (!tick) return Result::kDamaged;
     if (give(answer::Stepping{}) != Result::kDone) return Result::kDamaged;
     std::optional<std::uint32_t> hash;
-    if (step.in_place) {
+    if (step.in_place) first_held_ = step.number;
+    if (step.in_place && !run_) {
       const ByteSpan marks = trusts_marks_ ? only_hash_.marks(game_) : ByteSpan{};
       if (game_.step(only_, *tick, events, marks)) {
         prefetch_marked(marks, only_.data());
-        hash = trusts_marks_ ? only_hash_.of(game_, only_) : StateHash::of_whole(game_, only_);
+        hash = is_priming_     ? 0
+               : trusts_marks_ ? only_hash_.of(game_, only_)
+                               : StateHash::of_whole(game_, only_);
       }
       oldest_ = step.number;
     } else {
       if (!run_) begin_run();
       const std::optional<std::uint32_t> rewound = run_->rewind(step.number - 1 - oldest_);
       if (job_->checks_states && rewound && rewound != checked_hash_) return Result::kDamaged;
-      hash = run_->step(step.number - oldest_, *tick, events);
+      const std::size_t at = step.number - oldest_;
+      hash = step.in_place ? run_->step_in_place(at, *tick, events) : run_->step(at, *tick, events);
     }
     newest_ = step.number;
     if (!hash) return Result::kFailed;
@@ -180,12 +186,11 @@ class Executor::Calls {
 
   ByteView state(StateNumber number) { return run_ ? run_->state(number - oldest_) : ByteView{only_}; }
 
-  Result give(const answer::Any& answer) { return give(scratch().encoder(answer), {}); }
+  Result give(const auto& given) { return give(scratch().encoder(kind_of<answer::Any>(given), given), {}); }
 
   /// The same as giving Saved, with one copy less.
   Result give_state(StateNumber number, ByteView bytes) {
-    const auto kind = static_cast<std::uint8_t>(answer::Any{answer::Saved{}}.index());
-    return give(scratch().encoder(kind, number, bytes.size()), bytes);
+    return give(scratch().encoder(kind_of<answer::Any>(answer::Saved{}), number, bytes.size()), bytes);
   }
 
   Result give(ByteView start, ByteView rest) {
@@ -199,6 +204,7 @@ class Executor::Calls {
 
   const Game& game_;
   StateNumber oldest_ = 0;
+  StateNumber first_held_ = 0;  ///< A run has only the places of earlier ones.
   StateNumber newest_ = 0;
   std::unique_ptr<StateRun> run_;  ///< From the first step that is not in place.
   const Job* job_ = nullptr;

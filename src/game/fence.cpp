@@ -67,7 +67,11 @@ void keep_states_apart() {
 
 void* allocate_state(std::size_t bytes) {
   const std::size_t room = round_up(bytes + kSpareStateBytes, kStateAlignment);
-  if (is_hidden_state(bytes)) return map_hidden(room);
+  if (is_hidden_state(bytes)) {
+    const ByteSpan pages = map_fenced(room);
+    madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE);  // A fault for each page would slow a takeover.
+    return pages.last(room).data();
+  }
   if (free_states == nullptr) return ::operator new(room);
   std::vector<void*>& free = (*free_states)[bytes];
   if (free.empty()) {

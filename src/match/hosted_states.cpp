@@ -30,8 +30,9 @@ class HostedStates::JobWriter {
     calls.clear();
   }
 
-  void add(const call::Any& call, std::size_t answer_bytes = 0) {
-    Writer{calls}(call);
+  void add(const auto& call, std::size_t answer_bytes = 0) {
+    const ByteView bytes = encoder()(kind_of<call::Any>(call), call);
+    calls.insert(calls.end(), bytes.begin(), bytes.end());
     answer_bytes_max += answer::kOverheadBytes + answer_bytes;
   }
   void add_step(StateNumber number, bool in_place, Reader& ticks) {
@@ -47,6 +48,10 @@ class HostedStates::JobWriter {
   bool holds_all = true;  ///< If not, the slot has only the state that the job has reached.
 
  private:
+  static Encoder& encoder() {
+    thread_local Encoder own;
+    return own;
+  }
   static Bytes& buffer() {
     thread_local Bytes own;
     return own;
@@ -90,6 +95,8 @@ void HostedStates::drop_after(std::size_t at) {
 }
 
 HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
+  is_resident_ &= used >= first_held_;
+  if (!is_resident_) first_held_ = 0;
   JobWriter job((is_resident_ ? made_ : history_.checkpoint().number) + 1);
   if (primer_.words() > 0 && (!is_resident_ || has_every_state()))
     job.add(call::Prime{primer_.words(), is_primed_ ? ByteView{} : primer_.calls()});
@@ -115,8 +122,9 @@ void HostedStates::write_restoration(JobWriter& job, StateNumber first_kept) con
 
 void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* questions) const {
   const bool keeps_all = history_.keeps_all_saved();
-  if (!keeps_all && wants_checkpoint()) job.add(call::Save{history_.oldest()}, state_bytes());
-  for (StateNumber each = history_.oldest(); keeps_all && each <= made_ && job.has_room(); ++each) {
+  const StateNumber oldest = std::max(history_.oldest(), first_held_);
+  if (!keeps_all && wants_checkpoint()) job.add(call::Save{oldest}, state_bytes());
+  for (StateNumber each = oldest; keeps_all && each <= made_ && job.has_room(); ++each) {
     if (history_.saved(each) == nullptr) job.add(call::Save{each}, state_bytes());
   }
   Reader ticks(history_.ticks_after(made_));
@@ -155,9 +163,11 @@ bool HostedStates::is_ready(Patience patience) {
   return slot_->is_ready(patience);
 }
 
-void HostedStates::queue_steps(Questions questions) {
+void HostedStates::queue_steps(Questions questions, bool in_place) {
+  in_place &= !history_.keeps_all_saved();
   JobWriter job = begin_job(made_);
-  write_steps(job, false, &questions);
+  write_steps(job, in_place, &questions);
+  if (in_place) first_held_ = history_.newest();
   queue(job, false);
 }
 

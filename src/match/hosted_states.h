@@ -75,8 +75,9 @@ class HostedStates final : GameHost::Receiver {
   [[nodiscard]] bool step_in_place();
   /// Puts that job in the host's next batch. step_in_place() must follow.
   void queue_in_place();
-  /// For the host's next batch. Steps that it loses, or finds no time for, are dropped.
-  void queue_steps(Questions questions);
+  /// For the host's next batch. Steps that it loses, or finds no time for, are dropped. States that
+  /// are stepped `in_place` must be restored if anything more is asked of them.
+  void queue_steps(Questions questions, bool in_place = false);
   /// That job has had no reply yet.
   [[nodiscard]] bool is_busy() const { return job_.has_value(); }
   void await(Wait wait = Wait::kAlways);
@@ -148,6 +149,7 @@ class HostedStates final : GameHost::Receiver {
   std::unique_ptr<RecentTicks> recent_ticks_;
   StateHistory history_;
   StateNumber made_ = 0;        ///< Later states in the history are only planned.
+  StateNumber first_held_ = 0;  ///< The slot has stepped earlier ones in place.
   std::optional<Job> job_;      ///< Until its reply.
   bool is_resident_ = false;    ///< The slot is thought to hold the states.
   bool is_distrusted_ = false;  ///< The slot has yet to be told that its last answers were wrong.

@@ -204,7 +204,13 @@ void Referee::prepare(Instant heard_until) {
   is_prepared_ = begin_turn(heard_until) && rollback_.first_wrong() <= goal();
   if (!is_prepared_) return;
   rewinding_ = true;
-  rollback_.queue_replay(ledger_, goal());
+  const Tick head = goal();
+  const auto is_awaited = [&](const Ledger::Player& player) {
+    return player.presence == Ledger::Presence::kPresent && player.last_stamp < head;
+  };
+  rollback_.queue_replay(ledger_, head,
+                         ledger_.sealed() + 1 == head && !gate_.wants_open(head) && !stands_still_ &&
+                             deferral_.empty() && std::ranges::none_of(ledger_.players(), is_awaited));
 }
 
 Referee::Progress Referee::advance(Instant heard_until, const std::function<bool()>& has_time) {

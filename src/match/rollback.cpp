@@ -12,12 +12,14 @@ constexpr std::uint32_t kQueuedViewBytesMax = 64 << 10;
 Rollback::Rollback(const HostedGame& hosted, Tick tick, const HostedStates& states)
     : oldest_(tick),
       right_until_(tick),
+      may_overwrite_(!hosted.game->marks_writes() && hosted.game->table().view_scope == TW_SCOPE_EVERYONE &&
+                     hosted.game->table().shares_world == 0),
       viewers_max_(static_cast<int>(kQueuedViewBytesMax / std::max(hosted.game->table().view_bytes, 1U))),
       states_(states) {
   states_.run_in(hosted);
 }
 
-void Rollback::queue_replay(const Ledger& ledger, Tick head) {
+void Rollback::queue_replay(const Ledger& ledger, Tick head, bool will_seal) {
   // Steps that came late are taken first, or a game that is always late would never be seen to move.
   const bool is_late = states_.is_busy() || ready_until() > right_until_;
   needs_batch_ = is_late && states_.may_hang();
@@ -25,7 +27,9 @@ void Rollback::queue_replay(const Ledger& ledger, Tick head) {
   states_.drop_after(place(right_until_));
   queued_until_ = std::min(head, right_until_ + kQueuedStepsMax);
   for (Tick tick = first_wrong(); tick <= queued_until_; ++tick) states_.plan(ledger.tick(tick));
-  states_.queue_steps({viewers_});
+  const bool overwrites =
+      will_seal && may_overwrite_ && head == first_wrong() && states_.has_view(place(right_until_), 0);
+  states_.queue_steps({viewers_}, overwrites);
 }
 
 bool Rollback::replay(const Ledger& ledger, Tick head) {

@@ -30,7 +30,8 @@ class Rollback {
   [[nodiscard]] Tick first_wrong() const { return right_until_ + 1; }
 
   /// Puts the steps of a replay, and the views that frames will want of them, in the host's next batch.
-  void queue_replay(const Ledger& ledger, Tick head);
+  /// If the caller `will_seal` that head, it can become slow to ask for any earlier state but its view.
+  void queue_replay(const Ledger& ledger, Tick head, bool will_seal = false);
   /// The batch has run, but the host is still at work on that replay or has lost it.
   [[nodiscard]] bool is_delayed() const { return states_.is_busy() || states_.losses() > 0; }
   [[nodiscard]] bool is_lost() const { return !states_.is_busy() && states_.losses() > 0; }
@@ -93,6 +94,7 @@ class Rollback {
   Tick right_until_;   ///< States up to this tick reflect every entry.
   Tick queued_until_;  ///< The queued steps up to this tick were given every entry.
   bool needs_batch_ = false;
+  bool may_overwrite_;  ///< Its states are copied whole, and frames need only one view of each.
   int viewers_max_;
   /// Asking a question changes only what is at hand, and what the next job will fetch.
   mutable std::uint32_t viewers_ = 0;

@@ -15,9 +15,7 @@ StateHistory::StateHistory(Bytes state) : checkpoint_{0, std::make_shared<const 
 
 void StateHistory::add(const tw_tick& tick) {
   thread_local Encoder written;
-  thread_local Encoder with_length;
-  const ByteView bytes = with_length(write_tick(tick, written));
-  ticks_.insert(ticks_.end(), bytes.begin(), bytes.end());
+  append_with_length(ticks_, write_tick(tick, written));
   Entry& entry = entries_.push_back();
   entry.ticks_end = ticks_.size();
   entry.facts.is_over.reset();

@@ -25,6 +25,14 @@ class StateCopies final : public StateRun {
     return StateHash::of_whole(game_, next);
   }
 
+  std::optional<std::uint32_t> step_in_place(std::size_t at, const tw_tick& tick,
+                                             std::vector<tw_game_event>& events) override {
+    State& next = at == states_.size() ? states_.push_back() : states_[at];
+    next.swap(states_[at - 1]);
+    if (!game_.step(next, tick, events)) return std::nullopt;
+    return StateHash::of_whole(game_, next);
+  }
+
   std::optional<std::uint32_t> rewind(std::size_t /*at*/) override { return std::nullopt; }
   void forget(std::size_t count) override { states_.pop_front(count); }
   ByteView state(std::size_t at) override { return states_[at]; }

@@ -17,6 +17,11 @@ class StateRun {
   /// game failed, and the run is then of no use.
   [[nodiscard]] virtual std::optional<std::uint32_t> step(std::size_t at, const tw_tick& tick,
                                                           std::vector<tw_game_event>& events) = 0;
+  /// The same, but the one before will never be read again.
+  [[nodiscard]] virtual std::optional<std::uint32_t> step_in_place(std::size_t at, const tw_tick& tick,
+                                                                   std::vector<tw_game_event>& events) {
+    return step(at, tick, events);
+  }
   /// Drops the states after `at`. Returns the hash that that one then has, if it has been made from them.
   [[nodiscard]] virtual std::optional<std::uint32_t> rewind(std::size_t at) = 0;
   virtual void forget(std::size_t count) = 0;

@@ -166,6 +166,25 @@ TEST_P(HostedRun, HasTheStatesOfAPlainRunWheneverItsHostLosesOrDelaysThem) {
   }
 }
 
+TEST_P(HostedRun, RestoresAStateThatItSteppedInPlaceOnlyIfThatIsAskedFor) {
+  Rollback rollback({game_, shared_}, Tick{}, first_);
+  ASSERT_TRUE(rollback.view(Tick{}, 0));
+  for (Tick head{1}; head <= Tick{200}; ++head) {  // Past a checkpoint.
+    steps_made = 0;
+    rollback.queue_replay(ledger_, head, head.value % 7 != 0);
+    ASSERT_TRUE(rollback.replay(ledger_, head));
+    if (head > Tick{3}) rollback.forget_before(head - 3);
+    ASSERT_TRUE(rollback.view(rollback.oldest(), 0));
+    ASSERT_EQ(steps_made, 1);
+  }
+  const Bytes oldest = plain_state(Tick{197});
+  steps_made = 0;
+  EXPECT_TRUE(std::ranges::equal(rollback.state(Tick{197}).value(), oldest));
+  EXPECT_EQ(steps_made > 0, !GetParam());
+  expect_right(rollback, Tick{200});
+  EXPECT_EQ(shared_.damaged, 0);
+}
+
 TEST_P(HostedRun, TakesOneJobForATickWithItsRewindAndItsViews) {
   Rollback rollback({game_, shared_}, Tick{}, first_);
   ASSERT_TRUE(rollback.view(Tick{}, 0));
