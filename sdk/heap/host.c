@@ -4,7 +4,10 @@
 
 #include "runtime.h"
 #include "table.h"
-/* After the runtime, which it uses. */
+/* After the runtime, which they use. */
+#ifdef HAS_VECTORS
+#include "vectors.h"
+#endif
 #include "game.c"
 
 enum { kStackArgumentBytesMax = 16 * 1024 };
