@@ -471,6 +471,8 @@ TEST(ProcessHost, AMatchWhoseSlowCallsReturnIsWaitedForAgain) {
   Batch batch(host);
   batch.add(*game, 1, "crash 1");
   const HostedStates& slow = batch.add(*game, 2, "slow 2").states;
+  batch.play_until(1);  // So that the fault is over before the slow calls begin.
+  EXPECT_TRUE(host.open(*game, 0)->may_hang());
   batch.play_until(3);
   EXPECT_FALSE(slow.may_hang());
   EXPECT_TRUE(host.open(*game, 0)->may_hang());
