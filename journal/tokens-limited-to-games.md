@@ -14,6 +14,9 @@ An ending now holds its game's name, behind a flag in the byte that said only "p
 
 **Limit.** A home's disk holds only the id of an unfinished or expired match, and 0.5's endings name no game. Hiding those would make a backend miss its own losses, so every token gets their ids and reasons.
 
+Naming the game in a presumed loss was built (F331): the authority tells a home until that has noted the match, and the home writes it beside the id. It is held back, because those few bytes
+tip `Links.NoMatchStallsWhenEveryLinkLosesAThirdAtOnce` to a gap of 1.017 s, and that cause (F465) is not mended.
+
 An order is logged before it is sent, so that one whose outcome is unknown is there too. A line has the path and the token's name, and nothing that a backend wrote.
 
 **Tests.** `GameLimits.*`, which walks the table of routes, and `backend.faults_test.LimitedTokens`.

@@ -88,6 +88,25 @@ TEST_F(OpenPlaces, ATicketIsGoodThoughTheAuthorityDiesAsItIsReleased) {
   EXPECT_FALSE(late.ticket);
 }
 
+/// Its earlier records are still acknowledged, and so commit after it has taken the fill.
+TEST_F(OpenPlaces, AnAuthorityThatHasJustBeenCutOffReleasesNoTicket) {
+  for (Duration phase = 0ms; phase < 16ms; phase += 4ms) {
+    create(lobby());
+    story.run_for(200ms + phase);
+    const BackendOrder for_bob = fill("bob", {.team = 0});
+    const Node cut_off = authority();
+    fault::isolate(story, cut_off, 1s, fault::From::kRelays, fault::Way::kOutOnly);
+    story.machines[cut_off]->ask(request::Order{created.match, for_bob}, [](const Reply& reply) {
+      EXPECT_FALSE(std::holds_alternative<reply::Applied>(reply));
+    });
+    story.run_for(900ms);
+    fault::crash(story, cut_off, 500ms);
+    story.run_for(3s);
+    EXPECT_EQ(applied(fill("cy", {.team = 0})).player, 1);
+    EXPECT_EQ(refusal(for_bob), OrderRefusal::kNoOpenPlace);
+  }
+}
+
 TEST_F(OpenPlaces, LetNobodyInUntilTheyAreFilled) {
   create(lobby());
   Ticket never_issued = created.tickets[0];
