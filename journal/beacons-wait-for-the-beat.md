@@ -25,3 +25,4 @@ Each figure is one run of 8 s, soon after the start, and relays had been calling
 
 **Why it is not merged.** With the delay in the mock mesh and the simulator, the control tests and 1,400 seeds pass, as do 81 tests of real relays. But seven stories fail.
 Only shifting the simulator's dice fails six, three of them the same. So most are probably chance, but none was traced. Look first at `MemoryLimit.F282...`, which took 4.1 s where 1 is allowed, and at seed 58 of `JoinedSeats.LeaveWithinSeconds...`.
+The other five are `Links.NoMatchStalls...`, `Links.FramesDoNotFallAgain...`, `LastInputs.AreRefusedThough...`, `LostFrames.FirstOnes...` and `PlayersLine.ThatIsTooThin...`.
