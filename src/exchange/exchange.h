@@ -312,6 +312,8 @@ struct Load {
   std::uint32_t lacking_a_seat = 0;  ///< Of those that it leads: see Membership::lacks_a_seat().
   std::uint32_t over = 0;            ///< Of those too: saved, and so not in `games`.
   std::uint32_t last_ways_in = 0;    ///< While an entry relay drains: links whose players may have no other.
+  /// At an entry relay: its links, by the entry relay that their players come in by now.
+  std::map<RelayId, std::uint32_t> linked{};
   Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
   std::vector<GameLoad> games;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -26,6 +27,14 @@ struct SiteReserve {
   void fields(auto& io) { io(site, millicores); }
 };
 
+/// Players who come in by the entry relays of one site.
+struct LinkedPlayers {
+  RelayId site{};  ///< Named by one of those.
+  std::uint32_t players = 0;
+
+  void fields(auto& io) { io(site, players); }
+};
+
 struct RelayLoad {
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
@@ -42,6 +51,9 @@ struct RelayLoad {
   /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
+  /// At an entry relay, the players who keep a link to it: its own, and those of the few sites that would send
+  /// it most if they were lost.
+  std::vector<LinkedPlayers> linked{};
 
   [[nodiscard]] double reserve_for(RelayId site) const {
     const auto listed = std::ranges::find(reserves, site, &SiteReserve::site);
@@ -55,7 +67,7 @@ struct RelayLoad {
   }
 
   void fields(auto& io) {
-    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, pressed);
+    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, pressed, linked);
   }
 };
 

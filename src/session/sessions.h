@@ -71,6 +71,11 @@ class Sessions {
     RelayId commonest = kNoRelay;  ///< The relay that most of the others' do.
   };
   [[nodiscard]] Attendance attendance(Instant since) const;
+  /// The relay that a player's frames pass through, or kNoRelay. None until it gets any.
+  [[nodiscard]] std::optional<RelayId> way_in(PlayerIndex player) const {
+    if (player >= player_count() || !sessions_[player].streaming) return std::nullopt;
+    return sessions_[player].path.via;
+  }
   /// Whether some player last acknowledged a new frame between two instants.
   [[nodiscard]] bool has_one_last_served(Instant from, Instant until) const;
   /// The players heard since an instant, by whether they have acknowledged a new frame since.

@@ -28,6 +28,7 @@ struct ShardContext {
   bool draining = false;
   bool relieves = false;           ///< See order::Drain.
   std::uint32_t last_ways_in = 0;  ///< See report::Load.
+  std::map<RelayId, std::uint32_t> linked{};  ///< Likewise.
   bool readdressed = false;        ///< Some relay's public address has changed since the shard started.
   /// The last few mesh files after which some relay changed its site. A renaming may take several edits.
   std::vector<std::shared_ptr<const Mesh>> before_moves{};

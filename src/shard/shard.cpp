@@ -344,6 +344,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
           [&](const between::Down& down) { forwarder_.receive_down(from, kNoRelay, down, arrival); },
           [&](const between::Bypass& bypass) { ingress_.receive_bypass(from, bypass, arrival); },
           [&](const between::Way& way) { ways_in_.hear(sender.peer(), way, arrival); },
+          [&](const between::InUse& in_use) { ways_in_.hear(in_use); },
           [&](const between::Spared& spared) { ways_in_.hear(spared, arrival); },
           [&](const between::Knock& knock) {
             context_.transport.hear(sender.peer(), sender.peer(), knock, arrival);
@@ -437,7 +438,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.run(heard_until, reading);
   if (context_.egress.links.pace(moment_.now)) context_.host.flush();
   handshakes_.sweep(moment_.heard_until);
-  if (context_.draining) ways_in_.review_drain(moment_);
+  context_.draining ? ways_in_.review_drain(moment_) : ways_in_.count_links(moment_);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());
   const spectate::Service::Worked spare =
       spectators_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);

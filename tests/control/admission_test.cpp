@@ -1,4 +1,3 @@
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -190,7 +189,7 @@ TEST(Admission, ALargeSitesEntryRelaysMayFillAQuarterAmongIdleNeighbours) {
   request::Create lobby = world.lobby_in("frankfurt");
   lobby.entry_sites = {"frankfurt"};
   const bool created = is<reply::Created>(world.ask(world.any(), lobby));
-  KNOWN_BUG("F345") EXPECT_TRUE(created);
+  EXPECT_TRUE(created);
 }
 
 TEST(Admission, APinIgnoresLoadButNotDeath) {

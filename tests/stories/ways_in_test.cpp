@@ -29,6 +29,27 @@ TEST(WaysIn, APlayerMakesUpForAnEntryRelayThatDied) {
   story.expect_smooth_play(*match.players[0]);
 }
 
+TEST(WaysIn, AnEntryRelayTellsWhosePlayersWouldTurnToIt) {
+  // Nodes 1, 3 and 5 are entry relays.
+  Layout layout = region();
+  layout.sites.resize(3);
+  for (auto& site : layout.sites) site = {site.place, 2, 1, 1};
+  Story story(layout);
+  MatchPlan plan = wired(1);
+  plan.entries = {"a2", "c2"};
+  story.play(plan);
+  story.run_for(3s);
+
+  const auto linked_at = [&](Node node) {
+    const std::shared_ptr<const MeshView> view = story.machines[0]->view();
+    return view->of(view->mesh->relays[node]).load.linked;
+  };
+  const auto the_player = testing::ElementsAre(testing::FieldsAre(story.machines[1]->relay().id, 1));
+  EXPECT_THAT(linked_at(1), the_player);
+  EXPECT_THAT(linked_at(3), testing::IsEmpty());
+  EXPECT_THAT(linked_at(5), the_player);
+}
+
 TEST(WaysIn, ASpectatorOutlastsEveryRelayOfItsTicket) {
   Story story;
   Fixture& match = story.play(wired(1));

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "control/admission/entry_sites.h"
 #include "mesh/placement.h"
 #include "spec/seat_memory.h"
 
@@ -461,6 +462,7 @@ RelayLoad Capacity::load() {
   }
   load.busy_permille = static_cast<std::uint16_t>(millicores(busy));
   if (context_.draining) return load;
+  if (context_.me().entry) load.linked = linked_by_site(reports(), *cover_.view());
 
   fill_reserves(load, price.leading);
   if (context_.me().entry || seats_left(price.leading.memory, nullptr) < 1) return load;

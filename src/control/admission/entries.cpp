@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/admission/entry_sites.h"
 #include "control/admission/lobby.h"
 #include "mesh/ways_back.h"
 
@@ -74,6 +75,10 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
       sites.insert(site);
       list(entry);
     };
+    if (!wish.named.empty() && sites.size() == 1) {
+      if (const auto heir = EntrySites(view).dealt_to(*mesh.find_site(*sites.begin()), ticket.match))
+        consider(mesh.sites[*heir].name);
+    }
     for (const std::string& site : wish.near) consider(site);
     for (const TicketRelay& relay : before) consider(relay.site);
     for (const Site& site : mesh.sites) consider(site.name);

@@ -30,7 +30,8 @@ struct EntryWish {
 
 /// Replaces the ticket's relays with those that were named. Then it adds entry relays until two sites have
 /// one that is well, so that a player outlasts the loss of one: at the `near` sites, or else at those that
-/// the ticket named, or else anywhere. The mesh must have an entry relay.
+/// the ticket named, or else anywhere. A list that names only a large site is dealt its second
+/// (EntrySites). The mesh must have an entry relay.
 void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView& view);
 
 /// The site of the first entry relay that such a ticket would name.

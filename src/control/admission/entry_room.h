@@ -8,9 +8,8 @@
 
 namespace tw::control {
 
-/// The players of a site that is lost come in by the nearest
-/// other, so each must have room for its neighbours' players, and its nearest neighbour for its own. A site
-/// whose entry relays are all down is judged by that neighbour.
+/// Each of these sites must have room for those of any lost site's players who would turn to it, and others
+/// for its own. A site whose entry relays are all down is judged by its nearest neighbour.
 [[nodiscard]] bool entries_have_room(const std::set<std::string>& sites, const MeshView& view);
 
 }  // namespace tw::control

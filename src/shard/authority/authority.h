@@ -62,6 +62,7 @@ class Authority {
     sessions_.trace(footprint);
     referee_.trace(footprint);
   }
+  [[nodiscard]] std::optional<RelayId> way_in(PlayerIndex player) const { return sessions_.way_in(player); }
   void trace_frames(Footprint& footprint) const { sessions_.trace_frames(footprint); }
 
   void end(EndReason reason) { referee_.end(reason); }

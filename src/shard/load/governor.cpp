@@ -100,6 +100,7 @@ void Governor::review(Instant now) {
   load.busy = busy_;
   load.waiting = waiting_;
   load.last_ways_in = context_.last_ways_in;
+  load.linked = context_.linked;
   link_.note_busy(busy_);
   link_.describe(frames_, load);
   context_.host.report(std::move(load));

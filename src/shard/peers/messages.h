@@ -135,8 +135,15 @@ struct Way {
   ConnectionId connection{};
   std::uint32_t handle = 0;
   bool closing = false;  ///< The relay is draining. It is answered by Spared if the client can do without it.
+  RelayId in_use = kNoRelay;  ///< The relay that the player comes in by. If that is wrong, InUse corrects it.
 
-  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), closing); }
+  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), closing, in_use); }
+};
+
+struct InUse {
+  Way way;
+
+  void fields(auto& io) { io(way); }
 };
 
 struct Spared {
@@ -206,6 +213,6 @@ struct Present {
 };
 
 using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass,
-                             Vouch, Way, Spared, Knock, Carried, Call, Present, Slice>;
+                             Vouch, Way, Spared, InUse, Knock, Carried, Call, Present, Slice>;
 
 }  // namespace tw::between

@@ -18,7 +18,7 @@ void WaysIn::report(const Link& link) {
   const Hello& hello = link.hello;
   context_.egress.send(
       authority, hello.match, Traffic::kLog,
-      between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle, context_.draining});
+      between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle, context_.draining, link.in_use});
 }
 
 std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match, RelayId authority) const {
@@ -60,11 +60,34 @@ void WaysIn::review_drain(const Moment& moment) {
   });
 }
 
+void WaysIn::count_links(const Moment& moment) {
+  if (moment.now < counted_at_ + 4 * kReviewPeriod) return;
+  counted_at_ = moment.now;
+  if (!context_.view->me().entry) return;
+  context_.linked.clear();
+  context_.egress.links.for_each([&](const Link& link) {
+    if (!link.proven || link.local->saved || moment.heard_until - link.heard > kLinkFresh) return;
+    // Its first report came before its player had chosen a way.
+    if (link.in_use == kNoRelay) return report(link);
+    ++context_.linked[link.in_use];
+  });
+  std::erase_if(context_.linked, [&](const auto& count) {
+    const Relay* const used = context_.mesh().find(count.first);
+    return used == nullptr || !used->entry;
+  });
+}
+
+Link* WaysIn::link_of(const between::Way& way) const {
+  Link* const link = context_.egress.links.find(way.handle);
+  return link != nullptr && link->hello.match == way.match && link->hello.connection == way.connection ? link : nullptr;
+}
+
+void WaysIn::hear(const between::InUse& in_use) {
+  if (Link* const link = link_of(in_use.way)) link->in_use = in_use.way.in_use;
+}
+
 void WaysIn::hear(const between::Spared& spared, Instant arrival) {
-  Link* const link = context_.egress.links.find(spared.way.handle);
-  if (link != nullptr && link->hello.match == spared.way.match &&
-      link->hello.connection == spared.way.connection)
-    spare(*link, arrival);
+  if (Link* const link = link_of(spared.way)) spare(*link, arrival);
 }
 
 void WaysIn::hear(Peer from, const between::Way& way, Instant arrival) {
@@ -83,6 +106,10 @@ void WaysIn::hear(Peer from, const between::Way& way, Instant arrival) {
     const auto count = std::ranges::count(ways, way.player, &LocalMatch::WayIn::player);
     if (admitted && std::cmp_less(count, kWaysPerPlayerMax))
       ways.push_back({way.player, way.connection, from.relay, arrival});
+    between::InUse answer{way};
+    if (const std::optional<RelayId> via = local->authority()->way_in(way.player))
+      answer.way.in_use = *via != kNoRelay ? *via : context_.view->self;
+    if (answer.way.in_use != way.in_use) context_.egress.send(from, Traffic::kSpare, answer);
     return;
   }
   const auto is_open = [&](const LocalMatch::WayIn& known) {

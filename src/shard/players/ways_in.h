@@ -3,6 +3,8 @@
 // Each entry relay tells the authority which clients keep a link to it. One that drains asks, for each of its
 // links, whether the client has another, and stays until all have, or have gone. The authority forgets a way
 // as it is asked about it, so of two relays that drain together, one stays.
+//
+// The authority in turn says which way each player uses, so an entry relay knows whose players it would inherit.
 #pragma once
 
 #include "shard/match_table.h"
@@ -23,6 +25,9 @@ class WaysIn {
   [[nodiscard]] std::vector<down::SeatAddress> to_offer(const MatchId& match, RelayId authority) const;
   /// Each turn of a drain. Sets ShardContext::last_ways_in.
   void review_drain(const Moment& moment);
+  /// Each other turn. Sets ShardContext::linked.
+  void count_links(const Moment& moment);
+  void hear(const between::InUse& in_use);
   void hear(const between::Spared& spared, Instant arrival);
   /// The link's match is over, or its ticket revoked.
   static void spare(Link& link, Instant now) { link.spared_at = now; }
@@ -31,9 +36,12 @@ class WaysIn {
   void hear(Peer from, const between::Way& way, Instant arrival);
 
  private:
+  [[nodiscard]] Link* link_of(const between::Way& way) const;
+
   ShardContext& context_;
   MatchTable& matches_;
   Instant reviewed_at_ = kLongAgo;
+  Instant counted_at_ = kLongAgo;
 };
 
 }  // namespace tw
