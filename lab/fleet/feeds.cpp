@@ -25,7 +25,7 @@ Feeds::Feeds(const Scenario& scenario, const MeshFile& mesh, const PartShare& sh
 }
 
 Intervals Feeds::long_host_stalls() const {
-  constexpr Duration kLong = 50ms;
+  constexpr Duration kLong = 16ms;
   Intervals found;
   for (const Interval& stall : stall_meter_ ? stall_meter_->stalls() : Intervals{}) {
     if (stall.length() >= kLong) found.push_back({stall.from + unix_offset_, stall.until + unix_offset_});

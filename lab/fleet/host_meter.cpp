@@ -49,6 +49,7 @@ void HostMeter::read(HostRecord& record) {
       {"packets_dropped", card[3] + card[11]},
       {"busy_ms", tick_ms * (cores[0] + cores[1] + cores[2] + cores[5] + cores[6])},
       {"stolen_ms", tick_ms * cores[7]}};
+  record.cores = sysconf(_SC_NPROCESSORS_ONLN);
   for (const auto& [name, before] : last_) record.seconds[name].push_back(totals[name] - before);
   last_ = std::move(totals);
 }

@@ -24,7 +24,8 @@ struct Complaint {
 struct HostRecord {
   std::string name;
   std::vector<CausedFault> faults;
-  Intervals stalls;
+  Intervals stalls;  ///< Those that were long enough to cost a frame.
+  std::int64_t cores = 1;
   /// For each of the HostMeter's figures, its rise in each second of the timed part.
   std::map<std::string, std::vector<std::int64_t>> seconds;
   std::map<std::string, Complaint> complaints;

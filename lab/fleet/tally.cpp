@@ -74,13 +74,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms, of_a_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayersDatagrams, on_machine, over_network, unsent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Complaint, count, first)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, faults, stalls, seconds, complaints)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, faults, stalls, cores, seconds, complaints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
                                    course, stalls_by_second, worst_stalls, players_datagrams, hosts)
 
 namespace {
 
-constexpr int kFormatVersion = 5;
+constexpr int kFormatVersion = 6;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);

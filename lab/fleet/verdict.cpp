@@ -8,6 +8,24 @@ namespace {
 constexpr double kOwnLatePctMax = 0.1;
 constexpr double kLiveShareMin = 0.95;
 
+Duration long_stalls_in(const HostRecord& host, const Interval& interval) {
+  Duration sum{};
+  for (const Interval& stood : host.stalls) sum += stood.within(interval).length();
+  return sum;
+}
+
+/// From the mean core, by the kernel's count, which also has the slices that are too short to list.
+Duration stolen_in(const HostRecord& host, const Interval& interval, Instant timed_from) {
+  const auto seconds = host.seconds.find("stolen_ms");
+  if (seconds == host.seconds.end()) return {};
+  double sum_ms = 0;
+  for (Instant from = timed_from; const std::int64_t stolen_ms : seconds->second) {
+    sum_ms += static_cast<double>(stolen_ms) * to_seconds(interval.within({from, from + 1s}).length());
+    from += 1s;
+  }
+  return from_ms(sum_ms / static_cast<double>(host.cores));
+}
+
 /// The longest that one machine stood still during the wait: the players' own, or that of one of the first
 /// seats.
 Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally& all) {
@@ -16,9 +34,7 @@ Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally
   Duration longest{};
   for (const auto& [part, host] : all.hosts) {
     if (part != players_part && std::ranges::count(stall.first_seats, host.name) == 0) continue;
-    Duration sum{};
-    for (const Interval& stood : host.stalls) sum += stood.within(wait).length();
-    longest = std::max(longest, sum);
+    longest = std::max({longest, long_stalls_in(host, wait), stolen_in(host, wait, all.course.timed.from)});
   }
   return longest;
 }
@@ -59,14 +75,27 @@ std::vector<Instant> struck_since(const Circumstances& around, const Course& cou
   return since;
 }
 
-api::Json outside_struck_cells(const Circumstances& around, const Course& course) {
+/// Whether a relay's machine had just stood still for as long as a lease has to spare. A relay gives its
+/// matches away for the stalls of a longer time.
+bool follows_host_stall(const std::string& relay, Instant at, bool handoff, const Tally& all) {
+  return std::ranges::any_of(all.hosts, [&](const auto& host) {
+    return host.second.name == relay &&
+           (handoff ? long_stalls_in(host.second, {at - 20s, at}) >= 200ms
+                    : long_stalls_in(host.second, {at - kResumeMax, at + kClocksDiffer}) >= 60ms);
+  });
+}
+
+api::Json outside_struck_cells(const Circumstances& around, const Tally& all) {
+  const Course& course = all.course;
   const std::vector<Instant> since = struck_since(around, course);
   const std::vector<RelayPlan>& relays = around.scenario.relays;
   std::map<std::string, std::uint64_t> counts{{"takeovers", 0}, {"handoffs", 0}, {"partings", 0}};
+  std::map<std::string, std::uint64_t> after_host_stalls = counts;
   std::map<std::string, std::uint64_t> by_pair;
-  const auto note = [&](const char* kind, RelayNumber from, RelayNumber to, Instant at) {
+  const auto note = [&](const std::string& kind, RelayNumber from, RelayNumber to, Instant at) {
     if (at >= since.at(from) && at >= since.at(to)) return;
     ++counts[kind];
+    if (follows_host_stall(relays[from].name, at, kind == "handoffs", all)) ++after_host_stalls[kind];
     ++by_pair[fmt::format("{} {} {}", kind, relays[from].name, relays[to].name)];
   };
   for (const Succession& one : course.successions)
@@ -79,6 +108,7 @@ api::Json outside_struck_cells(const Circumstances& around, const Course& course
   for (RelayNumber relay = 0; relay < relays.size(); ++relay)
     spared += !relays[relay].entry && since[relay] == kNever ? 1 : 0;
   outside["relays"] = spared;
+  outside["after_host_stalls"] = after_host_stalls;
   outside["by_pair"] = by_pair;
   return outside;
 }
@@ -98,7 +128,7 @@ std::size_t most_partners(const Course& course, Instant by) {
 api::Json judge_launch(const Circumstances& around, const Tally& all, const std::vector<Tally>& parts,
                        const api::Json& report) {
   const api::Json waits = long_waits(all, parts);
-  const api::Json outside = outside_struck_cells(around, all.course);
+  const api::Json outside = outside_struck_cells(around, all);
   std::vector<std::string> missed = all.totals.mishaps;
   const auto none = [&](std::uint64_t count, std::string_view what) {
     if (count > 0) missed.push_back(fmt::format("{}: {}", what, count));

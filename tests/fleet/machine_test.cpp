@@ -137,9 +137,11 @@ class Launch : public Machines {
 
   api::Json missed() {
     save_tally_within(tally, dir / kSummaryName, kSummaryBytesMax);
-    return merge(scenario, {dir / kSummaryName}, {}, dir, std::cout).at("launch").at("missed");
+    launch = merge(scenario, {dir / kSummaryName}, {}, dir, std::cout).at("launch");
+    return launch.at("missed");
   }
 
+  api::Json launch;
   Tally tally{.seed = 3, .part_count = 1, .parts = {0}, .totals = {.tick_rate = 60}};
 };
 
@@ -158,6 +160,24 @@ TEST_F(Launch, AHostsStallExcusesOnlyAsMuchOfAWaitAsItCovers) {
   EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 1"));
   tally.hosts[0].stalls = {{kStart + 2s, kStart + 3600ms}};
   EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(Launch, SoDoesTimeThatItTookInSmallSlices) {
+  tally.add(Stall{.ms = 1500, .unix_s = 1'800'000'001});
+  tally.hosts[0].cores = 8;
+  tally.hosts[0].seconds["stolen_ms"] = {8000, 2000, 3600, 8000};
+  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 1"));
+  tally.hosts[0].seconds["stolen_ms"] = {0, 2400, 3600, 0};
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(Launch, AMoveAfterAHostsStallIsListedApartAndStillMisses) {
+  tally.hosts[0].stalls = {{kStart + 2s, kStart + 2110ms}};
+  tally.course.successions = {{.at = kStart + 2100ms, .predecessor = 0, .successor = 1},
+                              {.at = kStart + 2100ms, .predecessor = 1, .successor = 2},
+                              {.at = kStart + 5s, .predecessor = 0, .successor = 1}};
+  EXPECT_THAT(missed(), ElementsAre("takeovers outside the struck cells: 3"));
+  EXPECT_EQ(launch.at("outside_struck_cells").at("after_host_stalls").at("takeovers"), 1);
 }
 
 TEST_F(Launch, OnlyTheCellsThatWereStruckMayStir) {

@@ -1,0 +1,11 @@
+# Holding the launch
+
+The last region run ([fleet-one-command.md](fleet-one-command.md)) admitted 7,502 of 9,640 matches, had 721 waits of a second, and 0.58% of its ticks late.
+
+## The question for 20 machines
+
+On each machine with long waits, the longest was about as long as its bots were late. Those run in the idle class, below the checker and the tunnel.
+One machine has neither the tunnels nor hosts that take half its cores, and holds only 540 matches.
+
+**With entry relays booked by their links, and bots that are not starved, does a region admit 482 matches a machine and keep its waits under a second? How many threads does a relay need for that?**
+It takes `region.toml`'s 20 machines, for the reasons given there, with one delay between all, as a region of the launch will have.
