@@ -67,7 +67,14 @@ struct RelayLoad {
   }
 
   void fields(auto& io) {
-    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, pressed, linked);
+    // Few relays have any links to tell of, and their beacons are no longer for it.
+    auto flags = static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2));
+    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      io.require(flags < 4);
+      pressed = (flags & 1) != 0;
+    }
+    if ((flags & 2) != 0) io(linked);
   }
 };
 

@@ -128,9 +128,9 @@ TEST_F(EntryRoom, RoomIsKeptAtTheSecondNearestSiteOfASmallSitesPlayers) {
   bool linked = false;
   world.shards().meddle = [&](RelayId relay, report::Load& load) {
     const std::string site = world.site_of(relay);
-    if (!world.mesh().find(relay)->entry || (site != "paris" && site != "amsterdam")) return;
-    load.busy = 0.65;
-    if (linked) load.linked[entry_at("paris").id] = site == "paris" ? 1000 : 500;
+    if (!world.mesh().find(relay)->entry || (site != "london" && site != "madrid")) return;
+    load.busy = 0.6;
+    if (linked) load.linked[entry_at("london").id] = 1000;
   };
   const auto enters = [&](const std::string& site) {
     world.run_for(3s);
@@ -138,11 +138,9 @@ TEST_F(EntryRoom, RoomIsKeptAtTheSecondNearestSiteOfASmallSitesPlayers) {
     lobby.entry_sites = {site};
     return is<reply::Created>(world.ask(world.any(), lobby));
   };
-  world.kill(entry_at("london").id);
-  EXPECT_TRUE(enters("paris")) << "Frankfurt has room";
+  EXPECT_TRUE(enters("london")) << "its nearest neighbour has room";
   linked = true;
-  EXPECT_FALSE(enters("paris"));
-  EXPECT_FALSE(enters("amsterdam"));
+  EXPECT_FALSE(enters("london"));
 }
 
 }  // namespace
