@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include "base/recent_peak.h"
 #include "net/clock.h"
 #include "net/progress.h"
 #include "shard/players/input_sieve.h"
@@ -91,6 +92,8 @@ void ShardThread::receive(Shard& shard, std::span<const Received> batch) {
 
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
+  // Frames that wait through a sleep have under a millisecond to spare, which a shared host often takes.
+  RecentPeak overslept;
   take_waiting_share();
   while (!stop.stop_requested()) {
     net::note_progress();
@@ -98,7 +101,7 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     const net::Port::Turn turn =
         port_->receive_batches([&](std::span<const Received> batch) { receive(shard, batch); });
     const Instant next = shard.run(turn.heard_until, std::exchange(slept, {}));
-    port_->hurry(next);
+    port_->hurry(next + overslept.at(turn.heard_until));
     if (prover_) prover_->run(shard, turn.heard_until);
     const Instant finished = net::now();
     pass_news(finished);
@@ -107,6 +110,8 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     if (turn.more || more_orders || next <= finished) continue;
     const Instant wake = std::min(next, finished + kShardSleepMax);
     net::sleep_until(wake);
+    const Instant woken = net::now();
+    overslept.note(woken - wake, woken);
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;
     slept_in_all_.store(slept_in_all_.load(std::memory_order_relaxed) + slept, std::memory_order_relaxed);
