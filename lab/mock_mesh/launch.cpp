@@ -52,6 +52,7 @@ class Rehearsal {
 
   void start_up();
   request::Create with_wishes(request::Create lobby);
+  std::string draw_city();
   void fill();
   void lose_the_hot_site();
   void bring_it_back();
@@ -134,15 +135,22 @@ request::Create Rehearsal::with_wishes(request::Create lobby) {
   return lobby;
 }
 
+std::string Rehearsal::draw_city() {
+  const std::vector<Relay>& relays = world_.mesh().relays;
+  if (!launch_.fleet.empty()) return world_.site_of(relays[dice_.below(relays.size())].id);
+  std::string site = launch_.hot_site;
+  const bool hot = dice_.below(kSites.size()) < 5;
+  while (!hot && site == launch_.hot_site) site = kSites[dice_.below(kSites.size())];
+  return site;
+}
+
 /// All within five seconds and through every relay, so that most choices are made on stale loads.
 void Rehearsal::fill() {
-  std::map<std::string_view, request::Create> lobbies;
-  for (const std::string_view site : kSites) lobbies[site] = world_.lobby_in(site, 1);
+  std::map<std::string, request::Create> lobbies;
+  for (const MockMesh::SitePlan& site : plan_for(launch_)) lobbies[site.city] = world_.lobby_in(site.city, 1);
   std::size_t answered = 0;
   for (std::size_t count = 0; count < launch_.matches; ++count) {
-    std::string_view site = launch_.hot_site;
-    const bool hot = dice_.below(kSites.size()) < 5;
-    while (!hot && site == launch_.hot_site) site = kSites[dice_.below(kSites.size())];
+    const std::string site = draw_city();
     world_.ask(others_[dice_.below(others_.size())], with_wishes(lobbies[site]),
                [&, site](const Reply& reply) {
                  ++answered;
@@ -226,7 +234,19 @@ void Rehearsal::bring_it_back() {
 
 }  // namespace
 
+std::vector<MockMesh::SitePlan> fleet_of(const Scenario& scenario) {
+  std::vector<MockMesh::SitePlan> plan;
+  plan.reserve(scenario.sites.size());
+  for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
+    plan.push_back({scenario.site_name(site), 0, static_cast<std::uint8_t>(scenario.threads_per_relay)});
+  for (const RelayPlan& relay : scenario.relays) {
+    if (!relay.entry) ++(relay.joined ? plan[relay.site].joined : plan[relay.site].relays);
+  }
+  return plan;
+}
+
 std::vector<MockMesh::SitePlan> plan_for(const Launch& launch) {
+  if (!launch.fleet.empty()) return launch.fleet;
   const std::size_t shares = kSites.size() - 1 + launch.hot_site_size;
   std::size_t left = launch.relays - launch.relays / shares * shares;
   std::vector<MockMesh::SitePlan> plan;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/mock_mesh/cell_bounds.h"
+#include "lab/scenario/scenario.h"
 
 namespace tw::lab {
 
@@ -19,6 +20,8 @@ struct Launch {
   double matches_per_thread = 600;
   std::uint64_t seed = 1;
   bool joined = false;  ///< Each site lists one relay, and the rest join.
+  /// If not empty, these are the sites instead, and each is asked for matches by its size.
+  std::vector<MockMesh::SitePlan> fleet{};
 };
 
 struct LaunchFigures {
@@ -56,6 +59,8 @@ struct LaunchFigures {
   std::size_t moved_elsewhere = 0;
 };
 
+/// Its relays that hold seats.
+std::vector<MockMesh::SitePlan> fleet_of(const Scenario& scenario);
 std::vector<MockMesh::SitePlan> plan_for(const Launch& launch);
 LaunchFigures rehearse(const Launch& launch, Geography geography);
 

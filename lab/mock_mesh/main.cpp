@@ -120,7 +120,19 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1.0));
   rehearsal.add_flag("--joined", launch.joined, "List one relay of each site, and have the rest join");
   rehearsal.add_option("--seed", launch.seed);
-  rehearsal.callback([&] { print(rehearse(launch, geography())); });
+  std::string fleet;
+  rehearsal.add_option("--fleet", fleet, "A scenario that gives the relays and matches. Its first site dies")
+      ->check(CLI::ExistingFile);
+  rehearsal.callback([&] {
+    if (!fleet.empty()) {
+      const Scenario scenario = read_scenario(fleet, geography());
+      if (scenario.sites.size() < 2) throw std::runtime_error("--fleet needs two sites or more");
+      launch.fleet = fleet_of(scenario);
+      launch.hot_site = launch.fleet.front().city;
+      launch.matches = scenario.matches.concurrent;
+    }
+    print(rehearse(launch, geography()));
+  });
 
   std::size_t rate = 400;
   CLI::App& feed = *app.add_subcommand("feed", "Follow the feed of endings while its keeper's site fails");
