@@ -9,3 +9,6 @@ One machine has neither the tunnels nor hosts that take half its cores, and hold
 
 **With entry relays booked by their links, and bots that are not starved, does a region admit 482 matches a machine and keep its waits under a second? How many threads does a relay need for that?**
 It takes `region.toml`'s 20 machines, for the reasons given there, with one delay between all, as a region of the launch will have.
+
+Then frames that linger were found to be most of the late ones here, and shards over half busy lost their real time ([F343](F343-a-shard-starves-its-receiver.md)). This machine's host takes a hundredth of what those do.
+**So what does sending such frames early gain and cost on those hosts, which class must the bots now have, and does the region then hold?** The same 20 machines, switching between the variants every few seconds.
