@@ -12,3 +12,5 @@ It takes `region.toml`'s 20 machines, for the reasons given there, with one dela
 
 Then frames that linger were found to be most of the late ones here, and shards over half busy lost their real time ([F343](F343-a-shard-starves-its-receiver.md)). This machine's host takes a hundredth of what those do.
 **So what does sending such frames early gain and cost on those hosts, which class must the bots now have, and does the region then hold?** The same 20 machines, switching between the variants every few seconds.
+
+Those machines turned out to be slower ones, which admitted half the load. They answered for the bots' class, and left **whether the region holds with the checker in that class too** to a third set.

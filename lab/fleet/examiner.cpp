@@ -18,7 +18,6 @@ std::string_view say(history::ResultAnswer::Status status) {
 
 using history::ResultAnswer;
 
-constexpr int kNiceness = 19;
 /// Longer than the rewind window, for which another player's bad link can hold confirmation back.
 constexpr Duration kStallMin = 250ms;
 constexpr Duration kStallStep = 1s;
@@ -42,7 +41,7 @@ std::vector<Experience> wired_players_of(const MatchRecord& record, const Scenar
 
 Examiner::Examiner(const Circumstances& circumstances, const Game& game, const MeshFile& mesh,
                    const PartOptions& options, Tally& tally)
-    : around_(circumstances), game_(game), options_(options), tally_(tally), pool_(core_count(), kNiceness) {
+    : around_(circumstances), game_(game), options_(options), tally_(tally), pool_(core_count(), WorkPool::kIdle) {
   for (const RelayEntry& relay : mesh.relays) local_.push_back(is_local(relay.address));
 }
 

@@ -75,14 +75,17 @@ std::vector<Instant> struck_since(const Circumstances& around, const Course& cou
   return since;
 }
 
-/// Whether a relay's machine had just stood still for as long as a lease has to spare. A relay gives its
-/// matches away for the stalls of a longer time.
+/// Whether a relay's machine had just stood still for as long as a lease has to spare. For a `handoff`, which
+/// takes seconds of trouble, whether it had lost a tenth of its time.
 bool follows_host_stall(const std::string& relay, Instant at, bool handoff, const Tally& all) {
-  return std::ranges::any_of(all.hosts, [&](const auto& host) {
-    return host.second.name == relay &&
-           (handoff ? long_stalls_in(host.second, {at - 20s, at}) >= 200ms
-                    : long_stalls_in(host.second, {at - kResumeMax, at + kClocksDiffer}) >= 60ms);
-  });
+  const Interval before{at - (handoff ? 5s : 1s), at + kClocksDiffer};
+  for (const auto& [part, host] : all.hosts) {
+    if (host.name != relay) continue;
+    const Duration stood = long_stalls_in(host, before);
+    if (!handoff) return stood >= 60ms;
+    return std::max(stood, stolen_in(host, before, all.course.timed.from)) >= before.length() / 10;
+  }
+  return false;
 }
 
 api::Json outside_struck_cells(const Circumstances& around, const Tally& all) {
@@ -92,16 +95,23 @@ api::Json outside_struck_cells(const Circumstances& around, const Tally& all) {
   std::map<std::string, std::uint64_t> counts{{"takeovers", 0}, {"handoffs", 0}, {"partings", 0}};
   std::map<std::string, std::uint64_t> after_host_stalls = counts;
   std::map<std::string, std::uint64_t> by_pair;
-  const auto note = [&](const std::string& kind, RelayNumber from, RelayNumber to, Instant at) {
+  const auto note = [&](const std::string& kind, RelayNumber from, RelayNumber to, Instant at, bool returns) {
     if (at >= since.at(from) && at >= since.at(to)) return;
     ++counts[kind];
-    if (follows_host_stall(relays[from].name, at, kind == "handoffs", all)) ++after_host_stalls[kind];
+    if (returns || follows_host_stall(relays[from].name, at, kind == "handoffs", all)) ++after_host_stalls[kind];
     ++by_pair[fmt::format("{} {} {}", kind, relays[from].name, relays[to].name)];
   };
-  for (const Succession& one : course.successions)
-    note(one.handoff ? "handoffs" : "takeovers", one.predecessor, one.successor, one.at);
+  std::set<std::pair<std::string_view, RelayNumber>> fled;
+  for (const Succession& one : course.successions) {
+    if (follows_host_stall(relays.at(one.predecessor).name, one.at, one.handoff, all))
+      fled.emplace(one.match, one.predecessor);
+  }
+  for (const Succession& one : course.successions) {
+    note(one.handoff ? "handoffs" : "takeovers", one.predecessor, one.successor, one.at,
+         one.handoff && fled.contains({one.match, one.successor}));
+  }
   for (const auto& [period, other] : course.dealings)
-    note("partings", other, period.first, start_of(period.second + 1));
+    note("partings", other, period.first, start_of(period.second + 1), false);
 
   api::Json outside = counts;
   std::size_t spared = 0;

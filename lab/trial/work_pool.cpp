@@ -1,5 +1,6 @@
 #include "lab/trial/work_pool.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -28,6 +29,7 @@ void WorkPool::run_sequels() {
 void WorkPool::work(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lab-work");
   if (niceness_ != 0) setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), niceness_);
+  if (const sched_param none{}; niceness_ == kIdle) sched_setscheduler(0, SCHED_IDLE, &none);
   for (;;) {
     std::unique_lock lock(mutex_);
     wake_.wait(lock, stop, [this] { return !jobs_.empty(); });

@@ -16,6 +16,9 @@ class WorkPool {
   using Sequel = std::function<void()>;
   using Job = std::function<Sequel()>;
 
+  /// The idle class. Even the nicest ordinary thread keeps a crowd of bots from its core.
+  static constexpr int kIdle = 20;
+
   /// `niceness` is that of its threads.
   explicit WorkPool(std::size_t threads_max, int niceness = 0)
       : threads_max_(threads_max), niceness_(niceness) {}
