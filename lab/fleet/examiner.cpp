@@ -41,7 +41,11 @@ std::vector<Experience> wired_players_of(const MatchRecord& record, const Scenar
 
 Examiner::Examiner(const Circumstances& circumstances, const Game& game, const MeshFile& mesh,
                    const PartOptions& options, Tally& tally)
-    : around_(circumstances), game_(game), options_(options), tally_(tally), pool_(core_count(), WorkPool::kIdle) {
+    : around_(circumstances),
+      game_(game),
+      options_(options),
+      tally_(tally),
+      pool_(core_count(), WorkPool::kIdle) {
   for (const RelayEntry& relay : mesh.relays) local_.push_back(is_local(relay.address));
 }
 

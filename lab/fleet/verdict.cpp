@@ -98,7 +98,8 @@ api::Json outside_struck_cells(const Circumstances& around, const Tally& all) {
   const auto note = [&](const std::string& kind, RelayNumber from, RelayNumber to, Instant at, bool returns) {
     if (at >= since.at(from) && at >= since.at(to)) return;
     ++counts[kind];
-    if (returns || follows_host_stall(relays[from].name, at, kind == "handoffs", all)) ++after_host_stalls[kind];
+    if (returns || follows_host_stall(relays[from].name, at, kind == "handoffs", all))
+      ++after_host_stalls[kind];
     ++by_pair[fmt::format("{} {} {}", kind, relays[from].name, relays[to].name)];
   };
   std::set<std::pair<std::string_view, RelayNumber>> fled;

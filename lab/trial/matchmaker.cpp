@@ -71,8 +71,10 @@ void Matchmaker::send(const std::shared_ptr<Match>& match, RelayNumber relay) {
 void Matchmaker::on_creation(const std::shared_ptr<Match>& match, const api::Answer& answer) {
   const Instant now = net::now();
   // A joined relay that has just come back may not yet be known everywhere by its name.
-  const bool may_pass = !scenario_.matches.preferred_relay.empty() && now - match->record.requested < kRequestMax;
-  if (answer.status / 100 == 4 && !may_pass) throw std::runtime_error("a match could not be created: " + answer.message());
+  const bool may_pass =
+      !scenario_.matches.preferred_relay.empty() && now - match->record.requested < kRequestMax;
+  if (answer.status / 100 == 4 && !may_pass)
+    throw std::runtime_error("a match could not be created: " + answer.message());
   if (!answer.ok() && answer.code() != "no_room" && now - match->record.requested < kRequestMax) {
     retries_.emplace(now + kRetryPause, match);
     return;

@@ -51,8 +51,8 @@ struct RelayLoad {
   /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
-  /// At an entry relay, the players who keep a link to it: its own, and those of the few sites that would send
-  /// it most if they were lost.
+  /// At an entry relay, the players who keep a link to it: its own, and those of the few sites that would
+  /// send it most if they were lost.
   std::vector<LinkedPlayers> linked{};
 
   [[nodiscard]] double reserve_for(RelayId site) const {

@@ -40,7 +40,7 @@ struct Link {
   RelayId claimed_authority = kNoRelay;
   Instant offered_at = kLongAgo;  ///< When an entry relay last told its client of ways in.
   Instant spared_at = kLongAgo;   ///< When its client was last known to need it no more.
-  RelayId in_use = kNoRelay;  ///< At an entry relay: the relay that its player comes in by.
+  RelayId in_use = kNoRelay;      ///< At an entry relay: the relay that its player comes in by.
   Instant told_saved_at = kLongAgo;
   Instant greeted_again_at = kLongAgo;  ///< A client repeats its Hello for as long as it hears nothing.
 

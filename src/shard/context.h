@@ -26,10 +26,10 @@ struct ShardContext {
   ShardCounters counters{};
   WallClock wall_clock{};
   bool draining = false;
-  bool relieves = false;           ///< See order::Drain.
-  std::uint32_t last_ways_in = 0;  ///< See report::Load.
+  bool relieves = false;                      ///< See order::Drain.
+  std::uint32_t last_ways_in = 0;             ///< See report::Load.
   std::map<RelayId, std::uint32_t> linked{};  ///< Likewise.
-  bool readdressed = false;        ///< Some relay's public address has changed since the shard started.
+  bool readdressed = false;  ///< Some relay's public address has changed since the shard started.
   /// The last few mesh files after which some relay changed its site. A renaming may take several edits.
   std::vector<std::shared_ptr<const Mesh>> before_moves{};
   bool one_path = false;

@@ -109,7 +109,8 @@ TEST_F(EntryRoom, EachHeirKeepsRoomForTheTicketsThatNameIt) {
 }
 
 TEST_F(EntryRoom, NearestMeansTheTwoNearestSitesAndRoomIsKeptThere) {
-  for (const control::EntryWish& wish : {control::EntryWish{.near = in_frankfurt.near}, control::EntryWish{.named = {"frankfurt", "paris"}}})
+  for (const control::EntryWish& wish :
+       {control::EntryWish{.near = in_frankfurt.near}, control::EntryWish{.named = {"frankfurt", "paris"}}})
     EXPECT_NEAR(second_ways(wish)["paris"], 1, 0.001);
   link("frankfurt", "frankfurt", 1000);
   link("paris", "frankfurt", 1000);

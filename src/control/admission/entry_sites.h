@@ -9,7 +9,8 @@
 namespace tw::control {
 
 /// RelayLoad::linked, from the reports of the viewer's threads.
-[[nodiscard]] std::vector<LinkedPlayers> linked_by_site(std::span<const report::Load> threads, const MeshView& view);
+[[nodiscard]] std::vector<LinkedPlayers> linked_by_site(std::span<const report::Load> threads,
+                                                        const MeshView& view);
 
 class EntrySites {
  public:
@@ -32,8 +33,8 @@ class EntrySites {
   [[nodiscard]] Shares dealt(SiteIndex site) const;
   /// The one that this match is dealt, if the site needs several.
   [[nodiscard]] std::optional<SiteIndex> dealt_to(SiteIndex site, const MatchId& match) const;
-  /// Where a well site's players keep their other links. One with several counts at each, and one with none is
-  /// taken to have been dealt, so the shares add up to 1 or more.
+  /// Where a well site's players keep their other links. One with several counts at each, and one with none
+  /// is taken to have been dealt, so the shares add up to 1 or more.
   [[nodiscard]] Shares fallbacks(SiteIndex site) const;
 
  private:

@@ -137,7 +137,9 @@ struct Way {
   bool closing = false;  ///< The relay is draining. It is answered by Spared if the client can do without it.
   RelayId in_use = kNoRelay;  ///< The relay that the player comes in by. If that is wrong, InUse corrects it.
 
-  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), closing, in_use); }
+  void fields(auto& io) {
+    io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), closing, in_use);
+  }
 };
 
 struct InUse {

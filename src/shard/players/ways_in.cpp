@@ -16,9 +16,9 @@ void WaysIn::report(const Link& link) {
   const RelayId authority = link.local->forwarding.authority();
   if (authority == kNoRelay) return;
   const Hello& hello = link.hello;
-  context_.egress.send(
-      authority, hello.match, Traffic::kLog,
-      between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle, context_.draining, link.in_use});
+  context_.egress.send(authority, hello.match, Traffic::kLog,
+                       between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle,
+                                    context_.draining, link.in_use});
 }
 
 std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match, RelayId authority) const {
@@ -79,7 +79,9 @@ void WaysIn::count_links(const Moment& moment) {
 
 Link* WaysIn::link_of(const between::Way& way) const {
   Link* const link = context_.egress.links.find(way.handle);
-  return link != nullptr && link->hello.match == way.match && link->hello.connection == way.connection ? link : nullptr;
+  return link != nullptr && link->hello.match == way.match && link->hello.connection == way.connection
+             ? link
+             : nullptr;
 }
 
 void WaysIn::hear(const between::InUse& in_use) {

@@ -4,7 +4,8 @@
 // links, whether the client has another, and stays until all have, or have gone. The authority forgets a way
 // as it is asked about it, so of two relays that drain together, one stays.
 //
-// The authority in turn says which way each player uses, so an entry relay knows whose players it would inherit.
+// The authority in turn says which way each player uses, so an entry relay knows whose players it would
+// inherit.
 #pragma once
 
 #include "shard/match_table.h"
