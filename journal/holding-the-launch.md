@@ -14,3 +14,5 @@ Then frames that linger were found to be most of the late ones here, and shards 
 **So what does sending such frames early gain and cost on those hosts, which class must the bots now have, and does the region then hold?** The same 20 machines, switching between the variants every few seconds.
 
 Those machines turned out to be slower ones, which admitted half the load. They answered for the bots' class, and left **whether the region holds with the checker in that class too** to a third set.
+
+**Does `crossing.toml` still hold**, with every player on a real network at an MTU of 1,500, now that beacons, probes and real time have changed? Its ten small machines.
