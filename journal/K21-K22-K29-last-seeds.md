@@ -163,3 +163,18 @@ No input can be applied by then, so both get the same verdict. The complaint sta
 
 In 70190940 a confirmed state differed from the replay, which looked like a broken history. A late player's last frame was a repeated one, which brings no new verdicts, and the match was lost before any other came.
 The checker assumes that an input with no verdict is in no confirmed state of its player. With those inputs put in doubt the seed passes, and the wiretap, which sees every verdict, had no complaint. The check is unchanged, since that would blind it in other runs.
+
+## K29 and F386: a client that never learns to ask for one view
+
+Seed 97101989 with `--entries` is the case of `LatePlayer`. The line buffers one view and not two. After a settled frame the next has two dear views, and is lost, so the baseline stays old and the next is as large.
+The client would ask for `FewerConfirmed`, but only once such a frame has *arrived*.
+
+| Each adds to the row above | `LatePlayer`'s seeds that do not recover | That wait over 1 s for a confirmed tick |
+|---|---|---|
+| As it is | 27 of 32 | 9 of 32 |
+| A frame that leans on a settled one confirms only cheaply | 26 of 32 | Not counted |
+| The client also asks after a large settled frame | 0 of 16 | 5 of 16 |
+| Four dear confirmations that are missed in a row bring a settled frame | 8 of 32 | 4 of 32 |
+
+None is in. With all three, `LargeViews.KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer` waits 2.4 s where it may wait one, and a line that cannot buffer even one view waits over a second on 2 seeds of 8, where none did.
+The cure must leave such lines alone.

@@ -111,3 +111,18 @@ Unlike a looser multiple, this changes nothing at a launch's loads, where the he
 
 Those are one run each on a busy machine. The last row is the fourth worst of some 330 takeovers, and any one player's stall holds confirmation back. So I no longer think that it shows placement, though the 260 ms above was put down to that.
 Raising the floor from 20 to 50 for every thread left a mesh that was full in memory short of seats, as before.
+
+## Tried and taken out: admission by the sites that a match allows (F312)
+
+Eight European sites in the mock mesh, 60 relays and 3,900 matches, each with its four nearest `sites`. Frankfurt dies. Two seeds each.
+
+| | Refused | Busiest relay, % |
+|---|---|---|
+| As it is | 0, 0 | 133, 132 |
+| A neighbour's loss is covered only by the allowed sites too, and without a large site's margin | 211, 188 | 114, 112 |
+| And those are charged for the new seats that the others would have taken | 434, 425 | 106, 110 |
+
+With 204 relays at 48 sites the second row was worse: 127% against 116%, and 15 partners against 14. London is in nearly every list, so it ends with a seat of nearly every match, which a sum over sites hides.
+Its reserve must count the matches that *name* it and have no seat there. Only their authorities know those, so beacons would have to carry them.
+
+Without `sites`, two runs at 204 relays had 1.55 and 1.48 times the best spread of standbys, with and without the last section's rule. Among the eight sites it was 1.31 and 1.37 with it, and 1.32 and 1.45 without.

@@ -84,3 +84,5 @@ For the second I blamed the budget for trouble, and then the batching of new aut
   They took 58, with one relay at 24,000 a second, before they fell back to between 28 and 38. Players had 56.7 frames a second. `datagrams_s` avoids that.
 - An allowance that drops is found up to a quarter too low, and only later probes raise it.
 - An allowance that trunks alone have met does not limit admission, since players may use another card.
+- Where 32 matches fit, 60 offered in 3 s leave 40 to 42, and in 1.5 s or less 58 to 60, with 47 to 76 frames a second of 120 (F313; four simulated seeds each).
+  Two cures were dropped on paper. Always waiting for proof would hold every mesh to about eight new matches a second for each thread. Proving a thread's whole load at its start would flood busy peers whenever a relay joins.

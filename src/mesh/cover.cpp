@@ -29,14 +29,32 @@ Cover::Cover(std::shared_ptr<const MeshView> view, double limit)
     if (!lost.in_cells) continue;
     const std::vector<SiteIndex> cover = covering(static_cast<SiteIndex>(index), nullptr);
     if (std::ranges::count(cover, view_->me().site) == 0) continue;
-    double threads = 0;
-    for (const SiteIndex site : cover) threads += sites_[site].threads;
+    const double ours = share_of_new_seats(lost.seats, cover);
     for (const auto& [relay, part] : lost.shares) {
       const RelayLoad& load = view_->of(*relay).load;
-      lost.new_seats_here +=
-          1e-6 * load.costs.standing_by * (load.leading + load.standing_by) * part / threads;
+      lost.new_seats_here += 1e-6 * load.costs.standing_by * (load.leading + load.standing_by) * part * ours;
     }
   }
+}
+
+/// Threads share alike, but a site takes no second seat of a match. So where sites are few, a small one gets
+/// what the large ones cannot.
+double Cover::share_of_new_seats(double seats, std::vector<SiteIndex> cover) const {
+  if (seats == 0) return 0;
+  const auto most_for_a_thread = [&](SiteIndex site) {
+    return std::max(matches_ - sites_[site].seats, 0.0) / sites_[site].threads;
+  };
+  std::ranges::sort(cover, {}, most_for_a_thread);
+  double threads = 0;
+  for (const SiteIndex site : cover) threads += sites_[site].threads;
+  double left = seats;
+  for (const SiteIndex site : cover) {
+    const double each = std::min(left / threads, most_for_a_thread(site));
+    if (site == view_->me().site) return each / seats;
+    left -= each * sites_[site].threads;
+    threads -= sites_[site].threads;
+  }
+  return 0;
 }
 
 void Cover::find_shares() {
@@ -64,7 +82,12 @@ void Cover::find_shares() {
       }
     }
     site.up = !site.shares.empty();
-    for (const auto& [relay, part] : site.shares) site.threads += part * relay->threads;
+    for (const auto& [relay, part] : site.shares) {
+      const RelayLoad& load = view_->of(*relay).load;
+      site.threads += part * relay->threads;
+      site.seats += part * (load.leading + load.standing_by);
+      matches_ += site.in_cells ? part * load.leading : 0;
+    }
   }
 }
 

@@ -56,11 +56,14 @@ class Cover {
     bool in_cells = false;  ///< Otherwise it is only a spare, and counts as large as our own site is in them.
     std::vector<Share> shares;  ///< Of relays that are well.
     double threads = 0;
+    double seats = 0;
     double new_seats_here = 0;
     mutable std::optional<Room> room_for_any;  ///< Asked on every beat, and costs a pass over the cover.
   };
 
   void find_shares();
+  /// For each thread of the viewer.
+  [[nodiscard]] double share_of_new_seats(double seats, std::vector<SiteIndex> cover) const;
   [[nodiscard]] Room add_up_room(SiteIndex lost, const MatchSpec* spec) const;
   [[nodiscard]] std::vector<SiteIndex> covering(SiteIndex lost, const MatchSpec* spec) const;
 
@@ -69,6 +72,7 @@ class Cover {
   double limit_;
   std::size_t group_size_;
   std::size_t sites_up_ = 0;
+  double matches_ = 0;
 };
 
 }  // namespace tw

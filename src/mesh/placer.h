@@ -93,6 +93,10 @@ class Placer {
   [[nodiscard]] bool could_inherit(const Relay& relay) const {
     return heir_room(relay) >= match_millicores();
   }
+  /// It could inherit the match, or would at least be less overbooked with it than `heir` is.
+  [[nodiscard]] bool could_relieve(const Relay& relay, const Relay& heir) const {
+    return heir_room(relay) - match_millicores() >= std::min(heir_room(heir), 0.0);
+  }
   /// The standby with the most room to inherit. Null if there is none.
   [[nodiscard]] const Relay* roomiest_heir(RelayId but = kNoRelay) const;
   [[nodiscard]] bool has_heir(RelayId but) const;

@@ -53,16 +53,18 @@ std::vector<RelayId> Placer::ranking() const {
   return ranked;
 }
 
-/// Every match that the heir would inherit from our site asks this, and half of the excess moves each time.
+/// Every match that the heir would inherit from our site asks this. Half of the excess moves each time, or
+/// one match if that is more.
 bool Placer::our_turn_to_relieve(const Relay& heir, const Relay& other) const {
-  const double excess = std::min(-heir_room(heir), heir_room(other));
-  return our_turn(excess / (2 * view_.of(heir).load.reserve_for(view_.first_at(me_.site)) + 1));
+  const double moving = std::max(std::min(-heir_room(heir), heir_room(other)) / 2, match_millicores());
+  return heir_room(heir) < 0 &&
+         our_turn(moving / (view_.of(heir).load.reserve_for(view_.first_at(me_.site)) + 1));
 }
 
 bool Placer::is_overbooked(RelayId heir) const {
   const Relay* const first = mesh_.find(heir);
   const Relay* const other = roomiest_heir(heir);
-  return first != nullptr && other != nullptr && could_inherit(*other) &&
+  return first != nullptr && other != nullptr && could_relieve(*other, *first) &&
          our_turn_to_relieve(*first, *other) && ranking().front() != heir;
 }
 

@@ -109,7 +109,8 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   const double quota = quota_among({open.begin(), std::partition(open.begin(), open.end(), is_near)},
                                    others.all().size() < group_size_ / 2);
   const auto would_do_as_heir = [&](const Relay& relay) {
-    return could_inherit(relay) && standbys_on(relay) + standbys_coming(relay) <= kQuotaForHeirs * quota;
+    const bool has_room = need == Need::kHeir ? could_relieve(relay, *roomiest_heir()) : could_inherit(relay);
+    return has_room && standbys_on(relay) + standbys_coming(relay) <= kQuotaForHeirs * quota;
   };
   const auto drawbacks_of = [&](const Relay* relay) {
     Drawbacks all = drawbacks(*relay, quota);

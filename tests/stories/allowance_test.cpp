@@ -1,5 +1,6 @@
 // Relays that are allowed only so many datagrams a second, as on clouds.
 #include "lab/sim/lines.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -103,6 +104,11 @@ TEST(Allowance, ProbesOfOneThatDropsCostFewFrames) {
     cloud.offer(60, 5s);
     EXPECT_GT(cloud.watch(6s).frames_per_s, 118) << seed;
   }
+}
+
+TEST(Allowance, OneThatDropsIsFoundBeforeABurstHasPassedIt) {
+  const std::size_t taken = Cloud(Limit::kDrops, 13'000, 1).offer(60, 200ms);
+  KNOWN_BUG("F313") EXPECT_LE(taken, 36U);
 }
 
 TEST(Allowance, OneThatWasFoundIsForgottenOnceItIsLifted) {
