@@ -3,8 +3,15 @@
 #include "spec/seat_memory.h"
 
 namespace tw {
+namespace {
 
-RecentTicks::RecentTicks(const tw_game& table) : kept_(recent_ticks_kept(table)) {}
+/// More than any rewind or frame reaches back.
+constexpr std::size_t kRecentTicksMin = kStatesMax + kStatesMax / 2;
+
+}  // namespace
+
+RecentTicks::RecentTicks(const tw_game& table)
+    : kept_(recent_ticks_kept(table)), bytes_max_(recent_tick_bytes_max(table)) {}
 
 void RecentTicks::Rows::write(const tw_tick& tick, std::span<const tw_input> before, std::uint32_t revision) {
   const Tick number{tick.number};
@@ -36,9 +43,10 @@ void RecentTicks::note(const tw_tick& tick) {
     alone_.rows.clear();
   }
   chained_.write(tick, before_.inputs, ++revision_);
-  chained_.keep_about(kept_);
+  chained_.keep_about(
+      chained_.bytes.size() <= bytes_max_ ? kept_ : std::max(kRecentTicksMin, chained_.rows.size() / 4 * 3));
   alone_.write(tick, {}, revision_);
-  alone_.keep_about(kStatesMax + kStatesMax / 2);
+  alone_.keep_about(kRecentTicksMin);
 }
 
 std::optional<ByteView> RecentTicks::between(Tick after, Tick through) const {

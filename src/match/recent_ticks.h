@@ -47,6 +47,7 @@ class RecentTicks {
   };
 
   std::size_t kept_;
+  std::size_t bytes_max_;
   std::uint32_t revision_ = 0;
   Rows chained_;  ///< The first leans on nothing, so only a client that has it can go on from it.
   Rows alone_;

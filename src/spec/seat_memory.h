@@ -26,8 +26,13 @@ constexpr std::size_t primer_bytes_max(std::size_t state_bytes) {
 
 /// For a game that shares its world: a client has so many ticks in which to fetch a state.
 inline std::size_t recent_ticks_kept(const tw_game& table) {
-  constexpr std::size_t kFetchedPerTickMin = 512;
-  return 4 * kStatesMax + table.state_bytes / kFetchedPerTickMin;
+  constexpr std::size_t kFetchedPerTickMin = 64;
+  return 8 * kStatesMax + table.state_bytes / kFetchedPerTickMin;
+}
+
+/// Or as many as fit in this, if that is still all that frames may need.
+inline std::size_t recent_tick_bytes_max(const tw_game& table) {
+  return (256 << 10) + table.state_bytes / 2;
 }
 
 /// What an authority holds while its commits stall and all its standbys need a state. A standby is booked at
@@ -48,8 +53,7 @@ inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
   const std::uint64_t audiences = table.view_scope == TW_SCOPE_EVERYONE ? 1 : table.players_max;
   // Two packed states, and the ticks.
   const std::uint64_t for_clients =
-      table.shares_world == 0 ? 0
-                              : 3 * state + recent_ticks_kept(table) * table.players_max * sizeof(tw_input);
+      table.shares_world == 0 ? 0 : 3 * state + 2 * recent_tick_bytes_max(table);
   return kBesideStates + game.process_bytes() + for_clients + history + copies * state +
          kViewsKept * audiences * table.view_bytes;
 }
