@@ -125,4 +125,6 @@ Eight European sites in the mock mesh, 60 relays and 3,900 matches, each with it
 With 204 relays at 48 sites the second row was worse: 127% against 116%, and 15 partners against 14. London is in nearly every list, so it ends with a seat of nearly every match, which a sum over sites hides.
 Its reserve must count the matches that *name* it and have no seat there. Only their authorities know those, so beacons would have to carry them.
 
-Without `sites`, two runs at 204 relays had 1.55 and 1.48 times the best spread of standbys, with and without the last section's rule. Among the eight sites it was 1.31 and 1.37 with it, and 1.32 and 1.45 without.
+Without `sites`, seeds 1 to 3 at 204 relays had 1.55, 1.49 and 1.28 times the best spread of standbys with the last section's rule, and 1.48, 1.54 and 1.34 without it. After F150's last change the first two had 1.57 and 1.50.
+So the bound of 1.5 can be missed (F410). The seeds near it had at most 9 partners and the other had 12, which points at the plan of cells.
+Among the eight sites it was 1.31 and 1.37 with it, and 1.32 and 1.45 without.
