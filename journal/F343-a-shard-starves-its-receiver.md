@@ -47,21 +47,32 @@ With relays on sockets, threaded NAPI was turned on for a veth and its threads t
 No look finds every receiver, so the shard must be harmless to any. The same probe and stalls, with polling threads at nice 0, in two shapes: four relays with a core each asked for 900 matches,
 and four on one core asked for 200. The machine was compiling. Each figure is one run.
 
-| Shard | A core each: violations; longest wait, ms | One core |
+| Shard | A core each: violations of promise 2; longest wait, ms | One core |
 |---|---|---|
 | The watcher, so never in real time | 0; 5.6 | 0; 7.8 |
 | Real time, resting for twice the kernel's work that fell in its sleep, up to a third | **542**, **1,011**; 51, 92 | **111**; 84 |
-| **Kept:** real time only while it sleeps for half of its time | 0, 0; 8.7, 10.5 | 0, 0; 5.2, 8.2 |
+| Real time only while it sleeps for half of its time | 0, 0; 8.7, 10.5 | 0, 0; 5.2, 8.2 |
+| The same, but only as far as it is *deaf* | 0, **9**, 0, 0, 0; 4.7 to 17.8 | 0, 0, **1**, **2 or more**; 6.6 to 10.0 |
+| **Kept:** and never while it is wholly deaf | 0, 0, 0; 11.8, 15.4, 4.9 | 0, 0; 8.0, 10.4 |
 
 - **Rests failed** (branch `tried/rests-for-the-kernel`), though the meter was right and they stood at a third. I had wanted them because they keep real time through a failure. But a rest is shared by every ordinary thread,
   and is wasted when none waits, so both the shard and its receiver fell behind. The fair scheduler does this job already.
 - **Weight starves too.** Beside a spinning thread at nice -10, one at nice 0 got a tenth of the core, and beside nice -3 a third. Receiving needs a quarter. The first runs hid this, probably because
   autogroup gave the relays one weight between them. Shards and the unit now have nice -3.
 - **Short slices do not replace real time.** With slices of 0.3 ms for either thread, the other still lost the core for 4 ms at a time, which is the kernel's tick.
-- Not built: asking whether anybody waits, by yielding or through an idle thread, since a control group with credit wins every such contest; and watching for stamps during the shard's
-  own turns, which is blind when a card spreads packets over many cores.
+- Not built: asking whether anybody waits, by yielding or through an idle thread, since a control group with credit wins every such contest.
+- **The rule of a half was too dear.** I had thought that real time bought little. On a quiet machine, in half-seconds that were 60 to 79% busy on sockets, a shard that kept it had 0.00 to 0.04% of its
+  frames late, and one under the rule up to 1.95%, in three runs each. Mostly the API's thread took the core, for up to 3.7 ms.
 
-The watcher, its thread and the forced rests are gone. The price is that a full shard is an ordinary thread on every host.
+So the shard measures the harm itself. If it holds the receiver up, nothing is stamped during its turns. Its *deafness* is the shortfall of stamps in the first 0.75 ms after each waking. All shards wake on the
+same beats, so this should also show when a card spreads packets over their cores, which was not run. It needs no right and no view of the host, and the watcher is gone.
+
+- The window first began when the shard got its core. A receiver that outranks it has then just finished, so healthy shards seemed partly deaf and stepped back. It begins when the sleep was meant to end.
+- A deaf shard at first kept real time for bursts of 4 ms. But it can step back only between turns, and a takeover's are longer. On one core, relays in real time also starved those that had stepped back,
+  probably: play resumed after up to 1.9 s.
+
+**What remains.** A deaf shard looks again every 5 s, for a dozen turns, and one that falls deaf takes some tens of milliseconds to know. The longest waits are no better than the watcher's, and
+the machine was too busy to say whose they were. Neither `ksoftirqd` nor a container was run.
 
 ## Is `SCHED_FIFO` 50 a fair model in the lab?
 

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tw {
@@ -12,12 +13,20 @@ namespace {
 /// Low, so that the kernel's own real-time threads go first. The shard's games have the one below.
 constexpr int kShardPriority = 2;
 
-/// The longest work in real time, but for the turn that passes it.
-constexpr Duration kBurstMax = 4ms;
+/// It rests for one part in so many, in pauses that make no frame late.
+constexpr int kRestPart = 16;
+constexpr Duration kPause = 250us;
+/// Of sleep that it may owe the kernel. One that is quite deaf owes that after 4 ms of work.
+constexpr int kPausesOwedMax = 8;
 
 /// Three of the control thread's longest sleeps, and well short of the silence for which a relay is down.
 constexpr Duration kUnservedMax = 150ms;
 constexpr Duration kRetryAfter = 5s;
+
+/// As a share of its time. Receiving is at most a quarter of the work, so the rests serve a quarter of that.
+double sleep_needed(double deafness) {
+  return std::max(0.0, std::lerp(-1.0 / 6, 0.5, deafness));
+}
 
 /// With 0 it is an ordinary thread again, as nice as before.
 bool set_priority(pthread_t thread, int priority) {
@@ -27,18 +36,33 @@ bool set_priority(pthread_t thread, int priority) {
 
 }  // namespace
 
-void Precedence::review(Instant now, Duration slept_in_all) {
+void Precedence::slept(Instant from, Instant until) {
+  slept_ += until - from;
+  deafness_.slept(from, until, held_);
+}
+
+Duration Precedence::review(Instant now) {
   const Duration elapsed = now - std::exchange(reviewed_, now);
-  const Duration slept = slept_in_all - std::exchange(slept_, slept_in_all);
-  sleep_owed_ = std::clamp(sleep_owed_ + (elapsed - slept) - slept, Duration{}, 2 * kBurstMax);
-  const bool starves = now > renewed_.load(std::memory_order_relaxed) + kUnservedMax;
-  if (starves && std::exchange(allowed_, false)) next_try_ = now + kRetryAfter;
-  if (held_) {
-    if (starves || sleep_owed_ >= kBurstMax) held_ = !set_priority(pthread_self(), 0);
-  } else if (!starves && sleep_owed_ == Duration{} && now >= next_try_) {
-    allowed_ = held_ = set_priority(pthread_self(), kShardPriority);
+  const Duration slept = std::exchange(slept_, {});
+  const auto kernels_part = std::chrono::duration_cast<Duration>(elapsed * sleep_needed(deafness_.share()));
+  owed_to_kernel_ = std::clamp(owed_to_kernel_ + kernels_part - slept, Duration{}, kPausesOwedMax * kPause);
+  const bool overdrawn = kernels_part > slept && owed_to_kernel_ == kPausesOwedMax * kPause;
+  const bool is_clear = owed_to_kernel_ == Duration{} && !deafness_.is_total();
+  if (now > renewed_.load(std::memory_order_relaxed) + kUnservedMax) {
+    if (held_) next_try_ = now + kRetryAfter;
+    held_ = held_ && !set_priority(pthread_self(), 0);
+  } else if (held_ && (overdrawn || deafness_.is_total())) {
+    held_ = !set_priority(pthread_self(), 0);
+    next_look_ = now + kRetryAfter;
+  } else if (!held_ && now >= next_try_ && (is_clear || (now >= next_look_ && slept > 2 * kPause))) {
+    if (!is_clear) deafness_ = {};
+    deafness_.slept(now, now, false);
+    held_ = set_priority(pthread_self(), kShardPriority);
     if (!held_) next_try_ = now + kRetryAfter;
   }
+  if (!held_) return rest_owed_ = {};
+  rest_owed_ = std::clamp(rest_owed_ + elapsed / kRestPart - slept, Duration{}, kRestPart * kPause);
+  return rest_owed_ >= kPause ? rest_owed_ : Duration{};
 }
 
 }  // namespace tw

@@ -4,14 +4,16 @@
 #include <atomic>
 
 #include "base/time.h"
+#include "relay/deafness.h"
 
 namespace tw {
 
 /// However nice the other threads are, the kernel's fair scheduler sooner or later gives one a slice of 4 ms,
-/// and a frame may be no later than that. So a shard runs in real time, if the process may. But the kernel
-/// may receive in ordinary threads, which no look can be sure to find, and a packet that waits for one is
-/// stamped late. So a shard steps back whenever it sleeps for less than half of its time, or the control
-/// thread goes unserved. See journal/F343-a-shard-starves-its-receiver.md.
+/// and a frame may be no later than that. So a shard runs in real time, if the process may. It rests for a
+/// part of its time however much it has to do, and steps back once the control thread goes unserved.
+///
+/// The kernel may receive in ordinary threads too, and a packet that waits for one is stamped late. If all
+/// packets wait, the shard stays out of real time. If some do, it steps back whenever it sleeps too little.
 class Precedence {
  public:
   /// Out of real time. It leaves an ordinary thread a third of the core.
@@ -22,19 +24,23 @@ class Precedence {
 
   // The rest is for the shard's thread.
 
-  /// After each turn, with all the sleep that it has asked for so far.
-  void review(Instant now, Duration slept_in_all);
-  /// Whether it is in real time while it sleeps enough.
-  [[nodiscard]] bool is_allowed() const { return allowed_; }
+  void hear(Instant arrival) { deafness_.hear(arrival); }
+  /// For each sleep or rest, as it was meant.
+  void slept(Instant from, Instant until);
+  /// After each turn. Says how long it must now leave its core to others.
+  [[nodiscard]] Duration review(Instant now);
+  [[nodiscard]] bool is_held() const { return held_; }
 
  private:
   std::atomic<Instant> renewed_ = kLongAgo;
-  bool allowed_ = false;
+  Deafness deafness_;
   bool held_ = false;
   Instant next_try_ = kLongAgo;
+  Instant next_look_ = kLongAgo;  ///< Only in real time can it learn that it is deaf no more.
   Instant reviewed_ = kLongAgo;
-  Duration slept_{};
-  Duration sleep_owed_{};
+  Duration slept_{};  ///< Since then.
+  Duration rest_owed_{};
+  Duration owed_to_kernel_{};
 };
 
 }  // namespace tw

@@ -83,6 +83,7 @@ bool ShardThread::obey_some(Shard& shard) {
 }
 
 void ShardThread::receive(Shard& shard, std::span<const Received> batch) {
+  for (const Received& datagram : batch) precedence_.hear(datagram.arrival);
   auto from = batch.begin();
   for (auto each = from; prover_ && each != batch.end(); ++each) {
     if (prover_->take(*each)) shard.receive({std::exchange(from, each + 1), each});
@@ -106,12 +107,14 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     const Instant finished = net::now();
     pass_news(finished);
 
-    precedence_.review(finished, slept_in_all_.load(std::memory_order_relaxed));
-    if (turn.more || more_orders || next <= finished) continue;
-    const Instant wake = std::min(next, finished + kShardSleepMax);
-    net::sleep_until(wake);
+    const Instant wake =
+        turn.more || more_orders ? finished : std::clamp(next, finished, finished + kShardSleepMax);
+    const Instant rested = std::max(wake, finished + precedence_.review(finished));
+    if (rested == finished) continue;
+    net::sleep_until(rested);
+    precedence_.slept(finished, rested);
     const Instant woken = net::now();
-    overslept.note(woken - wake, woken);
+    overslept.note(woken - rested, woken);
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;
     slept_in_all_.store(slept_in_all_.load(std::memory_order_relaxed) + slept, std::memory_order_relaxed);
@@ -174,7 +177,7 @@ void ShardThread::thin_inputs(double share) {
 void ShardThread::report(Report report) {
   if (auto* const load = std::get_if<report::Load>(&report)) {
     heap_.note_load(load->busy);
-    load->real_time = precedence_.is_allowed();
+    load->real_time = precedence_.is_held();
   }
   urgent_news_ |= !can_wait(report);
   news_.send(std::move(report));

@@ -31,26 +31,36 @@ class PrecedenceTest : public testing::Test {
 
   static void as_a_shard(const auto& test) { std::jthread(test).join(); }
 
-  /// In turns of a millisecond. Returns how much of that was in real time.
-  Duration run_for(Duration span, bool control_is_served, Duration slept_in_each = 1ms) {
-    Duration held{};
-    for (const Instant end = now_ + span; now_ < end; now_ += 1ms) {
-      if (priority_of(pthread_self()) > 0) held += 1ms;
+  /// Returns the rest that it is told to take, in turns of a millisecond.
+  Duration run_for(Duration span, bool control_is_served, Duration slept_in_each = {}) {
+    Duration rests{};
+    in_real_time_ = {};
+    for (const Instant end = now_ + span; now_ < end;) {
       if (control_is_served) precedence_.renew(now_);
-      precedence_.review(now_, slept_ += slept_in_each);
+      for (; sent_ < now_; sent_ += 37us)
+        precedence_.hear(++count_ % 10 < tenths_waiting_ ? now_ - 1us : sent_);
+      const Instant finished = now_ + 1ms - slept_in_each;
+      if (priority_of(pthread_self()) > 0) in_real_time_ += finished - now_;
+      const Duration rest = precedence_.review(finished);
+      rests += rest;
+      now_ = finished + std::max(rest, slept_in_each);
+      if (now_ > finished) precedence_.slept(finished, now_);
     }
-    return held;
+    return rests;
   }
 
   Precedence precedence_;
   Instant now_ = kStart;
-  Duration slept_{};
+  Instant sent_ = kStart;  ///< The next datagram.
+  int count_ = 0;
+  int tenths_waiting_ = 0;   ///< Of the datagrams, for the end of each turn.
+  Duration in_real_time_{};  ///< Its work in the last run.
 };
 
 TEST_F(PrecedenceTest, AShardRunsAheadOfOrdinaryThreadsAndOfItsGames) {
   as_a_shard([&] {
     run_for(10ms, true);
-    EXPECT_TRUE(precedence_.is_allowed());
+    EXPECT_TRUE(precedence_.is_held());
     EXPECT_GT(priority_of(pthread_self()), 1);
   });
 }
@@ -61,19 +71,44 @@ TEST_F(PrecedenceTest, ItStepsBackForAWhileWhenTheControlThreadStarves) {
     run_for(200ms, false);
     EXPECT_EQ(priority_of(pthread_self()), 0);
     run_for(3s, true);
-    EXPECT_EQ(priority_of(pthread_self()), 0);
+    EXPECT_FALSE(precedence_.is_held());
     run_for(3s, true);
     EXPECT_GT(priority_of(pthread_self()), 0);
   });
 }
 
-TEST_F(PrecedenceTest, ItIsInRealTimeOnlyWhileItSleepsForHalfOfItsTime) {
+TEST_F(PrecedenceTest, ItRestsOnlyIfItDoesNotSleep) {
   as_a_shard([&] {
     run_for(10ms, true);
-    EXPECT_EQ(run_for(1s, true, 550us), 1s);
-    EXPECT_EQ(run_for(1s, true, 0us), 4ms) << "earlier sleep buys no longer burst";
-    run_for(10ms, true);
-    EXPECT_EQ(run_for(1s, true, 400us), 20ms);
+    EXPECT_EQ(run_for(1s, true, 100us), 0ms);
+    const Duration rest = run_for(1s, true);
+    EXPECT_GT(rest, 55ms);
+    EXPECT_LT(rest, 70ms);
+  });
+}
+
+TEST_F(PrecedenceTest, ItKeepsOutOfRealTimeForAsLongAsNothingIsStampedInItsTurns) {
+  as_a_shard([&] {
+    for (const Duration sleep : {200us, 600us}) {
+      tenths_waiting_ = 10;
+      run_for(12s, true, sleep);
+      EXPECT_LT(in_real_time_, 100ms);
+      tenths_waiting_ = 0;
+      run_for(6s, true, 600us);
+      run_for(1s, true, sleep);
+      EXPECT_EQ(in_real_time_, 1s - 1000 * sleep);
+    }
+  });
+}
+
+TEST_F(PrecedenceTest, IfSomeDatagramsWaitItStepsBackWhileItSleepsTooLittle) {
+  as_a_shard([&] {
+    tenths_waiting_ = 6;
+    run_for(10ms, true, 300us);
+    run_for(1s, true, 300us);
+    EXPECT_EQ(in_real_time_, 700ms);
+    run_for(1s, true);
+    EXPECT_LE(in_real_time_, 12ms);
   });
 }
 
