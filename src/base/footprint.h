@@ -17,32 +17,35 @@ class Footprint {
  public:
   /// The processor streams the rest of a longer one by itself.
   static constexpr std::size_t kStretchBytesMax = 2048;
-  /// One word: where its first line begins, and the bytes from there on.
+  static constexpr std::size_t kStretchLinesMax = kStretchBytesMax / kCacheLineBytes + 1;
+  /// One word: an address in its first line, and how many lines it has.
   class Stretch {
    public:
     Stretch() = default;
     Stretch(std::uintptr_t address, std::size_t bytes)
-        : word_(std::uint64_t{address - address % kCacheLineBytes} << 16 |
-                (address % kCacheLineBytes + bytes)) {}
+        : word_(std::uint64_t{address} << 8 |
+                (address % kCacheLineBytes + bytes + kCacheLineBytes - 1) / kCacheLineBytes) {}
 
-    /// Returns the bytes of the lines that it asked for.
+    /// Returns the lines that it asked for. Each length has its own routine, of one instruction a line.
     std::size_t fetch() const {  // NOLINT(modernize-use-nodiscard)
-      std::size_t at = 0;
-      do {
-        prefetch_line(static_cast<std::uintptr_t>(word_ >> 16) + at);
-        at += kCacheLineBytes;
-      } while (at < static_cast<std::uint16_t>(word_));
-      return at;
+      static constexpr auto kRoutines = []<std::size_t... Lines>(std::index_sequence<Lines...>) {
+        return std::array{&prefetch_lines<Lines>...};
+      }(std::make_index_sequence<kStretchLinesMax + 1>{});
+      const auto lines = static_cast<std::uint8_t>(word_);
+      kRoutines[lines](static_cast<std::uintptr_t>(word_ >> 8));
+      return lines;
     }
 
    private:
     std::uint64_t word_;
   };
 
-  void clear() { count_ = 0; }
-  void assign(std::span<const Stretch> stretches) {
-    count_ = static_cast<std::uint32_t>(stretches.size());
-    std::copy_n(stretches.data(), count_, stretches_.data());
+  /// Keeps only the first so many.
+  void truncate(std::uint32_t count) { count_ = count; }
+  void add(std::span<const Stretch> stretches) {
+    const std::size_t count = std::min(stretches.size(), stretches_.size() - count_);
+    std::copy_n(stretches.data(), count, stretches_.data() + count_);
+    count_ += static_cast<std::uint32_t>(count);
   }
 
   void add(const void* start, std::size_t bytes) {
@@ -80,23 +83,27 @@ class Footprint {
 class Lookahead {
  public:
   /// Whatever was left of the last one is dropped.
-  void aim(std::span<const Footprint::Stretch> stretches, ByteView also = {}) {
-    target_.assign(stretches);
-    target_.add_elements(also);
+  void aim(std::span<const Footprint::Stretch> stretches) {
+    target_.truncate(0);
+    target_.add(stretches);
     next_ = 0;
+  }
+  void aim_also(std::span<const Footprint::Stretch> stretches, ByteView bytes) {
+    target_.add(stretches);
+    target_.add_elements(bytes);
   }
 
   /// To be called between pieces of work that each take about as long as a miss.
-  void sip() { fetch(kLinesPerSip * kCacheLineBytes); }
+  void sip() { fetch(kLinesPerSip); }
   void finish() { fetch(~std::size_t{0}); }
 
  private:
   static constexpr std::size_t kLinesPerSip = 24;
 
-  void fetch(std::size_t bytes) {
+  void fetch(std::size_t lines) {
     const std::span<const Footprint::Stretch> stretches = target_.stretches();
     std::size_t next = next_;
-    for (std::size_t fetched = 0; fetched < bytes && next < stretches.size(); ++next)
+    for (std::size_t fetched = 0; fetched < lines && next < stretches.size(); ++next)
       fetched += stretches[next].fetch();
     next_ = next;
   }

@@ -133,8 +133,8 @@ class Referee {
     footprint.add_elements(payload_);
     footprint.add_elements(uncommitted_);
     ledger_.trace(footprint);
-    rollback_.trace(footprint);
   }
+  void trace_rings(Footprint& footprint) const { rollback_.trace(footprint); }
 
   [[nodiscard]] const Game& game() const { return game_; }
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }

@@ -479,6 +479,9 @@ void FrameStreams::trace(Footprint& footprint) const {
   const std::span streams(streams_);
   footprint.add_elements(streams.first(streams.size() / 2));
   footprint.add_elements(streams.subspan(streams.size() / 2));
+}
+
+void FrameStreams::trace_rings(Footprint& footprint) const {
   footprint.add(&sent_[place_of(0, bodies_.number() + 1)], streams_.size() * sizeof(Sent));
   std::uint32_t rows = 0;
   for (const Stream& stream : streams_) rows |= 1U << (stream.acked.own.value + 1) % kFramesRemembered;

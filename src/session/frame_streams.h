@@ -98,6 +98,7 @@ class FrameStreams {
   }
 
   void trace(Footprint& footprint) const;
+  void trace_rings(Footprint& footprint) const;
 
  private:
   /// One frame, by the player's number and by the match's. A settled frame has none of the match's, since its

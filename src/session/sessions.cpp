@@ -215,7 +215,7 @@ void Sessions::trace(Footprint& footprint) const {
     const Session& session = sessions_[player];
     footprint.add(&session, session.events.cold_part() - reinterpret_cast<const char*>(&session));
     footprint.add(&session.leads[(entrant(player).next_seq - 1).value % kOpenInputsMax],
-                  3 * sizeof session.leads[0]);
+                  kCacheLineBytes + 1);
   }
   streams_.trace(footprint);
 }

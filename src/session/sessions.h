@@ -62,6 +62,7 @@ class Sessions {
 
   /// What taking their next inputs will touch, and what making their frames will touch besides.
   void trace(Footprint& footprint) const;
+  void trace_rings(Footprint& footprint) const { streams_.trace_rings(footprint); }
   void trace_frames(Footprint& footprint) const { bodies_.trace(footprint); }
 
   /// The players heard since an instant.

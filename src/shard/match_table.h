@@ -20,6 +20,7 @@ namespace tw {
 struct alignas(kCacheLineBytes) LocalMatch {
   /// As far as the end of a standby's footprint.
   static constexpr std::size_t kStandbyBytes = 3 * kCacheLineBytes;
+  static constexpr std::uint8_t kTurnsPerTrace = 16;
   Inbox inbox;
   std::unique_ptr<Seat> seat;
   Instant scheduled = kNever;          ///< When the seat is on the agenda for.
@@ -32,13 +33,16 @@ struct alignas(kCacheLineBytes) LocalMatch {
   MatchId match;
   std::vector<Link*> links;
   SeatMeter meter;
-  std::uint8_t both_sides_from = 0;  ///< These two divide `footprint`.
+  std::uint8_t both_sides_from = 0;  ///< These four divide `footprint`.
   std::uint8_t both_sides_until = 0;
+  std::uint8_t rings_from = 0;
+  std::uint8_t rings_both_sides_until = 0;
+  std::uint8_t traces_to_skip = 0;
 
   Instant sought = kLongAgo;
 
   /// What the seat's next turn will touch, as of its last: only before its batch is stepped, on both sides of
-  /// that, and only afterwards.
+  /// that, and only afterwards. Then come its places in rings, which alone move with every tick.
   Footprint footprint;
   Forwarding forwarding;
   std::unique_ptr<SavedEnd> saved;  ///< Once the homes have told of it.
@@ -72,18 +76,32 @@ struct alignas(kCacheLineBytes) LocalMatch {
 
   void trace(const Links& table) {
     const Authority* const office = seat->authority();
-    const auto traced = [&] { return static_cast<std::uint8_t>(footprint.stretches().size()); };
-    footprint.clear();
-    if (office != nullptr) {
-      footprint.add_elements(links);
-      for (const Link* const link : links) table.trace(*link, footprint);
-    }
+    if (office == nullptr || traces_to_skip-- == 0) trace_fixed_parts(table, office != nullptr);
+    footprint.truncate(rings_from);
+    seat->group().log().trace(footprint);
+    if (office != nullptr) office->trace_rings(footprint);
+    rings_both_sides_until = traced();
+    if (office != nullptr) office->trace_frames(footprint);
+  }
+  void aim_before_steps(Lookahead& lookahead) const {
+    lookahead.aim(footprint.stretches().first(both_sides_until));
+    lookahead.aim_also(footprint.stretches().first(rings_both_sides_until).subspan(rings_from), inbox.contents());
+  }
+  void aim_after_steps(Lookahead& lookahead) const { lookahead.aim(footprint.stretches().subspan(both_sides_from)); }
+
+ private:
+  [[nodiscard]] std::uint8_t traced() const { return static_cast<std::uint8_t>(footprint.stretches().size()); }
+
+  void trace_fixed_parts(const Links& table, bool leads) {
+    traces_to_skip = leads ? kTurnsPerTrace - 1 : 0;
+    footprint.truncate(0);
+    const std::span<Link* const> served = std::span(links).first(leads ? links.size() : 0);
+    for (const Link* const link : served) table.trace(*link, footprint);
     both_sides_from = traced();
     seat->trace(footprint);
     both_sides_until = traced();
-    if (office == nullptr) return;
-    office->trace_frames(footprint);
-    for (const Link* const link : links) footprint.add(link->sealer.hot_parts());
+    for (const Link* const link : served) footprint.add(link->sealer.hot_parts());
+    rings_from = traced();
   }
 };
 

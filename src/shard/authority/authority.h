@@ -63,6 +63,10 @@ class Authority {
     referee_.trace(footprint);
   }
   [[nodiscard]] std::optional<RelayId> way_in(PlayerIndex player) const { return sessions_.way_in(player); }
+  void trace_rings(Footprint& footprint) const {
+    sessions_.trace_rings(footprint);
+    referee_.trace_rings(footprint);
+  }
   void trace_frames(Footprint& footprint) const { sessions_.trace_frames(footprint); }
 
   void end(EndReason reason) { referee_.end(reason); }

@@ -69,7 +69,7 @@ void Scheduler::look_ahead(const auto& line) {
   lookahead.finish();
   const LocalMatch* const next = !line.empty() ? matches_.find(line[0].seat) : nullptr;
   if (next != nullptr && (next->is_passed_over() || !next->stormy))
-    lookahead.aim(next->footprint.stretches().first(next->both_sides_until), next->inbox.contents());
+    next->aim_before_steps(lookahead);
   if (const LocalMatch* const after = line.size() > 1 ? matches_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
   if (line.size() > 2) matches_.prefetch(line[2].seat);
@@ -79,7 +79,7 @@ void Scheduler::look_ahead_to_frames(std::size_t place) {
   Lookahead& lookahead = context_.egress.lookahead;
   lookahead.finish();
   if (const LocalMatch* const next = place < batch_.size() ? matches_.find(batch_[place].seat) : nullptr)
-    lookahead.aim(next->footprint.stretches().subspan(next->both_sides_from));
+    next->aim_after_steps(lookahead);
 }
 
 void Scheduler::run_due(Duration reading) {

@@ -238,7 +238,6 @@ double Seat::playing_share(Instant now) const {
 
 void Seat::trace(Footprint& footprint) {
   footprint.add(this, state_.cold_part() - reinterpret_cast<const char*>(this));
-  group_.log().trace(footprint);
   if (standby() != nullptr) footprint.add_object(state_.replica().fit);
   if (is_behind()) state_.trace(footprint);
   if (const Authority* const office = authority()) office->trace(footprint);
