@@ -182,7 +182,7 @@ class Reader {
  public:
   static constexpr bool kReading = true;
 
-  explicit Reader(ByteView in) : in_(in) {}
+  explicit Reader(ByteView in) : at_(in.data()), end_(at_ + in.size()) {}
 
   void operator()(auto&&... values) { (get(values), ...); }
 
@@ -194,36 +194,40 @@ class Reader {
   }
 
   ByteView raw(std::uint64_t wanted) {
-    if (wanted > in_.size()) [[unlikely]] {
+    if (wanted > left()) [[unlikely]] {
       require(false);
       return {};
     }
     const auto count = static_cast<std::size_t>(wanted);
-    return std::exchange(in_, in_.subspan(count)).first(count);
+    return {std::exchange(at_, at_ + count), count};
   }
 
   void require(bool condition) {
-    if (condition) return;
+    if (condition) [[likely]] return;
     ok_ = false;
-    in_ = {};
+    at_ = end_;
   }
 
   [[nodiscard]] bool ok() const { return ok_; }
-  [[nodiscard]] bool empty() const { return in_.empty(); }
-  [[nodiscard]] ByteView rest() const { return in_; }
+  [[nodiscard]] bool empty() const { return at_ == end_; }
+  [[nodiscard]] ByteView rest() const { return {at_, end_}; }
 
  private:
+  [[nodiscard]] std::size_t left() const { return static_cast<std::size_t>(end_ - at_); }
+
   std::uint8_t byte() {
-    if (in_.empty()) [[unlikely]] {
+    if (empty()) [[unlikely]] {
       ok_ = false;
       return 0;
     }
-    return std::exchange(in_, in_.subspan(1))[0];
+    return *at_++;
   }
 
   std::uint64_t varint() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
+    std::uint64_t value = byte();
+    if (value < 0x80) return value;
+    value &= 0x7f;
+    for (unsigned shift = 7; shift < 64; shift += 7) {
       const std::uint8_t next = byte();
       value |= std::uint64_t{next & 0x7fU} << shift;
       if (next < 0x80) return value;
@@ -258,7 +262,7 @@ class Reader {
     fixed.value = {};
     copy(&fixed.value, N);
   }
-  void get(Rest rest) { rest.bytes = raw(in_.size()); }
+  void get(Rest rest) { rest.bytes = raw(left()); }
   void get(ByteView& bytes) { bytes = raw(varint()); }
   void get(Bytes& bytes) {
     const ByteView view = raw(varint());
@@ -276,7 +280,7 @@ class Reader {
   template <class T>
   void get(std::vector<T>& values) {
     const std::uint64_t count = varint();
-    require(count <= in_.size());
+    require(count <= left());
     values.clear();
     while (ok_ && values.size() < count) get(values.emplace_back());
   }
@@ -299,7 +303,8 @@ class Reader {
     value.fields(*this);
   }
 
-  ByteView in_;
+  const std::uint8_t* at_;
+  const std::uint8_t* end_;
   bool ok_ = true;
 };
 
@@ -322,6 +327,15 @@ Bytes encode(const auto&... values) {
   Bytes out;
   encode_into(out, values...);
   return out;
+}
+
+/// Whether the bytes claim to be that alternative of a variant.
+template <class Alternative, class Variant>
+bool holds(ByteView bytes) {
+  constexpr std::size_t kIndex = []<class... Ts>(std::variant<Ts...>* /*tag*/) {
+    return std::variant<std::type_identity<Ts>...>{std::type_identity<Alternative>{}}.index();
+  }(static_cast<Variant*>(nullptr));
+  return !bytes.empty() && bytes[0] == kIndex;
 }
 
 /// Decodes a whole message: bytes left over are an error.

@@ -2,12 +2,14 @@
 // the nonce. Links and trunks both use them, and each derives a key that no other channel has.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstdint>
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "crypto/gcm.h"
 #include "crypto/keys.h"
 
@@ -20,7 +22,10 @@ class CipherKey {
   /// Uses the first 16 bytes.
   explicit CipherKey(const Secret& secret);
 
-  void seal(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
+  void seal(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const {
+    TW_CHECK(datagram.size() >= header_bytes + kTagBytes);
+    gcm::encrypt(key_, number, datagram, header_bytes);
+  }
   [[nodiscard]] bool open(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
 
   /// What a short message reads: all from `owner` to the end of the round keys, and the lowest powers of
@@ -75,7 +80,8 @@ class WindowedOpener {
       seen_.reset();
       end_ = number;
     }
-    for (; end_ <= number; ++end_) seen_[end_ % Window] = false;
+    for (; end_ < number; ++end_) seen_[end_ % Window] = false;
+    end_ = std::max(end_, number + 1);
     seen_[number % Window] = true;
     return datagram.subspan(header_bytes, datagram.size() - header_bytes - kTagBytes);
   }

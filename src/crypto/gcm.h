@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "base/bytes.h"
@@ -34,7 +35,14 @@ Structure* structure_in(Key& key) {
   return const_cast<Structure*>(structure_in<Structure>(static_cast<const Key&>(key)));
 }
 
+/// A datagram is a header, a payload and a tag. Its number is the nonce.
 struct Message {
+  Message(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes)
+      : header(datagram.first(header_bytes)),
+        payload(datagram.data() + header_bytes, datagram.size() - header_bytes - kTagBytes) {
+    std::memcpy(nonce.data(), &number, sizeof number);
+  }
+
   std::array<std::uint8_t, 12> nonce{};
   ByteView header;   ///< Authenticated, and left as it is.
   ByteSpan payload;  ///< Changed in place.
@@ -42,9 +50,9 @@ struct Message {
 
 void expand(std::span<const std::uint8_t, kSecretBytes> secret, Key& key);
 
-/// Both write the tag that the ciphertext should have.
-void encrypt(const Key& key, const Message& message, std::span<std::uint8_t, kTagBytes> tag);
-void decrypt(const Key& key, const Message& message, std::span<std::uint8_t, kTagBytes> tag);
+/// Both write the tag that the ciphertext should have: the first into the datagram.
+void encrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes);
+void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes, std::span<std::uint8_t, kTagBytes> tag);
 
 /// Where in a key the hash key's lowest powers are, which a short message reads. Only a hint for prefetching.
 inline constexpr std::size_t kLowPowersBytes = 128;

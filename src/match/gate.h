@@ -33,6 +33,7 @@ class Gate {
         to_confirm_(inherited.sealed(), inherited.next_event()) {}
 
   void written(LogIndex index, std::uint32_t seated, const Ledger& ledger) {
+    unsettled_ |= seated;
     // Players learn that a tick is the last as it is confirmed, so it waits for the result.
     if (!ledger.awaits_result()) to_confirm_ = {ledger.sealed(), ledger.next_event()};
     Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), to_confirm_.first,
@@ -49,6 +50,8 @@ class Gate {
     if (end == pending_.begin()) return false;
     committed_ = *std::prev(end);
     pending_.erase(pending_.begin(), end);
+    unsettled_ = 0;
+    for (const Mark& mark : pending_) unsettled_ |= mark.seated;
     return true;
   }
 
@@ -70,6 +73,8 @@ class Gate {
   [[nodiscard]] bool open() const { return committed_.index != LogIndex{}; }
   [[nodiscard]] const Mark& committed() const { return committed_; }
   [[nodiscard]] std::span<const Mark> pending() const { return pending_; }
+  /// One bit for each player who is `seated` in any of those, or all of them until it is open.
+  [[nodiscard]] std::uint32_t unsettled() const { return unsettled_; }
 
  private:
   Tick least_head_;
@@ -77,6 +82,7 @@ class Gate {
   /// It has no earlier tick to confirm than the final one, so every frame waits for the result.
   bool inherited_the_end_;
   std::pair<Tick, EventNumber> to_confirm_;
+  std::uint32_t unsettled_ = ~0U;
   Mark committed_;
   std::vector<Mark> pending_;
 };

@@ -37,21 +37,6 @@ tw_command game_command(CommandNumber number, PlayerIndex player, ByteView bytes
 
 }  // namespace
 
-void Ledger::count(PlayerFigures& figures, Verdict verdict, int sign) {
-  if (verdict.fate == Fate::kMatchOver) return;
-  const auto one = static_cast<std::uint32_t>(sign);
-  figures.inputs += one;
-  if (verdict == Verdict{}) return;
-  if (verdict.fate == Fate::kApplied) {
-    figures.late_inputs += one;
-    figures.late_ticks += one * verdict.late_ticks;
-  } else if (verdict.fate == Fate::kMoved) {
-    figures.moved_inputs += one;
-  } else {
-    figures.refused_inputs += one;
-  }
-}
-
 Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t open_places)
     : tick_rate_(tick_rate),
       reach_ticks_(window_ticks(tick_rate) + 1),
@@ -61,7 +46,33 @@ Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t 
   for (PlayerIndex player = 0; Player & place : players_) place.pass.kicked = orders_.is_unfilled(player++);
 }
 
-void Ledger::write(PlayerIndex player, const Entry& entry, Bytes& entries) {
+[[gnu::always_inline]] inline bool Ledger::apply_input(Player& entrant, PlayerIndex player, Verdict verdict, Tick stamp) {
+  const InputSeq seq = entrant.next_seq;
+  const Tick applied_at = verdict.fate == Fate::kMoved ? stamp + verdict.late_ticks : stamp;
+  const bool accepted = is_accepted(verdict.fate);
+  if (verdict != Verdict{} || stamp != entrant.streak.tick_of(seq)) [[unlikely]]
+    end_streak(player, {accepted ? applied_at : Tick{}, verdict});
+  entrant.next_seq = seq + 1;
+  if (!outcome_) count(entrant.figures, verdict);
+  if (!accepted) return true;
+
+  entrant.last_stamp = stamp;
+  OpenTick* const open = open_tick(applied_at);
+  if (open == nullptr) return false;
+
+  tw_input* input = &open->inputs.emplace_back();
+  for (const tw_input* const first = open->inputs.data(); input != first && input[-1].player > player; --input)
+    *input = input[-1];
+  input->seq = seq.value;
+  input->late_ticks = static_cast<std::uint16_t>(
+      std::min<std::uint32_t>(verdict.late_ticks, std::numeric_limits<std::uint16_t>::max()));
+  input->player = player;
+  input->size = entrant.last_bytes.size;
+  std::memcpy(input->bytes, entrant.last_bytes.data.data(), sizeof input->bytes);
+  return true;
+}
+
+[[gnu::noinline]] void Ledger::write(PlayerIndex player, const Entry& entry, Bytes& entries) {
   Writer{entries}(opening(player, entry::kInFull), entry);
   TW_CHECK(apply(player, entry));
 }
@@ -70,43 +81,49 @@ void Ledger::write(PlayerIndex player, Verdict verdict, const Input& input, Byte
   Player& entrant = players_[player];
   const std::optional<std::uint8_t> prefix = changed_prefix(entrant.last_bytes, input.bytes);
   if (verdict.fate != Fate::kApplied || input.stamp != entrant.last_stamp + 1 || !prefix ||
-      *prefix > entry::kFormMask) {
-    write(player,
-          entry::Judged{verdict, input.stamp, is_accepted(verdict.fate) ? input.bytes.view() : ByteView{}},
-          entries);
-    return;
-  }
+      *prefix > entry::kFormMask) [[unlikely]]
+    return write_in_full(player, verdict, input, entries);
   if (verdict.late_ticks == 0 && *prefix <= entry::kOnTimePrefixMax) {
     entries.push_back(opening(player, *prefix));
   } else {
     entries.push_back(opening(player, entry::kPlain));
     entries.push_back(static_cast<std::uint8_t>(verdict.late_ticks << entry::kFormBits | *prefix));
   }
-  for (std::size_t at = 0; at < *prefix; ++at) entries.push_back(input.bytes.data[at]);
-  // Apart, because the data is read back at once, and a load that spans two stores waits for all before them.
+  for (const std::uint8_t& byte : std::span(input.bytes.data).first(*prefix)) entries.push_back(byte);
   entrant.last_bytes.data = input.bytes.data;
-  entrant.last_bytes.size = input.bytes.size;
-  TW_CHECK(apply_input(player, verdict, input.stamp));
+  TW_CHECK(apply_input(entrant, player, {Fate::kApplied, verdict.late_ticks}, input.stamp));
+}
+
+[[gnu::noinline]] void Ledger::write_in_full(PlayerIndex player, Verdict verdict, const Input& input, Bytes& entries) {
+  write(player, entry::Judged{verdict, input.stamp, is_accepted(verdict.fate) ? input.bytes.view() : ByteView{}}, entries);
 }
 
 bool Ledger::read(Reader& entries) {
   passed_.reset();
-  while (!entries.empty()) {
-    const auto first = entries.read<std::uint8_t>();
+  const std::span<Player> players = players_;
+  // A copy that no call sees can stay in registers.
+  Reader plain = entries;
+  while (!plain.empty()) {
+    const auto first = plain.read<std::uint8_t>();
     const auto player = static_cast<PlayerIndex>(first >> entry::kFormBits);
     const unsigned form = first & entry::kFormMask;
-    if (player >= players_.size()) return false;
-    if (form == entry::kInFull) {
-      const auto entry = entries.read<Entry>();
-      entries.require(entries.ok() && apply(player, entry));
+    if (player >= players.size()) return false;
+    if (form == entry::kInFull) [[unlikely]] {
+      read_in_full(player, entries = plain);
+      plain = entries;
       continue;
     }
-    const unsigned detail = form == entry::kPlain ? entries.read<std::uint8_t>() : form;
-    read_prefix(entries, detail & entry::kFormMask, players_[player].last_bytes);
-    entries.require(
-        apply_input(player, {Fate::kApplied, detail >> entry::kFormBits}, players_[player].last_stamp + 1));
+    Player& entrant = players[player];
+    const unsigned detail = form == entry::kPlain ? plain.read<std::uint8_t>() : form;
+    read_prefix(plain, detail & entry::kFormMask, entrant.last_bytes);
+    plain.require(apply_input(entrant, player, {Fate::kApplied, detail >> entry::kFormBits}, entrant.last_stamp + 1));
   }
-  return entries.ok();
+  return (entries = plain).ok();
+}
+
+[[gnu::noinline]] void Ledger::read_in_full(PlayerIndex player, Reader& entries) {
+  const auto entry = entries.read<Entry>();
+  entries.require(entries.ok() && apply(player, entry));
 }
 
 bool Ledger::apply(PlayerIndex player, const Entry& entry) {
@@ -115,7 +132,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
       Overloaded{
           [&](const entry::Judged& judged) {
             if (is_accepted(judged.verdict.fate)) entrant.last_bytes = input_bytes(judged.bytes);
-            return apply_input(player, judged.verdict, judged.stamp);
+            return apply_input(entrant, player, judged.verdict, judged.stamp);
           },
           [&](const entry::Joined& joined) {
             if (entrant.connection != joined.connection) fence(player);
@@ -203,7 +220,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
       entry);
 }
 
-void Ledger::end_streak(PlayerIndex player, Ruling ruling) {
+[[gnu::noinline]] void Ledger::end_streak(PlayerIndex player, Ruling ruling) {
   Player& entrant = players_[player];
   const std::int64_t length = std::min<std::int64_t>(entrant.next_seq - entrant.streak.from, kOpenInputsMax);
   for (InputSeq seq = entrant.next_seq - length; seq < entrant.next_seq; ++seq) {
@@ -211,35 +228,6 @@ void Ledger::end_streak(PlayerIndex player, Ruling ruling) {
   }
   rulings_[ruling_slot(player, entrant.next_seq)] = ruling;
   entrant.streak = {entrant.next_seq + 1, ruling.applied_at + 1};
-}
-
-inline bool Ledger::apply_input(PlayerIndex player, Verdict verdict, Tick stamp) {
-  Player& entrant = players_[player];
-  const InputSeq seq = entrant.next_seq;
-  const Tick applied_at = verdict.fate == Fate::kMoved ? stamp + verdict.late_ticks : stamp;
-  const bool accepted = is_accepted(verdict.fate);
-  if (verdict != Verdict{} || stamp != entrant.streak.tick_of(seq)) [[unlikely]]
-    end_streak(player, {accepted ? applied_at : Tick{}, verdict});
-  ++entrant.next_seq;
-  if (!outcome_) count(entrant.figures, verdict);
-  if (!accepted) return true;
-
-  entrant.last_stamp = stamp;
-  OpenTick* const open = open_tick(applied_at);
-  if (open == nullptr) return false;
-
-  std::vector<tw_input>& inputs = open->inputs;
-  std::size_t at = inputs.size();
-  inputs.emplace_back();
-  for (; at > 0 && inputs[at - 1].player > player; --at) inputs[at] = inputs[at - 1];
-  tw_input& input = inputs[at];
-  input.seq = seq.value;
-  input.late_ticks = static_cast<std::uint16_t>(
-      std::min<std::uint32_t>(verdict.late_ticks, std::numeric_limits<std::uint16_t>::max()));
-  input.player = player;
-  input.size = entrant.last_bytes.size;
-  std::memcpy(input.bytes, entrant.last_bytes.data.data(), sizeof input.bytes);
-  return true;
 }
 
 bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
@@ -282,7 +270,7 @@ bool Ledger::apply_command(PlayerIndex player, const entry::Commanded& commanded
   return open != nullptr;
 }
 
-Ledger::OpenTick* Ledger::open_through(Tick number) {
+[[gnu::noinline]] Ledger::OpenTick* Ledger::open_through(Tick number) {
   if (number <= sealed_ || number - sealed_ > kOpenTicksMax) return nullptr;
   while (last_used() < number) {
     OpenTick& added = open_.push_back();

@@ -185,9 +185,11 @@ class Ledger {
   }
   /// Notes the ruling on a player's next input, which does not continue its streak.
   void end_streak(PlayerIndex player, Ruling ruling);
+  void write_in_full(PlayerIndex player, Verdict verdict, const Input& input, Bytes& entries);
+  void read_in_full(PlayerIndex player, Reader& entries);
   [[nodiscard]] bool apply(PlayerIndex player, const Entry& entry);
   /// If it was accepted, its bytes are already the player's last.
-  [[nodiscard]] bool apply_input(PlayerIndex player, Verdict verdict, Tick stamp);
+  [[nodiscard]] bool apply_input(Player& entrant, PlayerIndex player, Verdict verdict, Tick stamp);
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
   void fence(PlayerIndex player);
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
@@ -233,5 +235,29 @@ class Ledger {
   Settlement settlement_;
   std::vector<Fenced> fenced_;  ///< Oldest first.
 };
+
+inline void Ledger::count(PlayerFigures& figures, Verdict verdict, int sign) {
+  if (verdict.fate == Fate::kMatchOver) return;
+  const auto one = static_cast<std::uint32_t>(sign);
+  figures.inputs += one;
+  if (verdict == Verdict{}) return;
+  if (verdict.fate == Fate::kApplied) {
+    figures.late_inputs += one;
+    figures.late_ticks += one * verdict.late_ticks;
+  } else if (verdict.fate == Fate::kMoved) {
+    figures.moved_inputs += one;
+  } else {
+    figures.refused_inputs += one;
+  }
+}
+
+inline Ledger::Tenure Ledger::tenure(PlayerIndex player) const {
+  if (players_[player].pass.empty()) [[likely]] return {};
+  Tenure tenure;
+  for (const OrderBook::Replacement& replacement : orders_.replacements) {
+    if (replacement.player == player) tenure = {replacement.tick, replacement.first_seq};
+  }
+  return tenure;
+}
 
 }  // namespace tw

@@ -131,13 +131,4 @@ void Ledger::withdraw_orders(Tick final_tick) {
   }
 }
 
-Ledger::Tenure Ledger::tenure(PlayerIndex player) const {
-  if (players_[player].pass.empty()) return {};
-  Tenure tenure;
-  for (const OrderBook::Replacement& replacement : orders_.replacements) {
-    if (replacement.player == player) tenure = {replacement.tick, replacement.first_seq};
-  }
-  return tenure;
-}
-
 }  // namespace tw

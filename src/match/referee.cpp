@@ -6,7 +6,6 @@ namespace tw {
 namespace {
 
 constexpr Tick kLastTick{~0U};
-constexpr std::size_t kDraftBytesMax = 48 * 1024;
 /// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no
 /// successor.
 constexpr Duration kReachMin = 100ms;
@@ -90,11 +89,7 @@ void Referee::admit_backlog() {
   if (!fit_ || backlog_.empty()) backlog_ = std::vector<Offer>();
 }
 
-bool Referee::has_room() const {
-  return fit_ && draft_.entries.size() < kDraftBytesMax;
-}
-
-Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) const {
+[[gnu::noinline]] Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) const {
   const Tick final_tick = ledger_.ending() ? ledger_.ending()->final_tick : kLastTick;
   const MatchClock clock = clock_at(arrival);
   const Tick due = clock.tick_at(arrival);
@@ -117,15 +112,19 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
   return {Fate::kMoved, late_ticks(newest)};
 }
 
-void Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
+Duration Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
   const Ledger::Player& entrant = ledger_.players()[player];
   const InputSeq seq = entrant.next_seq;
   uncommitted_.push_back({player, entrant.pass.ticket, entrant.connection, seq, input, arrival});
-  const Verdict verdict = judge(player, input, arrival);
+  const Duration lead = clock_.due(input.stamp) - arrival;
+  // No slip could make it late, so there is nothing to judge.
+  const bool is_early = lead > Duration{} && input.stamp > std::max(entrant.last_stamp, closed_) &&
+                        input.stamp <= due_ + window_ticks_ && !ledger_.ending();
+  const Verdict verdict = is_early ? Verdict{} : judge(player, input, arrival);
   ledger_.write(player, verdict, input, draft_.entries);
-  if (!is_accepted(verdict.fate)) return;
-  const Tick tick = ledger_.ruling(player, seq).applied_at;
-  if (!deferral_.holds(player, seq, tick, ledger_.head())) rollback_.change(tick);
+  const Tick tick = input.stamp + (verdict.fate == Fate::kMoved ? verdict.late_ticks : 0);
+  if (is_accepted(verdict.fate) && !deferral_.holds(player, seq, tick, ledger_.head())) rollback_.change(tick);
+  return lead;
 }
 
 void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
@@ -328,12 +327,6 @@ bool Referee::commit_through(LogIndex index) {
   std::erase_if(uncommitted_,
                 [&](const Offer& offer) { return offer.seq < gate_.committed().next_seq[offer.player]; });
   return true;
-}
-
-bool Referee::is_settled(PlayerIndex player) const {
-  std::uint32_t seated = draft_.seated;
-  for (const Gate::Mark& mark : gate_.pending()) seated |= mark.seated;
-  return gate_.open() && ((seated >> player) & 1) == 0;
 }
 
 bool Referee::seal_flows() const {

@@ -42,12 +42,12 @@ class Referee {
   /// wait until the head has reached any that an earlier authority can have published.
   Referee(const HostedGame& hosted, Replica replica, Succession succession, MatchClock clock, Instant now);
 
-  /// Judges the player's next input, by when it arrived.
-  void admit(PlayerIndex player, const Input& input, Instant arrival);
+  /// Judges the player's next input, by when it arrived. Returns how long before its tick was due that was.
+  Duration admit(PlayerIndex player, const Input& input, Instant arrival);
   /// The same for one that this seat kept as a standby: it has its own tick if that is still open.
   void admit_kept(PlayerIndex player, const Input& input, Instant arrival);
   /// If not, inputs are ignored until the next record, and their clients repeat them.
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_room() const { return fit_ && draft_.entries.size() < kDraftBytesMax; }
 
   void join(PlayerIndex player, ConnectionId connection);
   void leave(PlayerIndex player, bool timed_out);
@@ -159,7 +159,7 @@ class Referee {
   /// Its host keeps losing the states, so the match stands still here.
   [[nodiscard]] bool cannot_run_game() const { return rollback_.is_unavailable(); }
   /// The player's last join, leave or command is committed.
-  [[nodiscard]] bool is_settled(PlayerIndex player) const;
+  [[nodiscard]] bool is_settled(PlayerIndex player) const { return ((draft_.seated | gate_.unsettled()) >> player & 1) == 0; }
   /// The inputs whose verdicts would be lost if the seat left office now.
   [[nodiscard]] std::span<const Offer> uncommitted() const { return uncommitted_; }
   /// The seal has just moved, and has not paused lately.
@@ -179,6 +179,8 @@ class Referee {
   [[nodiscard]] bool needs_heir() const { return !fit_ && !ledger_.outcome(); }
 
  private:
+  static constexpr std::size_t kDraftBytesMax = 48 * 1024;
+
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;
   [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
   [[nodiscard]] Tick clock_limit() const;

@@ -85,11 +85,11 @@ struct LinkHeader {
   std::uint32_t number = 0;
 
   static std::optional<LinkHeader> peek(ByteView datagram) {
+    if (datagram.size() < kBytes || datagram[0] != static_cast<std::uint8_t>(Type)) return std::nullopt;
     LinkHeader header;
-    Reader reader(datagram);
-    reader.require(reader.read<DatagramType>() == Type);
-    reader(Fixed<sizeof(Name)>(header.link), Fixed<4>(header.number));
-    return reader.ok() ? std::optional(header) : std::nullopt;
+    std::memcpy(&header.link, &datagram[1], sizeof(Name));
+    std::memcpy(&header.number, &datagram[1 + sizeof(Name)], sizeof header.number);
+    return header;
   }
 
   static constexpr std::size_t datagram_bytes(std::size_t payload_bytes) {

@@ -29,14 +29,11 @@ Link* displaced_by(const Hello& hello, TicketNumber ticket, const std::vector<Li
 }
 
 bool tells_the_end(ByteView message) {
-  static const auto kClosed = down::Message{down::Closed{}}.index();
-  static const auto kReckoning = down::Message{down::Reckoning{}}.index();
-  return !message.empty() && (message[0] == kClosed || message[0] == kReckoning);
+  return holds<down::Closed, down::Message>(message) || holds<down::Reckoning, down::Message>(message);
 }
 
 bool is_frame(ByteView message) {
-  static const auto kFrame = down::Message{down::Frame{}}.index();
-  return !message.empty() && message[0] == kFrame;
+  return holds<down::Frame, down::Message>(message);
 }
 
 std::size_t piece_bytes_for(std::size_t datagram_bytes) {
@@ -147,8 +144,16 @@ void Links::respond(Link& link, std::uint64_t token) {
   if (link.move && link.move->token == token) link.address = std::exchange(link.move, std::nullopt)->to;
 }
 
-void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
-  if (!link.proven || first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
+[[gnu::flatten]] void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
+  if (!link.proven) return;
+  if (!is_frame(first) || !paced_.empty() || DownHeader::datagram_bytes(first.size() + second.size()) > link.datagram_bytes_max)
+    return send_with_care(link, first, second, not_after);
+  send_datagram(link, link.address, first, second, not_after);
+}
+
+/// It may have to be paced or split, or to make way for a frame that is.
+[[gnu::noinline]] void Links::send_with_care(Link& link, ByteView first, ByteView second, Instant not_after) {
+  if (first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
   if (first.empty() && (second.empty() || is_frame(second))) return keep_pacing(link, second, not_after);
   if (!paced_.empty() && is_frame(first)) paced_.erase(link.handle);
   const std::size_t bytes = DownHeader::datagram_bytes(first.size() + second.size());

@@ -80,7 +80,7 @@ class Links {
   [[nodiscard]] std::optional<Address> unreached(Instant since) const;
 
   /// Enough to sort a datagram by, without a trip to its link.
-  struct Slot {
+  struct alignas(32) Slot {
     std::unique_ptr<Link> link;
     LocalMatch* local = nullptr;
     std::uint32_t handle = 0;
@@ -138,6 +138,7 @@ class Links {
  private:
   Link* open(const Hello& hello, const Secret& player_key, const Address& from, LocalMatch* local,
              Instant now);
+  void send_with_care(Link& link, ByteView first, ByteView second, Instant not_after);
   void keep_pacing(Link& link, ByteView frame, Instant lease_end);
   void send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after);
 

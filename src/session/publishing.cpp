@@ -282,7 +282,7 @@ void Sessions::tell_result(PlayerIndex player, Instant now) {
        down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
 }
 
-void Sessions::take_last_acks(PlayerIndex player, EventNumber next_event, Instant arrival) {
+[[gnu::noinline]] void Sessions::take_last_acks(PlayerIndex player, EventNumber next_event, Instant arrival) {
   Session& session = sessions_[player];
   if (session.may_close) return;
   session.may_close =

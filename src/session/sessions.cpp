@@ -41,6 +41,8 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
       downlink_(downlink),
       scratch_(scratch),
       sessions_(setup.players.size()),
+      input_price_(Rate{2 * referee.clock().tick_rate, std::int64_t{2} * kOpenInputsMax}),
+      player_count_(static_cast<PlayerIndex>(setup.players.size())),
       began_at_(now),
       bodies_(referee, setup, epoch, scratch),
       streams_(bodies_, setup.players.size(), referee.game().table().tick_rate) {
@@ -61,13 +63,17 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
   }
 }
 
+[[gnu::flatten]] void Sessions::receive(const Origin& origin, const up::Inputs& inputs) {
+  if (!is_in_roster(origin)) return;
+  if (entrant(origin.player).pass.admits(origin.ticket)) [[likely]] return take_inputs(origin, inputs);
+  keep(origin, inputs);
+  turn_away(origin);
+}
+
 void Sessions::receive(const Origin& origin, const up::Message& message) {
-  if (origin.player >= player_count() || origin.connection == ConnectionId{}) return;
-  if (!entrant(origin.player).pass.admits(origin.ticket)) {
-    if (const auto* const inputs = std::get_if<up::Inputs>(&message)) keep(origin, *inputs);
-    return turn_away(origin);
-  }
-  if (const auto* const inputs = std::get_if<up::Inputs>(&message)) return take_inputs(origin, *inputs);
+  if (const auto* const inputs = std::get_if<up::Inputs>(&message)) return receive(origin, *inputs);
+  if (!is_in_roster(origin)) return;
+  if (!entrant(origin.player).pass.admits(origin.ticket)) return turn_away(origin);
   std::visit(Overloaded{
                  [&](const up::Join& request) { join(origin, request); },
                  [&](const up::Leave& /*leave*/) { leave(origin); },
@@ -143,7 +149,7 @@ void Sessions::tell_gone(const Origin& origin) {
     tell(origin.path, down::Standing{epoch_, entrant(origin.player).generation, origin.connection, true});
 }
 
-void Sessions::turn_away(const Origin& origin) {
+[[gnu::noinline]] void Sessions::turn_away(const Origin& origin) {
   const Ledger::Player& player = entrant(origin.player);
   // A ticket from the future means that we have been deposed.
   if (player.pass.revokes(origin.ticket) && referee_.is_settled(origin.player) &&
@@ -239,15 +245,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   session.heard = std::max(session.heard, origin.arrival);
   const bool moves = origin.path != session.path && prefers(session, origin, message);
   if (message.primary) session.primary_heard = origin.arrival;
-  if (moves) {
-    // What was lost on a dead trunk says nothing of the player's line.
-    const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
-    if (was_dead && downlink_.is_open(origin.path, match_)) {
-      streams_.start_over(origin.player);
-    } else {
-      streams_.reroute(origin.player, origin.arrival);
-    }
-  }
+  if (moves) change_path(session, origin);
   if (origin.path.direct()) {
     session.meter.count_datagram(origin.lost);
     session.direct = origin.path;
@@ -274,8 +272,18 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   return player.presence == Presence::kPresent;
 }
 
+[[gnu::noinline]] void Sessions::change_path(Session& session, const Origin& origin) {
+    // What was lost on a dead trunk says nothing of the player's line.
+    const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
+    if (was_dead && downlink_.is_open(origin.path, match_)) {
+      streams_.start_over(origin.player);
+    } else {
+      streams_.reroute(origin.player, origin.arrival);
+    }
+  }
+
 /// The client's choice counts, unless we know better.
-bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
+[[gnu::noinline]] bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
   const bool open = downlink_.is_open(origin.path, match_);
   if (open != downlink_.is_open(session.path, match_)) return open;
   // While no frames are made, as in an election or a stall, it tries every way in, and detours take longer.
@@ -286,18 +294,13 @@ bool Sessions::prefers(const Session& session, const Origin& origin, const up::I
 
 /// A client that misses frames writes to the other seats long before it has found a path that works. Now and
 /// then a frame goes back by such a seat, so that the player does not wait for the search.
-void Sessions::consider_detour(Session& session, const Origin& origin, const up::Inputs& message) {
+[[gnu::noinline]] void Sessions::consider_detour(Session& session, const Origin& origin, const up::Inputs& message) {
   if (origin.arrival < session.detoured_at + kDetourGap || message.epoch != epoch_ ||
       !streams_.has_missed_frames(origin.player, message.frame, origin.arrival))
     return;
   session.detour = origin.path;
   session.detoured_at = origin.arrival;
   streams_.reroute(origin.player, origin.arrival);
-}
-
-bool Sessions::may_admit(PlayerIndex player, Instant now) {
-  const Rate rate{2 * referee_.clock().tick_rate, std::int64_t{2} * kOpenInputsMax};
-  return referee_.has_room() && sessions_[player].limits.inputs.take(rate, now);
 }
 
 void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
@@ -323,35 +326,35 @@ void Sessions::receive_run(const Origin& origin, const up::Inputs& message) {
   sessions_[origin.player].has_kept = true;
 }
 
-void Sessions::keep(const Origin& origin, const up::Inputs& message) {
+[[gnu::noinline]] void Sessions::keep(const Origin& origin, const up::Inputs& message) {
   kept_.keep(origin, message);
   sessions_[origin.player].has_kept = true;
 }
 
-bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
-  const Ledger::Player& player = entrant(origin.player);
+bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival) {
   Session& session = sessions_[origin.player];
-  const auto admit = [&](const Input& input, Instant arrival) {
-    if (!may_admit(origin.player, origin.arrival)) return false;
-    using Range = std::numeric_limits<std::int16_t>;
-    const std::int64_t lead = (referee_.clock().due(input.stamp) - arrival) / down::kLeadUnit;
-    session.leads[player.next_seq.value % kOpenInputsMax] =
-        static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Range::min(), Range::max()));
-    referee_.admit(origin.player, input, arrival);
-    return true;
-  };
-  // The first copy is the one that arrived, though it had to wait beyond a gap.
-  const auto admit_waiting = [&] {
-    while (session.has_kept) {
-      const Referee::Offer* const waiting = kept_.find(origin, player.next_seq);
-      if (waiting == nullptr || !admit(waiting->input, waiting->arrival)) break;
-    }
-  };
+  if (!referee_.has_room() || !session.limits.inputs.pay(input_price_, origin.arrival)) return false;
+  using Range = std::numeric_limits<std::int16_t>;
+  auto& lead = session.leads[entrant(origin.player).next_seq.value % kOpenInputsMax];
+  lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(referee_.admit(origin.player, input, arrival) / down::kLeadUnit, Range::min(), Range::max()));
+  return true;
+}
+
+/// The first copy is the one that arrived, though it had to wait beyond a gap.
+[[gnu::noinline]] void Sessions::admit_waiting(const Origin& origin) {
+  while (const Referee::Offer* const waiting = kept_.find(origin, entrant(origin.player).next_seq)) {
+    if (!admit(origin, waiting->input, waiting->arrival)) return;
+  }
+}
+
+bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
+  const InputSeq& next_seq = entrant(origin.player).next_seq;
+  const bool has_kept = sessions_[origin.player].has_kept;
   bool whole = true;
-  admit_waiting();
+  if (has_kept) admit_waiting(origin);
   for_each_input(message, [&](InputSeq seq, const Input& input) {
-    if (seq == player.next_seq && admit(input, origin.arrival)) admit_waiting();
-    return whole = seq < player.next_seq;
+    if (seq == next_seq && admit(origin, input, origin.arrival) && has_kept) admit_waiting(origin);
+    return whole = seq < next_seq;
   });
   return whole;
 }
@@ -402,7 +405,7 @@ void Sessions::answer_settled(Instant now) {
 }
 
 /// Like a frame, it acknowledges nothing that the game has yet to step, and might not survive.
-bool Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) {
+[[gnu::noinline]] bool Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) {
   const Ledger::Player& who = entrant(player);
   if (!referee_.is_settled(player) || !referee_.has_played(who.command_tick)) return false;
   const Ledger::Tenure start = held_from(player);

@@ -21,6 +21,7 @@ class Sessions {
 
   // sessions.cpp: from players.
   void receive(const Origin& origin, const up::Message& message);
+  void receive(const Origin& origin, const up::Inputs& inputs);
   /// Only the inputs: nothing else in the message is believed, nor its origin's path.
   void receive_run(const Origin& origin, const up::Inputs& message);
   /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
@@ -57,7 +58,7 @@ class Sessions {
   [[nodiscard]] bool expects_players() const { return expected_ != 0; }
   /// One of those has just been heard, and has had no frame.
   [[nodiscard]] bool is_latecomer(PlayerIndex player) const {
-    return player < player_count() && (expected_ >> player & 1) != 0 && sessions_[player].streaming;
+    return expected_ != 0 && player < player_count() && (expected_ >> player & 1) != 0 && sessions_[player].streaming;
   }
 
   /// What taking their next inputs will touch, and what making their frames will touch besides.
@@ -145,13 +146,15 @@ class Sessions {
   void take_inputs(const Origin& origin, const up::Inputs& message);
   /// Whether it left out none of them.
   bool admit_run(const Origin& origin, const up::Inputs& message);
+  bool admit(const Origin& origin, const Input& input, Instant arrival);
+  void admit_waiting(const Origin& origin);
   void keep(const Origin& origin, const up::Inputs& message);
   /// Whether the sender's inputs may be admitted.
   bool take_acks(const Origin& origin, const up::Inputs& message);
   /// Whether frames should go down the path that this came by, in place of the session's.
   [[nodiscard]] bool prefers(const Session& session, const Origin& origin, const up::Inputs& message) const;
   void consider_detour(Session& session, const Origin& origin, const up::Inputs& message);
-  [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
+  void change_path(Session& session, const Origin& origin);
   /// False if it is too soon to say.
   bool send_standing(PlayerIndex player, const Path& path, Instant now);
   [[nodiscard]] bool has_final_frame(PlayerIndex player) const;
@@ -187,7 +190,8 @@ class Sessions {
   [[nodiscard]] const Ledger::Player& entrant(PlayerIndex player) const {
     return referee_.ledger().players()[player];
   }
-  [[nodiscard]] PlayerIndex player_count() const { return static_cast<PlayerIndex>(sessions_.size()); }
+  [[nodiscard]] PlayerIndex player_count() const { return player_count_; }
+  [[nodiscard]] bool is_in_roster(const Origin& origin) const { return origin.player < player_count() && origin.connection != ConnectionId{}; }
 
   Referee& referee_;
   KeptInputs& kept_;
@@ -201,6 +205,11 @@ class Sessions {
   bool standing_awaited_ = false;     ///< By any of them.
   std::uint32_t expected_ = 0;        ///< One bit for each player.
   bool ran_out_of_time_ = false;      ///< For the last frame's views.
+  TokenBucket::Price input_price_;
+  PlayerIndex player_count_;
+  bool standing_awaited_ = false;  ///< By any of them.
+  std::uint32_t expected_ = 0;     ///< One bit for each player.
+  bool ran_out_of_time_ = false;   ///< For the last frame's views.
   Instant began_at_;
   Instant published_at_ = kLongAgo;
   Instant saved_at_ = kNever;  ///< When the end was first told.

@@ -14,7 +14,7 @@
 namespace tw {
 
 inline bool is_route(ByteView message) {
-  return !message.empty() && message[0] == down::Message{down::Route{}}.index();
+  return holds<down::Route, down::Message>(message);
 }
 
 class Egress final : public Downlink {

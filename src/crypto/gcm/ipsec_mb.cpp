@@ -24,15 +24,16 @@ void expand(std::span<const std::uint8_t, kSecretBytes> secret, Key& key) {
   IMB_AES128_GCM_PRE(routines(), secret.data(), structure_in<gcm_key_data>(key));
 }
 
-void encrypt(const Key& key, const Message& message, std::span<std::uint8_t, kTagBytes> tag) {
-  const auto& [nonce, header, payload] = message;
+void encrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) {
+  const auto [nonce, header, payload] = Message(number, datagram, header_bytes);
+  const auto tag = datagram.last<kTagBytes>();
   gcm_context_data context;
   IMB_AES128_GCM_ENC(routines(), structure_in<gcm_key_data>(key), &context, payload.data(), payload.data(),
                      payload.size(), nonce.data(), header.data(), header.size(), tag.data(), tag.size());
 }
 
-void decrypt(const Key& key, const Message& message, std::span<std::uint8_t, kTagBytes> tag) {
-  const auto& [nonce, header, payload] = message;
+void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes, std::span<std::uint8_t, kTagBytes> tag) {
+  const auto [nonce, header, payload] = Message(number, datagram, header_bytes);
   gcm_context_data context;
   IMB_AES128_GCM_DEC(routines(), structure_in<gcm_key_data>(key), &context, payload.data(), payload.data(),
                      payload.size(), nonce.data(), header.data(), header.size(), tag.data(), tag.size());

@@ -27,12 +27,12 @@ void expand(std::span<const std::uint8_t, kSecretBytes> secret, Key& key) {
   aes128_set_encrypt_key(structure_in<aes128_ctx>(key), secret.data());
 }
 
-void encrypt(const Key& key, const Message& message, std::span<std::uint8_t, kTagBytes> tag) {
-  run(gcm_encrypt, key, message, tag);
+void encrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) {
+  run(gcm_encrypt, key, {number, datagram, header_bytes}, datagram.last(kTagBytes));
 }
 
-void decrypt(const Key& key, const Message& message, std::span<std::uint8_t, kTagBytes> tag) {
-  run(gcm_decrypt, key, message, tag);
+void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes, std::span<std::uint8_t, kTagBytes> tag) {
+  run(gcm_decrypt, key, {number, datagram, header_bytes}, tag);
 }
 
 std::size_t low_powers_at() {

@@ -29,7 +29,8 @@ class Authority {
   /// The last call. Every frame has left, and no other will.
   [[nodiscard]] seat::Release leave_office(const StepDown& decision, Instant now);
 
-  void receive(const Origin& origin, const up::Message& message) {
+  /// An up::Message, or just up::Inputs.
+  void receive(const Origin& origin, const auto& message) {
     sessions_.receive(origin, message);
     if (sessions_.is_latecomer(origin.player)) [[unlikely]]
       publisher_.serve_latecomers(last_due_);

@@ -50,7 +50,7 @@ class Inbox {
   [[nodiscard]] ByteView contents() const { return {bytes_.data(), used_}; }
   /// Where the next letter will go.
   void prefetch_end() const {
-    if (!bytes_.empty()) prefetch_bytes(bytes_.data() + used_, kCacheLineBytes + sizeof(Label));
+    prefetch_lines<2>(reinterpret_cast<std::uintptr_t>(bytes_.data()) + used_);
   }
 
   /// Hands over each letter, player by player and each player's in order of arrival, which is the order

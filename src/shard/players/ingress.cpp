@@ -35,7 +35,7 @@ void Ingress::expect(std::span<const Received> batch) {
     const Links::Slot* const slot = links.slot_for(datagram.bytes);
     if (slot == nullptr || slot->local == nullptr) continue;
     expected_.emplace_back(slot, is_urgent(datagram));
-    prefetch_object(slot->local->inbox);
+    prefetch_line(reinterpret_cast<std::uintptr_t>(&slot->local->inbox));
   }
   for (const auto& [slot, urgent] : expected_) {
     if (slot->local->inbox.open && !urgent) {
@@ -78,7 +78,7 @@ void Ingress::empty_inbox(LocalMatch& local) {
   });
 }
 
-void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
+[[gnu::flatten]] void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   ShardCounters& counters = context_.counters;
   const std::optional<UpHeader> header = UpHeader::peek(datagram);
   Link* const link = header ? context_.egress.links.find(header->link) : nullptr;
@@ -88,39 +88,58 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   const auto lost = static_cast<std::int32_t>(
       std::clamp<std::int64_t>(header->number - static_cast<std::int64_t>(link->opener.end()), -1, 1 << 16));
   const std::optional<ByteView> payload = link->opener.open(header->number, datagram, UpHeader::kBytes);
-  const std::optional<up::Message> message = payload ? decode_hot<up::Message>(*payload) : std::nullopt;
-  if (!message) return void(++counters.bad_datagrams);
-  if (!link->datagrams.take(kLinkRate, arrival)) return void(++counters.throttled_datagrams);
-  ++counters.player_datagrams_in;
+  if (!payload) return void(++counters.bad_datagrams);
+  const Opened opened{*link, *payload, from, arrival, lost};
+  Authority* const authority = link->local->authority();
+  if (authority == nullptr || !holds<up::Inputs, up::Message>(*payload)) return sort(opened);
 
-  link->heard = arrival;
-  if (!std::exchange(link->proven, true)) {
-    link->local->links_counted = kLongAgo;
-    // It might as well have come after we had gone, and newcomers may never stop coming.
-    if (context_.draining) WaysIn::spare(*link, arrival);
+  const std::optional<up::Inputs> inputs = decode<up::Inputs>(payload->subspan(1));
+  if (!inputs) return void(++counters.bad_datagrams);
+  if (!hear(*link, arrival)) return;
+  follow_address(opened);
+  authority->receive(opened.origin(), *inputs);
+}
+
+bool Ingress::hear(Link& link, Instant arrival) {
+  if (!link.datagrams.take(kLinkRate, arrival)) {
+    ++context_.counters.throttled_datagrams;
+    return false;
   }
+  ++context_.counters.player_datagrams_in;
+  link.heard = arrival;
+  if (link.proven) [[likely]] return true;
+  link.proven = true;
+  link.local->links_counted = kLongAgo;
+  // It might as well have come after we had gone, and newcomers may never stop coming.
+  if (context_.draining) WaysIn::spare(link, arrival);
+  return true;
+}
+
+void Ingress::follow_address(const Opened& opened) {
+  if (opened.from != opened.link.address && opened.lost >= 0) [[unlikely]] {
+    context_.egress.links.challenge(opened.link, opened.from, UpHeader::datagram_bytes(opened.payload.size()), opened.arrival);
+  }
+}
+
+[[gnu::noinline]] void Ingress::sort(Opened opened) {
+  Link& link = opened.link;
+  const std::optional<up::Message> message = decode_hot<up::Message>(opened.payload);
+  if (!message) return void(++context_.counters.bad_datagrams);
+  if (!hear(link, opened.arrival)) return;
   if (const auto* const response = std::get_if<up::Response>(&*message))
-    return Links::respond(*link, response->token);
-  if (from != link->address && lost >= 0)
-    context_.egress.links.challenge(*link, from, datagram.size(), arrival);
+    return Links::respond(link, response->token);
+  follow_address(opened);
   if (const auto* const shrink = std::get_if<up::Shrink>(&*message))
-    return context_.egress.links.shrink(*link, *shrink);
+    return context_.egress.links.shrink(link, *shrink);
   if (const auto* const where = std::get_if<up::Where>(&*message))
-    return directions_.answer_where(*link, *where, arrival);
+    return directions_.answer_where(link, *where, opened.arrival);
   // Late frames have every client probe every path. Answers would take the time or the bytes that the frames
   // lack, and each would have a client try that path again.
   if (std::holds_alternative<up::Probe>(*message) && context_.ignores_probes())
-    return void(++counters.throttled_datagrams);
+    return void(++context_.counters.throttled_datagrams);
 
-  take(*link->local,
-       {link->hello.player,
-        link->hello.connection,
-        {.handle = link->handle, .ticket = link->ticket},
-        arrival,
-        lost,
-        link->ticket},
-       *message);
-  if (link->local->authority() == nullptr) forwarder_.pass_on(*link, *message, *payload, arrival);
+  take(*link.local, opened.origin(), *message);
+  if (link.local->authority() == nullptr) forwarder_.pass_on(link, *message, opened.payload, opened.arrival);
 }
 
 /// Any relay but an entry may come to lead the match, even if it has no seat yet.

@@ -31,7 +31,24 @@ class Ingress {
   void empty_inbox(LocalMatch& local);
 
  private:
+  struct Opened {
+    Link& link;
+    ByteView payload;
+    const Address& from;
+    Instant arrival;
+    std::int32_t lost;
+
+    [[nodiscard]] Origin origin() const {
+      return {link.hello.player, link.hello.connection, {.handle = link.handle, .ticket = link.ticket}, arrival, lost, link.ticket};
+    }
+  };
+
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
+  /// False if the link is over its rate.
+  [[nodiscard]] bool hear(Link& link, Instant arrival);
+  void follow_address(const Opened& opened);
+  /// Anything but inputs for an authority of ours.
+  void sort(Opened opened);
   void take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes);
   void take(LocalMatch& local, const Origin& origin, const up::Message& message) const;
 
