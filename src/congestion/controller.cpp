@@ -74,16 +74,8 @@ float cut_for(Duration queue, Duration time) {
 
 }  // namespace
 
-Mark Controller::sent(std::size_t bytes, Instant now) {
-  if (in_flight() == 0) heard_at_ = now;
-  sent_ += static_cast<std::uint32_t>(bytes);
-  if (rate_ > 0) pace(time_for(bytes, rate_), now);
-  sent_at_ = now;
-  last_bytes_ = static_cast<std::uint32_t>(bytes);
-  return {sent_, now};
-}
-
-void Controller::pace(Duration time, Instant now) {
+void Controller::pace(std::size_t bytes, Instant now) {
+  const Duration time = time_for(bytes, rate_);
   // A message in pieces is a burst already, and two together would overflow a small buffer at any rate.
   const bool spaced = pieces_ > 1 && overflowed_ && rate_ < kSpacedUpTo * level_;
   const Duration burst = spaced ? std::min(tuning_->burst, time / 2) : tuning_->burst;

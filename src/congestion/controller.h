@@ -67,7 +67,14 @@ class Controller {
   }
 
   /// Counts bytes that left, including any that were too urgent to ask for. Include the headers.
-  Mark sent(std::size_t bytes, Instant now);
+Mark sent(std::size_t bytes, Instant now) {
+  if (in_flight() == 0) heard_at_ = now;
+  sent_ += static_cast<std::uint32_t>(bytes);
+  if (rate_ > 0) pace(bytes, now);
+  sent_at_ = now;
+  last_bytes_ = static_cast<std::uint32_t>(bytes);
+  return {sent_, now};
+}
   /// The receiver has what was sent at `mark`, and whatever went before has arrived or is lost. It waited for
   /// `held` before it said so. A mark that is no newer than the last is ignored.
   void confirmed(Mark mark, Duration held, Instant now);
@@ -101,6 +108,8 @@ class Controller {
   [[nodiscard]] bool is_limiting() const { return held_ || was_held_; }
   /// The window is full, so only probes go.
   [[nodiscard]] bool is_stalled() const { return in_flight() >= window_; }
+  /// Neither a rate nor the window holds the sender back.
+  [[nodiscard]] bool is_free() const { return phase_ == Phase::kFree && !is_stalled(); }
   /// An early sign, well short of what sets a rate. It means little for one path, and much for many at once.
   [[nodiscard]] bool is_worsening() const;
 
@@ -115,7 +124,7 @@ class Controller {
   [[nodiscard]] float tolerance() const { return tuning_->loss_tolerance / static_cast<float>(pieces_); }
   [[nodiscard]] Duration queue_borne() const;
   [[nodiscard]] Duration noise() const;
-  void pace(Duration time, Instant now);
+  void pace(std::size_t bytes, Instant now);
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);
   /// Whether enough had been counted.

@@ -76,7 +76,7 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from) {
 std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape) {
   const std::uint8_t audience = audience_of_[player];
   for (const Scratch::Body& made : std::span(scratch_.bodies).first(body_count_)) {
-    if (made.audience == audience && made.shape == shape) return made.bytes;
+    if (made.shape.baseline == shape.baseline && made.audience == audience && made.shape == shape) return made.bytes;
   }
   Scratch::Body& made = scratch_.bodies[body_count_++];
   made.audience = audience;
@@ -122,7 +122,7 @@ bool FrameBodies::view_confirmed(std::uint8_t audience) {
   return copy_view(frame_.confirmed, audience, confirmed);
 }
 
-bool FrameBodies::encode_body(Scratch::Body& made) {
+[[gnu::noinline]] bool FrameBodies::encode_body(Scratch::Body& made) {
   const Shape& shape = made.shape;
   const ByteSpan head_view = view(made.audience, frame_.number);
   if (claim(head_viewed_, made.audience) && !copy_view(frame_.head, made.audience, head_view)) return false;

@@ -77,6 +77,10 @@ std::uint8_t pieces_of(std::uint32_t bytes) {
   return static_cast<std::uint8_t>(1 + bytes / (kDatagramBytesMax + kPacketHeaderBytes + 1));
 }
 
+[[gnu::noinline]] Bytes joined(ByteView body, ByteView tail) {
+  return encode(Rest{body}, Rest{tail});
+}
+
 std::uint32_t wrapped_us(Instant time) {
   return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
 }
@@ -94,6 +98,8 @@ Duration time_for(std::uint32_t bytes, std::int64_t rate) {
 FrameStreams::FrameStreams(FrameBodies& bodies, std::size_t players, std::uint32_t tick_rate)
     : bodies_(bodies),
       tick_rate_(tick_rate),
+      players_(players),
+      near_(std::min(kRoundTripPerStride, Duration{1s} * kNumbersPerRoundTrip / tick_rate)),
       streams_(players, fresh_stream()),
       sent_(players * kFramesRemembered),
       // NOLINTNEXTLINE(*-avoid-c-arrays)
@@ -334,8 +340,39 @@ bool FrameStreams::must_confirm(const Stream& stream, std::int64_t stride) const
   return bodies_.head() == stream.last_head || bodies_.head().value / ticks != stream.last_head.value / ticks;
 }
 
-[[gnu::flatten]] std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms,
-                                                                      Instant now, bool has_room) {
+/// Nothing in its past or on its path sets it apart from others, but for its baseline.
+bool FrameStreams::keeps_step(const Stream& stream) const {
+  const FrameNumber last = step_.last_frame;
+  return stream.last.own == last && stream.last.frame == last && stream.proven && !stream.last_was_large &&
+         !stream.confirms_less && stream.wanted_stride == 1 &&
+         std::min(stream.baseline.own, stream.acked.frame) >= step_.acked_min &&
+         std::max(stream.unbroken_from, stream.doubted_through) < step_.reference &&
+         stream.controller.is_free() && stream.controller.base_round_trip() < near_;
+}
+
+void FrameStreams::begin_frame(const Terms& terms) {
+  for (Stream& stream : streams_)
+    stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
+  const FrameNumber frame = bodies_.number();
+  // Under those terms, what a frame may lean on depends on each player's own path.
+  const bool is_wary = terms.lossy || terms.stride > 1;
+  step_ = {frame - 1, frame - overdue_frames(), is_wary ? FrameNumber{} : bodies_.reference()};
+}
+
+std::int64_t FrameStreams::overdue_frames() const {
+  return std::min(kOverdueFrames, ticks_per(kOverduePerS));
+}
+
+std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now, bool has_room) {
+  const Stream& stream = streams_[player];
+  if (!has_room || !keeps_step(stream)) [[unlikely]] return plan_for(player, terms, now, has_room);
+  if (!step_.shape) return step_.shape = plan_for(player, terms, now, true);
+  FrameBodies::Shape shape = *step_.shape;
+  lean(player, stream.baseline, shape);
+  return shape;
+}
+
+[[gnu::noinline, gnu::flatten]] std::optional<FrameBodies::Shape> FrameStreams::plan_for(PlayerIndex player, const Terms& terms, Instant now, bool has_room) {
   Stream& stream = streams_[player];
   const FrameNumber frame = bodies_.number();
   const bool first = stream.last.own == FrameNumber{};
@@ -403,7 +440,7 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
       (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
   // Frames that are not acknowledged in their usual time may be lost, or may have gone down a dead path.
   const bool overdue =
-      bodies_.number() - stream.acked.frame > std::min(kOverdueFrames, ticks_per(kOverduePerS)) +
+      bodies_.number() - stream.acked.frame > overdue_frames() +
                                                   2 * stream.controller.base_round_trip() * tick_rate_ / 1s;
   if ((wary || overdue || reference->own <= stream.doubted_through) && reference->own != stream.acked.own)
     return;
@@ -426,8 +463,11 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
     stream.leaning_is_dear = bytes > std::max(kDatagramBytesMax, std::size_t{stream.alone_bytes} / 3);
   sent_[place_of(player, shape.number)] = {numbers, stream.controller.sent(bytes, now).bytes,
                                            wrapped_us(now)};
-  if (shape.baseline_age != 0 && !shape.settled) return;
+  if (shape.baseline_age == 0 || shape.settled) [[unlikely]] take_as_baseline(player, shape, numbers, now);
+}
 
+[[gnu::noinline]] void FrameStreams::take_as_baseline(PlayerIndex player, const FrameBodies::Shape& shape, Numbers numbers, Instant now) {
+  Stream& stream = streams_[player];
   if (stream.baseline.own != FrameNumber{} && !stream.proven)
     stream.alone_count = std::min<std::uint8_t>(stream.alone_count + 1, kAloneBackoff);
   if (stream.first_tries < kFirstFrames) ++stream.first_tries;
@@ -445,10 +485,10 @@ ByteView FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::S
                                         ByteView tail) {
   Stream& stream = streams_[player];
   // One that is large only by its events will soon have fewer.
-  stream.last_was_large = pieces_of(stream.last_bytes) > 1 && body.size() > kDatagramBytesMax / 2;
+  stream.last_was_large = body.size() > kDatagramBytesMax / 2 && pieces_of(stream.last_bytes) > 1;
   if (shape.settled) {
     stream.rounds = 1;
-    return stream.paced_frame = encode(Rest{body}, Rest{tail});
+    return stream.paced_frame = joined(body, tail);
   }
   if (shape.baseline_age == 0 && stream.last_was_large) {
     stream.rounds = 0;
@@ -459,7 +499,7 @@ ByteView FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::S
 
 std::optional<ByteView> FrameStreams::repeat(PlayerIndex player, Instant now) {
   Stream& stream = streams_[player];
-  if (stream.paced_frame.empty()) return std::nullopt;
+  if (stream.paced_frame.empty()) [[likely]] return std::nullopt;
   const Duration round = PacedFrame::round_time(stream.paced_frame.size(), stream.rounds - 1U);
   if (now < stream.alone_at + round) return ByteView{};
   if (stream.rounds == PacedFrame::kRoundsMax) {

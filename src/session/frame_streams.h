@@ -3,6 +3,7 @@
 // A frame that may not go is skipped, never queued. A client holds its last 32 frame numbers, so each player
 // has numbers of its own: skipping uses none up, and its baseline stays in reach through a stall or a long
 // round trip. They are the match's numbers whenever they can be, since only then do players share a body.
+// A frame is planned once for all who keep step with the match.
 #pragma once
 
 #include <memory>
@@ -62,11 +63,8 @@ class FrameStreams {
     constexpr int kRoundsPerLink = 4;
     return streams_[player].rounds % kRoundsPerLink == 0;
   }
-  /// Call it once each frame has begun: every player must be told of them, even if it is not sent that one.
-  void note_corrections() {
-    for (Stream& stream : streams_)
-      stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
-  }
+  /// Call it once each frame has begun. Every player must be told of its corrections, even by a later one.
+  void begin_frame(const Terms& terms);
   /// Another way to make that frame, which is less sure to be of use and may be much smaller.
   [[nodiscard]] std::optional<FrameBodies::Shape> alternative(PlayerIndex player,
                                                               FrameBodies::Shape shape) const;
@@ -152,7 +150,19 @@ class FrameStreams {
     Instant overflowed_at = kLongAgo;  ///< When it last reported heavy loss.
   };
 
+  /// What it takes to keep step at the newest frame, and the plan for those who do.
+  struct Step {
+    FrameNumber last_frame{};
+    FrameNumber acked_min{};
+    FrameNumber reference{};
+    std::optional<FrameBodies::Shape> shape{};
+  };
+
   [[nodiscard]] Stream fresh_stream() const;
+  [[nodiscard]] bool keeps_step(const Stream& stream) const;
+  [[nodiscard]] std::optional<FrameBodies::Shape> plan_for(PlayerIndex player, const Terms& terms, Instant now, bool has_room);
+  void take_as_baseline(PlayerIndex player, const FrameBodies::Shape& shape, Numbers numbers, Instant now);
+  [[nodiscard]] std::int64_t overdue_frames() const;
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
   [[nodiscard]] static bool owes_first_view(const Stream& stream, Instant now);
   [[nodiscard]] static bool lives_on_repeats(const Stream& stream, Instant now);
@@ -171,7 +181,7 @@ class FrameStreams {
   [[nodiscard]] std::optional<Numbers> sent_by(PlayerIndex player, FrameNumber frame) const;
 
   [[nodiscard]] std::size_t place_of(PlayerIndex player, FrameNumber own) const {
-    return own.value % kFramesRemembered * streams_.size() + player;
+    return own.value % kFramesRemembered * players_ + player;
   }
   [[nodiscard]] ByteSpan kept_view(PlayerIndex player, unsigned slot) const {
     return {&kept_views_[(2 * std::size_t{player} + slot) * bodies_.view_bytes()], bodies_.view_bytes()};
@@ -179,6 +189,9 @@ class FrameStreams {
 
   FrameBodies& bodies_;
   std::uint32_t tick_rate_;
+  std::size_t players_;
+  Duration near_;  ///< A shorter round trip thins no frames.
+  Step step_;
   std::vector<Stream> streams_;
   std::vector<Sent> sent_;  ///< A row for each number, so that players who keep step share cache lines.
   std::unique_ptr<std::uint8_t[]> kept_views_;  // NOLINT(*-avoid-c-arrays): untouched until it is needed.

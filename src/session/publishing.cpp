@@ -53,7 +53,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
   published_at_ = now;
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
-  streams_.note_corrections();
+  streams_.begin_frame(terms);
   const Gate::Mark& committed = referee_.gate().committed();
   if (committed.concluded && !first_final_frame_) first_final_frame_ = bodies_.number();
   std::size_t bytes = 0;

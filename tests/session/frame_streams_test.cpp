@@ -16,7 +16,7 @@ class Streams : public testing::Test {
     const Instant now = clock_.due(head);
     streams.keep_views();
     bodies_.begin(head, corrected_from);
-    streams.note_corrections();
+    streams.begin_frame({head});
     const std::optional<FrameBodies::Shape> shape = streams.plan(0, {head}, now, has_room);
     if (shape) streams.sent(0, *shape, 100, now);
     return shape;
