@@ -30,7 +30,8 @@ class Footprint {
     std::size_t fetch() const {  // NOLINT(modernize-use-nodiscard)
       static constexpr auto kRoutines = []<std::size_t... Lines>(std::index_sequence<Lines...>) {
         return std::array{&prefetch_lines<Lines>...};
-      }(std::make_index_sequence<kStretchLinesMax + 1>{});
+      }
+      (std::make_index_sequence<kStretchLinesMax + 1>{});
       const auto lines = static_cast<std::uint8_t>(word_);
       kRoutines[lines](static_cast<std::uintptr_t>(word_ >> 8));
       return lines;

@@ -18,13 +18,16 @@ class TokenBucket {
   /// Some tokens and a whole burst, as the times that they take to come back. Keep one to save the divisions.
   struct Price {
     explicit constexpr Price(Rate rate, std::int64_t count = 1)
-        : tokens(Duration{1s} * count / rate.per_second), burst(Duration{1s} * rate.burst / rate.per_second) {}
+        : tokens(Duration{1s} * count / rate.per_second),
+          burst(Duration{1s} * rate.burst / rate.per_second) {}
 
     Duration tokens;
     Duration burst;
   };
 
-  [[nodiscard]] bool take(Rate rate, Instant now, std::int64_t tokens = 1) { return pay(Price(rate, tokens), now); }
+  [[nodiscard]] bool take(Rate rate, Instant now, std::int64_t tokens = 1) {
+    return pay(Price(rate, tokens), now);
+  }
   [[nodiscard]] bool pay(Price price, Instant now) {
     const Instant full_at = std::max(full_at_, now) + price.tokens;
     if (full_at - now > price.burst) return false;

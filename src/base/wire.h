@@ -203,7 +203,8 @@ class Reader {
   }
 
   void require(bool condition) {
-    if (condition) [[likely]] return;
+    if (condition) [[likely]]
+      return;
     ok_ = false;
     at_ = end_;
   }

@@ -67,14 +67,14 @@ class Controller {
   }
 
   /// Counts bytes that left, including any that were too urgent to ask for. Include the headers.
-Mark sent(std::size_t bytes, Instant now) {
-  if (in_flight() == 0) heard_at_ = now;
-  sent_ += static_cast<std::uint32_t>(bytes);
-  if (rate_ > 0) pace(bytes, now);
-  sent_at_ = now;
-  last_bytes_ = static_cast<std::uint32_t>(bytes);
-  return {sent_, now};
-}
+  Mark sent(std::size_t bytes, Instant now) {
+    if (in_flight() == 0) heard_at_ = now;
+    sent_ += static_cast<std::uint32_t>(bytes);
+    if (rate_ > 0) pace(bytes, now);
+    sent_at_ = now;
+    last_bytes_ = static_cast<std::uint32_t>(bytes);
+    return {sent_, now};
+  }
   /// The receiver has what was sent at `mark`, and whatever went before has arrived or is lost. It waited for
   /// `held` before it said so. A mark that is no newer than the last is ignored.
   void confirmed(Mark mark, Duration held, Instant now);

@@ -52,7 +52,8 @@ void expand(std::span<const std::uint8_t, kSecretBytes> secret, Key& key);
 
 /// Both write the tag that the ciphertext should have: the first into the datagram.
 void encrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes);
-void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes, std::span<std::uint8_t, kTagBytes> tag);
+void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes,
+             std::span<std::uint8_t, kTagBytes> tag);
 
 /// Where in a key the hash key's lowest powers are, which a short message reads. Only a hint for prefetching.
 inline constexpr std::size_t kLowPowersBytes = 128;

@@ -72,6 +72,7 @@ class Gate {
   /// Nothing may be said until a record of this authority's own is committed.
   [[nodiscard]] bool open() const { return committed_.index != LogIndex{}; }
   [[nodiscard]] const Mark& committed() const { return committed_; }
+  [[nodiscard]] const Mark& newest() const { return pending_.empty() ? committed_ : pending_.back(); }
   [[nodiscard]] std::span<const Mark> pending() const { return pending_; }
   /// One bit for each player who is `seated` in any of those, or all of them until it is open.
   [[nodiscard]] std::uint32_t unsettled() const { return unsettled_; }

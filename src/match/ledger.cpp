@@ -46,7 +46,8 @@ Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t 
   for (PlayerIndex player = 0; Player & place : players_) place.pass.kicked = orders_.is_unfilled(player++);
 }
 
-[[gnu::always_inline]] inline bool Ledger::apply_input(Player& entrant, PlayerIndex player, Verdict verdict, Tick stamp) {
+[[gnu::always_inline]] inline bool Ledger::apply_input(Player& entrant, PlayerIndex player, Verdict verdict,
+                                                       Tick stamp) {
   const InputSeq seq = entrant.next_seq;
   const Tick applied_at = verdict.fate == Fate::kMoved ? stamp + verdict.late_ticks : stamp;
   const bool accepted = is_accepted(verdict.fate);
@@ -61,7 +62,8 @@ Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t 
   if (open == nullptr) return false;
 
   tw_input* input = &open->inputs.emplace_back();
-  for (const tw_input* const first = open->inputs.data(); input != first && input[-1].player > player; --input)
+  for (const tw_input* const first = open->inputs.data(); input != first && input[-1].player > player;
+       --input)
     *input = input[-1];
   input->seq = seq.value;
   input->late_ticks = static_cast<std::uint16_t>(
@@ -94,8 +96,11 @@ void Ledger::write(PlayerIndex player, Verdict verdict, const Input& input, Byte
   TW_CHECK(apply_input(entrant, player, {Fate::kApplied, verdict.late_ticks}, input.stamp));
 }
 
-[[gnu::noinline]] void Ledger::write_in_full(PlayerIndex player, Verdict verdict, const Input& input, Bytes& entries) {
-  write(player, entry::Judged{verdict, input.stamp, is_accepted(verdict.fate) ? input.bytes.view() : ByteView{}}, entries);
+[[gnu::noinline]] void Ledger::write_in_full(PlayerIndex player, Verdict verdict, const Input& input,
+                                             Bytes& entries) {
+  write(player,
+        entry::Judged{verdict, input.stamp, is_accepted(verdict.fate) ? input.bytes.view() : ByteView{}},
+        entries);
 }
 
 bool Ledger::read(Reader& entries) {
@@ -116,7 +121,8 @@ bool Ledger::read(Reader& entries) {
     Player& entrant = players[player];
     const unsigned detail = form == entry::kPlain ? plain.read<std::uint8_t>() : form;
     read_prefix(plain, detail & entry::kFormMask, entrant.last_bytes);
-    plain.require(apply_input(entrant, player, {Fate::kApplied, detail >> entry::kFormBits}, entrant.last_stamp + 1));
+    plain.require(
+        apply_input(entrant, player, {Fate::kApplied, detail >> entry::kFormBits}, entrant.last_stamp + 1));
   }
   return (entries = plain).ok();
 }

@@ -252,7 +252,8 @@ inline void Ledger::count(PlayerFigures& figures, Verdict verdict, int sign) {
 }
 
 inline Ledger::Tenure Ledger::tenure(PlayerIndex player) const {
-  if (players_[player].pass.empty()) [[likely]] return {};
+  if (players_[player].pass.empty()) [[likely]]
+    return {};
   Tenure tenure;
   for (const OrderBook::Replacement& replacement : orders_.replacements) {
     if (replacement.player == player) tenure = {replacement.tick, replacement.first_seq};

@@ -123,7 +123,8 @@ Duration Referee::admit(PlayerIndex player, const Input& input, Instant arrival)
   const Verdict verdict = is_early ? Verdict{} : judge(player, input, arrival);
   ledger_.write(player, verdict, input, draft_.entries);
   const Tick tick = input.stamp + (verdict.fate == Fate::kMoved ? verdict.late_ticks : 0);
-  if (is_accepted(verdict.fate) && !deferral_.holds(player, seq, tick, ledger_.head())) rollback_.change(tick);
+  if (is_accepted(verdict.fate) && !deferral_.holds(player, seq, tick, ledger_.head()))
+    rollback_.change(tick);
   return lead;
 }
 

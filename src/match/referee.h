@@ -159,15 +159,20 @@ class Referee {
   /// Its host keeps losing the states, so the match stands still here.
   [[nodiscard]] bool cannot_run_game() const { return rollback_.is_unavailable(); }
   /// The player's last join, leave or command is committed.
-  [[nodiscard]] bool is_settled(PlayerIndex player) const { return ((draft_.seated | gate_.unsettled()) >> player & 1) == 0; }
+  [[nodiscard]] bool is_settled(PlayerIndex player) const {
+    return ((draft_.seated | gate_.unsettled()) >> player & 1) == 0;
+  }
   /// The inputs whose verdicts would be lost if the seat left office now.
   [[nodiscard]] std::span<const Offer> uncommitted() const { return uncommitted_; }
   /// The seal has just moved, and has not paused lately.
   [[nodiscard]] bool seal_flows() const;
   /// Whatever is logged for this tick may be acknowledged: a committed record has stepped it, or else has
   /// fixed the result.
-  [[nodiscard]] bool has_played(Tick tick) const {
-    return gate_.committed().concluded || (!ledger_.cut_short() && tick <= gate_.committed().head);
+  [[nodiscard]] bool has_played(Tick tick) const { return tick < first_unplayed(); }
+  [[nodiscard]] Tick first_unplayed() const {
+    return gate_.committed().concluded ? Tick{~0U}
+           : ledger_.cut_short()       ? Tick{}
+                                       : gate_.committed().head + 1;
   }
   /// It has states to show, and is not taking back verdicts in a record that may yet be lost.
   [[nodiscard]] bool may_publish() const { return fit_ && !rewinding_ && has_played({}); }

@@ -76,7 +76,8 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from) {
 std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape) {
   const std::uint8_t audience = audience_of_[player];
   for (const Scratch::Body& made : std::span(scratch_.bodies).first(body_count_)) {
-    if (made.shape.baseline == shape.baseline && made.audience == audience && made.shape == shape) return made.bytes;
+    if (made.shape.baseline == shape.baseline && made.audience == audience && made.shape == shape)
+      return made.bytes;
   }
   Scratch::Body& made = scratch_.bodies[body_count_++];
   made.audience = audience;

@@ -324,8 +324,8 @@ bool FrameStreams::follows_key(const Stream& stream) const {
          may_lean_on_key(stream);
 }
 
-std::optional<FrameBodies::Shape> FrameStreams::alternative(PlayerIndex player,
-                                                            FrameBodies::Shape shape) const {
+[[gnu::noinline]] std::optional<FrameBodies::Shape> FrameStreams::alternative(
+    PlayerIndex player, FrameBodies::Shape shape) const {
   const Stream& stream = streams_[player];
   if (shape.settled || shape.number - shape.baseline_age != stream.baseline.own || !may_lean_on_key(stream) ||
       bodies_.number() - stream.key.frame > ticks_per(kKeysPerS))
@@ -363,16 +363,21 @@ std::int64_t FrameStreams::overdue_frames() const {
   return std::min(kOverdueFrames, ticks_per(kOverduePerS));
 }
 
-std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now, bool has_room) {
+std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now,
+                                                     bool has_room) {
   const Stream& stream = streams_[player];
-  if (!has_room || !keeps_step(stream)) [[unlikely]] return plan_for(player, terms, now, has_room);
+  if (!has_room || !keeps_step(stream)) [[unlikely]]
+    return plan_for(player, terms, now, has_room);
   if (!step_.shape) return step_.shape = plan_for(player, terms, now, true);
   FrameBodies::Shape shape = *step_.shape;
   lean(player, stream.baseline, shape);
   return shape;
 }
 
-[[gnu::noinline, gnu::flatten]] std::optional<FrameBodies::Shape> FrameStreams::plan_for(PlayerIndex player, const Terms& terms, Instant now, bool has_room) {
+[[gnu::noinline, gnu::flatten]] std::optional<FrameBodies::Shape> FrameStreams::plan_for(PlayerIndex player,
+                                                                                         const Terms& terms,
+                                                                                         Instant now,
+                                                                                         bool has_room) {
   Stream& stream = streams_[player];
   const FrameNumber frame = bodies_.number();
   const bool first = stream.last.own == FrameNumber{};
@@ -439,9 +444,8 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
       precious || terms.stride > 1 || shape.stride > stride_max ||
       (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
   // Frames that are not acknowledged in their usual time may be lost, or may have gone down a dead path.
-  const bool overdue =
-      bodies_.number() - stream.acked.frame > overdue_frames() +
-                                                  2 * stream.controller.base_round_trip() * tick_rate_ / 1s;
+  const bool overdue = bodies_.number() - stream.acked.frame >
+                       overdue_frames() + 2 * stream.controller.base_round_trip() * tick_rate_ / 1s;
   if ((wary || overdue || reference->own <= stream.doubted_through) && reference->own != stream.acked.own)
     return;
   shape.reference = reference->frame;
@@ -463,10 +467,12 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
     stream.leaning_is_dear = bytes > std::max(kDatagramBytesMax, std::size_t{stream.alone_bytes} / 3);
   sent_[place_of(player, shape.number)] = {numbers, stream.controller.sent(bytes, now).bytes,
                                            wrapped_us(now)};
-  if (shape.baseline_age == 0 || shape.settled) [[unlikely]] take_as_baseline(player, shape, numbers, now);
+  if (shape.baseline_age == 0 || shape.settled) [[unlikely]]
+    take_as_baseline(player, shape, numbers, now);
 }
 
-[[gnu::noinline]] void FrameStreams::take_as_baseline(PlayerIndex player, const FrameBodies::Shape& shape, Numbers numbers, Instant now) {
+[[gnu::noinline]] void FrameStreams::take_as_baseline(PlayerIndex player, const FrameBodies::Shape& shape,
+                                                      Numbers numbers, Instant now) {
   Stream& stream = streams_[player];
   if (stream.baseline.own != FrameNumber{} && !stream.proven)
     stream.alone_count = std::min<std::uint8_t>(stream.alone_count + 1, kAloneBackoff);
@@ -499,7 +505,7 @@ ByteView FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::S
 
 std::optional<ByteView> FrameStreams::repeat(PlayerIndex player, Instant now) {
   Stream& stream = streams_[player];
-  if (stream.paced_frame.empty()) [[likely]] return std::nullopt;
+  if (stream.paced_frame.empty()) return std::nullopt;
   const Duration round = PacedFrame::round_time(stream.paced_frame.size(), stream.rounds - 1U);
   if (now < stream.alone_at + round) return ByteView{};
   if (stream.rounds == PacedFrame::kRoundsMax) {

@@ -58,6 +58,7 @@ class FrameStreams {
   /// Until that frame is acknowledged the player is sent no other, since only the pieces of one add up. This
   /// is what goes instead: the frame, for its link to pace, or no bytes if the link should have it by now.
   [[nodiscard]] std::optional<ByteView> repeat(PlayerIndex player, Instant now);
+  [[nodiscard]] bool is_repeating(PlayerIndex player) const { return !streams_[player].paced_frame.empty(); }
   /// Pieces add up only on one link, so the frame follows a client to another only every few rounds.
   [[nodiscard]] bool may_change_link(PlayerIndex player) const {
     constexpr int kRoundsPerLink = 4;
@@ -160,7 +161,8 @@ class FrameStreams {
 
   [[nodiscard]] Stream fresh_stream() const;
   [[nodiscard]] bool keeps_step(const Stream& stream) const;
-  [[nodiscard]] std::optional<FrameBodies::Shape> plan_for(PlayerIndex player, const Terms& terms, Instant now, bool has_room);
+  [[nodiscard]] std::optional<FrameBodies::Shape> plan_for(PlayerIndex player, const Terms& terms,
+                                                           Instant now, bool has_room);
   void take_as_baseline(PlayerIndex player, const FrameBodies::Shape& shape, Numbers numbers, Instant now);
   [[nodiscard]] std::int64_t overdue_frames() const;
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;

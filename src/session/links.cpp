@@ -146,7 +146,8 @@ void Links::respond(Link& link, std::uint64_t token) {
 
 [[gnu::flatten]] void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
   if (!link.proven) return;
-  if (!is_frame(first) || !paced_.empty() || DownHeader::datagram_bytes(first.size() + second.size()) > link.datagram_bytes_max)
+  if (!is_frame(first) || !paced_.empty() ||
+      DownHeader::datagram_bytes(first.size() + second.size()) > link.datagram_bytes_max)
     return send_with_care(link, first, second, not_after);
   send_datagram(link, link.address, first, second, not_after);
 }

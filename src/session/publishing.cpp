@@ -56,11 +56,11 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
   streams_.begin_frame(terms);
   const Gate::Mark& committed = referee_.gate().committed();
   if (committed.concluded && !first_final_frame_) first_final_frame_ = bodies_.number();
-  std::size_t bytes = 0;
+  Round round{terms, now, limits_at(terms.head, false)};
   const Order order = serving_order();
   ran_out_of_time_ = false;
   const auto must_wait = [&](PlayerIndex player) {
-    if (bytes == 0 || bodies_.has_viewed(player)) return false;
+    if (round.bytes == 0 || bodies_.has_viewed(player)) return false;
     return ran_out_of_time_ = ran_out_of_time_ || !has_time();
   };
   for (const PlayerIndex player : std::span(order).first(player_count())) {
@@ -72,48 +72,73 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
       continue;
     if (terms.turns > 1 && (bodies_.number().value + player) % terms.turns != 0) continue;
     expected_ &= ~(1U << player);
-    if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
-    const Path path = session.detour.value_or(session.path);
-    const bool has_room = downlink_.has_room(path, match_, now >= session.overdue_at);
-    session.overdue_at = has_room ? kNever : std::min(session.overdue_at, now + kOverdueAfter);
-    const bool owes_events = session.events.owes_apart(committed.next_event);
-    const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
-    // The frames' controller is not told of these. It finds the path that much thinner.
-    if (events_first) bytes += session.events.send_first(events_for(player), sender_beside(path), now);
-    if (const std::optional<ByteView> again = has_room ? streams_.repeat(player, now) : std::nullopt) {
-      keep_pacing(player, *again, terms.lease_end);
-      bytes += again->size();
-      continue;
-    }
-    std::optional<FrameBodies::Shape> shape = streams_.plan(player, terms, now, has_room);
-    if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
-    if (!shape) continue;
-    session.detour.reset();
-    const std::optional<ByteView> body = make_body(player, *shape);
-    if (!body) {
+    const bool is_plain = session.path.direct() && !session.detour && !streams_.is_repeating(player) &&
+                          !session.events.owes_apart(committed.next_event);
+    if (is_plain) session.overdue_at = kNever;
+    if (!(is_plain ? send_frame(player, session.path, true, round) : serve_with_care(player, round))) {
       referee_.handle_failure();
       break;
-    }
-    const ByteView tail = encode_tail(player, *shape, body->size(), now);
-    const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
-    streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
-    if (const ByteView paced = streams_.keep_for_repeats(player, *shape, *body, tail); paced.empty()) {
-      downlink_.send(path, *body, tail, terms.lease_end);
-    } else {
-      downlink_.send(session.paced_path = session.path, {}, paced, terms.lease_end);
-    }
-    bytes += size;
-    if (world_) [[unlikely]]
-      bytes += world_->send_parts(player, *shape, size, sender_beside(path), now);
-    if (owes_events && !events_first) [[unlikely]] {
-      const std::size_t apart = session.events.send_apart(events_for(player), sender_beside(path), now);
-      if (apart != 0) streams_.sent_apart(player, apart, now);
-      bytes += apart;
     }
   }
   downlink_.finish(match_);
   if (now >= began_at_ + kExpectedFor) expected_ = 0;
-  return bytes;
+  return round.bytes;
+}
+
+bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
+  Session& session = sessions_[player];
+  const Instant now = round.now;
+  if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
+  const Path path = session.detour.value_or(session.path);
+  const bool has_room = downlink_.has_room(path, match_, now >= session.overdue_at);
+  session.overdue_at = has_room ? kNever : std::min(session.overdue_at, now + kOverdueAfter);
+  const bool owes_events = session.events.owes_apart(referee_.gate().committed().next_event);
+  const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
+  // The frames' controller is not told of these. It finds the path that much thinner.
+  if (events_first) round.bytes += session.events.send_first(events_for(player), sender_beside(path), now);
+  if (const std::optional<ByteView> again = has_room ? streams_.repeat(player, now) : std::nullopt) {
+    keep_pacing(player, *again, round.terms.lease_end);
+    round.bytes += again->size();
+    return true;
+  }
+  const std::size_t before = round.bytes;
+  if (!send_frame(player, path, has_room, round)) return false;
+  if (round.bytes != before && owes_events && !events_first) {
+    const std::size_t apart = session.events.send_apart(events_for(player), sender_beside(path), now);
+    if (apart != 0) streams_.sent_apart(player, apart, now);
+    round.bytes += apart;
+  }
+  return true;
+}
+
+[[gnu::flatten]] bool Sessions::send_frame(PlayerIndex player, const Path& path, bool has_room,
+                                           Round& round) {
+  Session& session = sessions_[player];
+  std::optional<FrameBodies::Shape> shape = streams_.plan(player, round.terms, round.now, has_room);
+  if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
+  if (!shape) return true;
+  session.detour.reset();
+  const std::optional<ByteView> body = make_body(player, *shape);
+  if (!body) return false;
+  const ByteView tail = encode_tail(
+      player, shape->settled ? limits_at(bodies_.confirmed(), true) : round.limits, body->size(), round.now);
+  const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
+  streams_.sent(player, *shape, size + kPacketHeaderBytes, round.now);
+  if (const ByteView paced = streams_.keep_for_repeats(player, *shape, *body, tail); paced.empty()) {
+    downlink_.send(path, *body, tail, round.terms.lease_end);
+  } else {
+    downlink_.send(session.paced_path = session.path, {}, paced, round.terms.lease_end);
+  }
+  round.bytes += size;
+  if (world_) [[unlikely]]
+    round.bytes += send_world_parts(player, path, *shape, size, round.now);
+  return true;
+}
+
+[[gnu::noinline]] std::size_t Sessions::send_world_parts(PlayerIndex player, const Path& path,
+                                                         const FrameBodies::Shape& shape,
+                                                         std::size_t frame_bytes, Instant now) {
+  return world_->send_parts(player, shape, frame_bytes, sender_beside(path), now);
 }
 
 /// `round` is the frame if a round begins. It then also goes at once by the way that the client is trying, in
@@ -129,8 +154,7 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
   downlink_.send(session.paced_path, {}, round, lease_end);
 }
 
-[[gnu::always_inline]] inline std::optional<ByteView> Sessions::make_body(PlayerIndex player,
-                                                                          FrameBodies::Shape& shape) {
+std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Shape& shape) {
   if (world_) [[unlikely]] {
     if (const std::optional<ByteView> stepped = world_->body(player, shape)) return stepped;
   }
@@ -144,57 +168,46 @@ void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end
   return smaller;
 }
 
-/// A client predicts by the inputs that are not heard, or are stamped past the head. So any other counts as
-/// heard only once the head's state holds it: its replay may have been put off, or it may have been moved.
-[[gnu::always_inline]] inline InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from,
-                                                           Tick head) const {
+VerdictLimits Sessions::limits_at(Tick head, bool settled) const {
   const Gate& gate = referee_.gate();
-  const InputSeq stepped =
-      (gate.pending().empty() ? gate.committed() : gate.pending().back()).next_seq[player];
-  for (; from < entrant(player).next_seq; ++from) {
-    const auto [applied_at, verdict] = referee_.ledger().ruling(player, from);
-    const Tick stamp =
-        verdict.fate == Fate::kMoved ? applied_at - std::int64_t{verdict.late_ticks} : applied_at;
-    if (is_accepted(verdict.fate) && stamp <= head && (from >= stepped || applied_at > head)) break;
-  }
-  return from;
+  // Every head past a verdict's reflects it. Some past a settled frame's may have been published before the
+  // input came, so that frame has a new verdict only if its tick is a window old. But a final one has no head
+  // past it, and owes them all.
+  const std::int64_t wait =
+      settled && !gate.committed().concluded ? window_ticks(referee_.game().table().tick_rate) : 0;
+  return {.head = head,
+          .told_before = std::min(head + 1, referee_.first_unplayed()),
+          .news_before = head - wait + 1,
+          .stepped = gate.newest().next_seq.data()};
 }
 
-[[gnu::always_inline]] inline ByteView Sessions::encode_tail(PlayerIndex player,
-                                                             const FrameBodies::Shape& shape,
-                                                             std::size_t body_bytes, Instant now) {
-  const Tick head = bodies_.head_of(shape);
+ByteView Sessions::encode_tail(PlayerIndex player, const VerdictLimits& limits, std::size_t body_bytes,
+                               Instant now) {
   Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
   // Kept inputs come without acknowledgements. But a client cannot have sent them with more than so many
   // open.
-  session.first_open = std::max(session.first_open, entrant(player).next_seq - std::int64_t{kOpenInputsMax});
+  const InputSeq first = session.first_open =
+      std::max(session.first_open, entrant(player).next_seq - std::int64_t{kOpenInputsMax});
+  const VerdictRun run{referee_.ledger(), player, limits};
   scratch_.exceptions.clear();
-  std::uint8_t count = 0;
-  // Every head past a verdict's reflects it. Some past a settled frame's may have been published before the
-  // input came, so that frame has a new verdict only if its tick is a window old. But a final one has no head
-  // past it, and owes them all.
-  const Tick news_through = shape.settled && !referee_.gate().committed().concluded
-                                ? head - std::int64_t{window_ticks(referee_.game().table().tick_rate)}
-                                : head;
-  for (; session.first_open + count < committed; ++count) {
-    const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
-    if (ruling.applied_at > news_through && session.first_open + count >= session.verdicts_sent) break;
-    // A verdict is never ahead of the state that reflects it.
-    if (ruling.applied_at > head || !referee_.has_played(ruling.applied_at)) break;
-    if (ruling.verdict != Verdict{})
-      Writer{scratch_.exceptions}(down::VerdictException{count, ruling.verdict});
-  }
-  session.verdicts_sent = std::max(session.verdicts_sent, session.first_open + count);
-  const InputSeq heard = heard_end(player, session.first_open + count, head);
-  down::FrameTail tail;
-  tail.first_verdict = session.first_open;
-  tail.verdict_count = count;
-  tail.exceptions = scratch_.exceptions;
-  tail.heard_count = static_cast<std::uint8_t>(heard - session.first_open);
-  tail.lead = session.leads[(heard - 1).value % kOpenInputsMax];
+  const InputSeq told = run.tell(first, session.verdicts_sent, committed, scratch_.exceptions);
+  session.verdicts_sent = std::max(session.verdicts_sent, told);
+  const InputSeq heard = run.heard_end(told);
+  const auto tail = [&] {
+    return down::FrameTail{first, static_cast<std::uint8_t>(told - first), scratch_.exceptions,
+                           static_cast<std::uint8_t>(heard - first),
+                           session.leads[(heard - 1).value % kOpenInputsMax]};
+  };
   if (session.events.begin_frame(referee_.gate().committed().next_event, streams_.acknowledged(player), now))
-    tail.events = session.events.for_frame(events_for(player), body_bytes, now);
+      [[unlikely]]
+    return encode_with_events(player, tail(), body_bytes, now);
+  return scratch_.tail(tail());
+}
+
+[[gnu::noinline]] ByteView Sessions::encode_with_events(PlayerIndex player, down::FrameTail tail,
+                                                        std::size_t body_bytes, Instant now) {
+  tail.events = sessions_[player].events.for_frame(events_for(player), body_bytes, now);
   return scratch_.tail(tail);
 }
 

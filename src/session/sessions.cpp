@@ -65,7 +65,8 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
 
 [[gnu::flatten]] void Sessions::receive(const Origin& origin, const up::Inputs& inputs) {
   if (!is_in_roster(origin)) return;
-  if (entrant(origin.player).pass.admits(origin.ticket)) [[likely]] return take_inputs(origin, inputs);
+  if (entrant(origin.player).pass.admits(origin.ticket)) [[likely]]
+    return take_inputs(origin, inputs);
   keep(origin, inputs);
   turn_away(origin);
 }
@@ -220,8 +221,7 @@ void Sessions::trace(Footprint& footprint) const {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     footprint.add(&session, session.events.cold_part() - reinterpret_cast<const char*>(&session));
-    footprint.add(&session.leads[(entrant(player).next_seq - 1).value % kOpenInputsMax],
-                  kCacheLineBytes + 1);
+    footprint.add(&session.leads[(entrant(player).next_seq - 1).value % kOpenInputsMax], kCacheLineBytes + 1);
   }
   streams_.trace(footprint);
 }
@@ -256,8 +256,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   session.events.acknowledge(std::min(message.next_event, referee_.ledger().next_event()));
   if (message.epoch == epoch_ &&
       streams_.belies_our_clock(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {
-    const Gate& gate = referee_.gate();
-    session.vouching_record = (gate.pending().empty() ? gate.committed() : gate.pending().back()).index + 1;
+    session.vouching_record = referee_.gate().newest().index + 1;
   }
   if (message.epoch == epoch_ &&
       streams_.acknowledge(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {
@@ -273,17 +272,18 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
 }
 
 [[gnu::noinline]] void Sessions::change_path(Session& session, const Origin& origin) {
-    // What was lost on a dead trunk says nothing of the player's line.
-    const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
-    if (was_dead && downlink_.is_open(origin.path, match_)) {
-      streams_.start_over(origin.player);
-    } else {
-      streams_.reroute(origin.player, origin.arrival);
-    }
+  // What was lost on a dead trunk says nothing of the player's line.
+  const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
+  if (was_dead && downlink_.is_open(origin.path, match_)) {
+    streams_.start_over(origin.player);
+  } else {
+    streams_.reroute(origin.player, origin.arrival);
   }
+}
 
 /// The client's choice counts, unless we know better.
-[[gnu::noinline]] bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
+[[gnu::noinline]] bool Sessions::prefers(const Session& session, const Origin& origin,
+                                         const up::Inputs& message) const {
   const bool open = downlink_.is_open(origin.path, match_);
   if (open != downlink_.is_open(session.path, match_)) return open;
   // While no frames are made, as in an election or a stall, it tries every way in, and detours take longer.
@@ -294,7 +294,8 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
 
 /// A client that misses frames writes to the other seats long before it has found a path that works. Now and
 /// then a frame goes back by such a seat, so that the player does not wait for the search.
-[[gnu::noinline]] void Sessions::consider_detour(Session& session, const Origin& origin, const up::Inputs& message) {
+[[gnu::noinline]] void Sessions::consider_detour(Session& session, const Origin& origin,
+                                                 const up::Inputs& message) {
   if (origin.arrival < session.detoured_at + kDetourGap || message.epoch != epoch_ ||
       !streams_.has_missed_frames(origin.player, message.frame, origin.arrival))
     return;
@@ -336,7 +337,8 @@ bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival) 
   if (!referee_.has_room() || !session.limits.inputs.pay(input_price_, origin.arrival)) return false;
   using Range = std::numeric_limits<std::int16_t>;
   auto& lead = session.leads[entrant(origin.player).next_seq.value % kOpenInputsMax];
-  lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(referee_.admit(origin.player, input, arrival) / down::kLeadUnit, Range::min(), Range::max()));
+  lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(
+      referee_.admit(origin.player, input, arrival) / down::kLeadUnit, Range::min(), Range::max()));
   return true;
 }
 

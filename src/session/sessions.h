@@ -9,6 +9,7 @@
 #include "session/event_feed.h"
 #include "session/frame_streams.h"
 #include "session/kept_inputs.h"
+#include "session/verdict_run.h"
 #include "session/world_feed.h"
 
 namespace tw {
@@ -58,7 +59,8 @@ class Sessions {
   [[nodiscard]] bool expects_players() const { return expected_ != 0; }
   /// One of those has just been heard, and has had no frame.
   [[nodiscard]] bool is_latecomer(PlayerIndex player) const {
-    return expected_ != 0 && player < player_count() && (expected_ >> player & 1) != 0 && sessions_[player].streaming;
+    return expected_ != 0 && player < player_count() && (expected_ >> player & 1) != 0 &&
+           sessions_[player].streaming;
   }
 
   /// What taking their next inputs will touch, and what making their frames will touch besides.
@@ -169,11 +171,26 @@ class Sessions {
 
   using Order = std::array<PlayerIndex, TW_PLAYERS_MAX>;
   [[nodiscard]] Order serving_order() const;
+  /// One frame, as it goes to each player in turn.
+  struct Round {
+    const Terms& terms;
+    Instant now;
+    VerdictLimits limits;
+    std::size_t bytes = 0;  ///< Sent so far.
+  };
+  /// Unless its plan is to skip this one. This and the next are false if the game failed.
+  [[nodiscard]] bool send_frame(PlayerIndex player, const Path& path, bool has_room, Round& round);
+  /// For a player behind a trunk, or one who is owed a detour, a repeat or many events.
+  [[nodiscard]] bool serve_with_care(PlayerIndex player, Round& round);
+  std::size_t send_world_parts(PlayerIndex player, const Path& path, const FrameBodies::Shape& shape,
+                               std::size_t frame_bytes, Instant now);
   /// Changes the shape, if another saves a datagram or more.
   std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
-  [[nodiscard]] InputSeq heard_end(PlayerIndex player, InputSeq from, Tick head) const;
-  [[nodiscard]] ByteView encode_tail(PlayerIndex player, const FrameBodies::Shape& shape,
-                                     std::size_t body_bytes, Instant now);
+  [[nodiscard]] VerdictLimits limits_at(Tick head, bool settled) const;
+  [[nodiscard]] ByteView encode_tail(PlayerIndex player, const VerdictLimits& limits, std::size_t body_bytes,
+                                     Instant now);
+  [[nodiscard]] ByteView encode_with_events(PlayerIndex player, down::FrameTail tail, std::size_t body_bytes,
+                                            Instant now);
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
   /// For what goes beside frames. The path must outlive it.
   [[nodiscard]] auto sender_beside(const Path& path) {
@@ -191,7 +208,9 @@ class Sessions {
     return referee_.ledger().players()[player];
   }
   [[nodiscard]] PlayerIndex player_count() const { return player_count_; }
-  [[nodiscard]] bool is_in_roster(const Origin& origin) const { return origin.player < player_count() && origin.connection != ConnectionId{}; }
+  [[nodiscard]] bool is_in_roster(const Origin& origin) const {
+    return origin.player < player_count() && origin.connection != ConnectionId{};
+  }
 
   Referee& referee_;
   KeptInputs& kept_;
@@ -207,9 +226,6 @@ class Sessions {
   bool ran_out_of_time_ = false;      ///< For the last frame's views.
   TokenBucket::Price input_price_;
   PlayerIndex player_count_;
-  bool standing_awaited_ = false;  ///< By any of them.
-  std::uint32_t expected_ = 0;     ///< One bit for each player.
-  bool ran_out_of_time_ = false;   ///< For the last frame's views.
   Instant began_at_;
   Instant published_at_ = kLongAgo;
   Instant saved_at_ = kNever;  ///< When the end was first told.

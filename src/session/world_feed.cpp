@@ -69,7 +69,8 @@ std::optional<WorldFeed::Stepped> WorldFeed::frame_to_follow(PlayerIndex player)
   return client.under_way.end()[-kUsualCopies];
 }
 
-std::optional<ByteView> WorldFeed::body(PlayerIndex player, const FrameBodies::Shape& shape) {
+[[gnu::noinline]] std::optional<ByteView> WorldFeed::body(PlayerIndex player,
+                                                          const FrameBodies::Shape& shape) {
   drop_unused_states();
   Follower& client = follower(player);
   client.is_in_step = false;

@@ -79,7 +79,8 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
   links.send(*link, with_numbers(shared), own, not_after);
 }
 
-[[gnu::noinline]] void Egress::add_to_bundle(const Path& path, ByteView shared, ByteView own, Instant not_after) {
+[[gnu::noinline]] void Egress::add_to_bundle(const Path& path, ByteView shared, ByteView own,
+                                             Instant not_after) {
   const auto takes_it = [&](const Bundle& bundle) {
     if (!is_same_way(bundle.way, path)) return false;
     const bool shares =

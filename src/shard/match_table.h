@@ -85,12 +85,17 @@ struct alignas(kCacheLineBytes) LocalMatch {
   }
   void aim_before_steps(Lookahead& lookahead) const {
     lookahead.aim(footprint.stretches().first(both_sides_until));
-    lookahead.aim_also(footprint.stretches().first(rings_both_sides_until).subspan(rings_from), inbox.contents());
+    lookahead.aim_also(footprint.stretches().first(rings_both_sides_until).subspan(rings_from),
+                       inbox.contents());
   }
-  void aim_after_steps(Lookahead& lookahead) const { lookahead.aim(footprint.stretches().subspan(both_sides_from)); }
+  void aim_after_steps(Lookahead& lookahead) const {
+    lookahead.aim(footprint.stretches().subspan(both_sides_from));
+  }
 
  private:
-  [[nodiscard]] std::uint8_t traced() const { return static_cast<std::uint8_t>(footprint.stretches().size()); }
+  [[nodiscard]] std::uint8_t traced() const {
+    return static_cast<std::uint8_t>(footprint.stretches().size());
+  }
 
   void trace_fixed_parts(const Links& table, bool leads) {
     traces_to_skip = leads ? kTurnsPerTrace - 1 : 0;

@@ -32,7 +32,8 @@ void encrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_
                      payload.size(), nonce.data(), header.data(), header.size(), tag.data(), tag.size());
 }
 
-void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes, std::span<std::uint8_t, kTagBytes> tag) {
+void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes,
+             std::span<std::uint8_t, kTagBytes> tag) {
   const auto [nonce, header, payload] = Message(number, datagram, header_bytes);
   gcm_context_data context;
   IMB_AES128_GCM_DEC(routines(), structure_in<gcm_key_data>(key), &context, payload.data(), payload.data(),

@@ -31,7 +31,8 @@ void encrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_
   run(gcm_encrypt, key, {number, datagram, header_bytes}, datagram.last(kTagBytes));
 }
 
-void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes, std::span<std::uint8_t, kTagBytes> tag) {
+void decrypt(const Key& key, std::uint64_t number, ByteSpan datagram, std::size_t header_bytes,
+             std::span<std::uint8_t, kTagBytes> tag) {
   run(gcm_decrypt, key, {number, datagram, header_bytes}, tag);
 }
 

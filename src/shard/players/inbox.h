@@ -49,9 +49,7 @@ class Inbox {
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] ByteView contents() const { return {bytes_.data(), used_}; }
   /// Where the next letter will go.
-  void prefetch_end() const {
-    prefetch_lines<2>(reinterpret_cast<std::uintptr_t>(bytes_.data()) + used_);
-  }
+  void prefetch_end() const { prefetch_lines<2>(reinterpret_cast<std::uintptr_t>(bytes_.data()) + used_); }
 
   /// Hands over each letter, player by player and each player's in order of arrival, which is the order
   /// that the game wants its inputs in. `take` puts nothing back.

@@ -107,7 +107,8 @@ bool Ingress::hear(Link& link, Instant arrival) {
   }
   ++context_.counters.player_datagrams_in;
   link.heard = arrival;
-  if (link.proven) [[likely]] return true;
+  if (link.proven) [[likely]]
+    return true;
   link.proven = true;
   link.local->links_counted = kLongAgo;
   // It might as well have come after we had gone, and newcomers may never stop coming.
@@ -117,7 +118,8 @@ bool Ingress::hear(Link& link, Instant arrival) {
 
 void Ingress::follow_address(const Opened& opened) {
   if (opened.from != opened.link.address && opened.lost >= 0) [[unlikely]] {
-    context_.egress.links.challenge(opened.link, opened.from, UpHeader::datagram_bytes(opened.payload.size()), opened.arrival);
+    context_.egress.links.challenge(opened.link, opened.from, UpHeader::datagram_bytes(opened.payload.size()),
+                                    opened.arrival);
   }
 }
 

@@ -39,7 +39,12 @@ class Ingress {
     std::int32_t lost;
 
     [[nodiscard]] Origin origin() const {
-      return {link.hello.player, link.hello.connection, {.handle = link.handle, .ticket = link.ticket}, arrival, lost, link.ticket};
+      return {link.hello.player,
+              link.hello.connection,
+              {.handle = link.handle, .ticket = link.ticket},
+              arrival,
+              lost,
+              link.ticket};
     }
   };
 

@@ -68,8 +68,7 @@ void Scheduler::look_ahead(const auto& line) {
   Lookahead& lookahead = context_.egress.lookahead;
   lookahead.finish();
   const LocalMatch* const next = !line.empty() ? matches_.find(line[0].seat) : nullptr;
-  if (next != nullptr && (next->is_passed_over() || !next->stormy))
-    next->aim_before_steps(lookahead);
+  if (next != nullptr && (next->is_passed_over() || !next->stormy)) next->aim_before_steps(lookahead);
   if (const LocalMatch* const after = line.size() > 1 ? matches_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
   if (line.size() > 2) matches_.prefetch(line[2].seat);
