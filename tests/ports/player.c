@@ -6,6 +6,12 @@
 #include <tidewater/spectator.h>
 #include <time.h>
 
+#ifdef LINKS_THE_GAME
+#define GAME tw_game_entry("")
+#else
+#define GAME NULL
+#endif
+
 static int64_t now_ns(void) {
   struct timespec time;
   clock_gettime(CLOCK_MONOTONIC, &time);
@@ -65,7 +71,7 @@ int main(void) {
   setvbuf(stdout, NULL, _IONBF, 0);
   tw_error error;
   tw_client* client = tw_client_open(&options, &error);
-  if (!client || (getenv("WORLD") && !tw_client_use_world(client, tw_game_entry(""), &error))) {
+  if (!client || (getenv("WORLD") && !tw_client_use_world(client, GAME, &error))) {
     puts(error.message);
     return 1;
   }
