@@ -12,8 +12,7 @@ constexpr std::uint32_t kQueuedViewBytesMax = 64 << 10;
 Rollback::Rollback(const HostedGame& hosted, Tick tick, const HostedStates& states)
     : oldest_(tick),
       right_until_(tick),
-      may_overwrite_(!hosted.game->marks_writes() && hosted.game->table().view_scope == TW_SCOPE_EVERYONE &&
-                     hosted.game->table().shares_world == 0),
+      may_overwrite_(may_overwrite(*hosted.game)),
       viewers_max_(static_cast<int>(kQueuedViewBytesMax / std::max(hosted.game->table().view_bytes, 1U))),
       states_(states) {
   states_.run_in(hosted);

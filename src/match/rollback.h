@@ -14,6 +14,11 @@ class Rollback {
   /// `states` has one, which is that tick's.
   Rollback(const HostedGame& hosted, Tick tick, const HostedStates& states);
 
+  /// Its states are copied whole, and frames need only one view of each. So most are stepped in place.
+  [[nodiscard]] static bool may_overwrite(const Game& game) {
+    return !game.marks_writes() && game.table().view_scope == TW_SCOPE_EVERYONE && game.table().shares_world == 0;
+  }
+
   /// An entry has been made for this tick. Nothing is simulated until the next replay, so any number of
   /// late inputs cost one rewind between them.
   void change(Tick tick) {
@@ -94,7 +99,7 @@ class Rollback {
   Tick right_until_;   ///< States up to this tick reflect every entry.
   Tick queued_until_;  ///< The queued steps up to this tick were given every entry.
   bool needs_batch_ = false;
-  bool may_overwrite_;  ///< Its states are copied whole, and frames need only one view of each.
+  bool may_overwrite_;
   int viewers_max_;
   /// Asking a question changes only what is at hand, and what the next job will fetch.
   mutable std::uint32_t viewers_ = 0;

@@ -126,15 +126,16 @@ void rehearse_series(const Game& game, GameSetup setup, Manners manners, std::si
 
 void rehearse_matches(const GameCheckRequest& request, Report& report) {
   // As a relay would, which also says why a module that ends its process did so.
-  const std::string refusal = load_build(request.module, request.options).error;
-  if (refusal.find(kDiedLoading) != std::string::npos) throw Flaw(refusal);
+  const LoadedGame build = load_build(request.module, request.options);
+  if (build.error.find(kDiedLoading) != std::string::npos) throw Flaw(build.error);
   const Game& game = load(request);
   const HangWatch watch;
   report.text = introduce(game);
   const GameSetup setup = setup_for(request, game.table());
   rehearse_series(game, setup, Manners::kOrderly, request.ticks, report);
   rehearse_series(game, setup, Manners::kUnruly, request.ticks, report);
-  report.text += report_cost(game, report.recordings.front());
+  if (!build.game) throw Flaw(build.error);
+  report.text += report_cost(game, *build.game, report.recordings.front());
 }
 
 /// Where addresses are not randomised, the module would be loaded just where it was before.

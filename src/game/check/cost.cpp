@@ -6,11 +6,13 @@
 #include <chrono>
 #include <deque>
 #include <limits>
+#include <thread>
 
 #include "game/check/stage.h"
+#include "game_host/process_host.h"
+#include "match/first_state.h"
+#include "match/rollback.h"
 #include "protocol/delta.h"
-#include "state/state_changes.h"
-#include "state/state_copies.h"
 
 namespace tw::rehearsal {
 namespace {
@@ -21,9 +23,9 @@ constexpr std::size_t kBaselineAgeTicks = 4;
 /// A core serves many matches in turn, so each finds its state gone from the nearest caches.
 constexpr std::size_t kCrowdMax = 48;
 constexpr std::size_t kCrowdBytesMax = 16 << 20;
-constexpr std::size_t kCrowdTicksMax = 600;
-/// The states that an authority holds, from the confirmed tick to the head.
-constexpr std::size_t kStatesHeld = 8;
+constexpr std::size_t kCrowdTicksMax = 300;
+constexpr int kCrowdPasses = 2;
+constexpr std::size_t kMatchesPerBeat = 6;
 
 // These are fitted to the machine and the trials in docs/performance.md.
 /// A relay's own work for one tick, whatever the game, over a match's three seats.
@@ -63,37 +65,52 @@ void require(bool succeeded) {
   if (!succeeded) throw Flaw(Game::last_failure());
 }
 
-/// What an authority spends on the game in a tick that needs no rewind.
-double time_in_a_crowd(const Game& game, const Recording& recording, std::span<const tw_audience> audiences) {
-  const std::size_t crowd = std::clamp<std::size_t>(kCrowdBytesMax / game.table().state_bytes, 1, kCrowdMax);
+/// What an authority spends on the game in a tick that needs no rewind, in child processes as in a relay.
+std::optional<double> time_in_a_crowd(const Game& build, const Recording& recording, std::span<const tw_audience> audiences) {
+  const std::size_t bytes = build.table().state_bytes + (build.build()->starts_slowly ? kCrowdBytesMax / 4 : 0);
+  const std::size_t crowd = std::clamp<std::size_t>(kCrowdBytesMax / bytes, 1, kCrowdMax);
   const std::size_t ticks = std::min(recording.turns.size(), kCrowdTicksMax);
-  Bytes first;
-  require(!game.init(recording.setup, first));
-  Bytes view(game.table().view_bytes);
-  std::vector<tw_game_event> events;
+  HostedStates::Questions questions;
+  for (const tw_audience audience : audiences) questions.viewers |= 1U << audience.index;
+  ProcessHost host;
+  FirstState first({build, host}, recording.setup);
+  while (!first.poll()) std::this_thread::yield();
+  if (first.refusal && first.refusal->by_game) throw Flaw("in a relay's child process: " + first.refusal->why);
+  if (first.refusal) return std::nullopt;
+
   Timings timings(ticks);
-  const auto play = [&](auto matches) {
+  for (int pass = 0; pass < kCrowdPasses; ++pass) {
+    std::vector matches(crowd, HostedStates(first.state, first.primer));
+    for (std::size_t at = 0; at < crowd; ++at)
+      matches[at].run_in({build, host, static_cast<GameHost::Group>(at / kMatchesPerBeat)});
+    const auto play = [&](std::size_t tick) -> std::optional<HostedStates::Failure> {
+      for (std::size_t queued = 0; HostedStates& states : matches) {
+        states.plan(recording.turns[tick].plain());
+        states.queue_steps(questions, Rollback::may_overwrite(build));
+        if (++queued % kMatchesPerBeat == 0) host.run();
+      }
+      for (HostedStates& states : matches) {
+        states.await();
+        if (states.newest() == 0) states.plan(recording.turns[tick].plain());
+        if (!states.step_in_place()) return states.take_failure();
+        states.forget(1);
+      }
+      return std::nullopt;
+    };
     for (std::size_t tick = 0; tick < ticks; ++tick) {
-      const std::size_t head = std::min(tick + 1, kStatesHeld);
-      timings.time(tick, [&] {
-        for (auto& states : matches) {
-          require(states.step(head, recording.turns[tick].plain(), events).has_value());
-          for (const tw_audience audience : audiences) require(game.view(states.state(head), audience, view));
-          states.forget(head == kStatesHeld ? 1 : 0);
-        }
-      });
+      std::optional<HostedStates::Failure> failure;
+      timings.time(tick, [&] { failure = play(tick); });
+      if (failure && failure->kind == HostedStates::Failure::Kind::kFault)
+        throw Flaw(fmt::format("tick {}, in a relay's child process: {}", tick + 1, failure->cause));
+      if (failure) return std::nullopt;  // If it diverges, a later check says how.
     }
-  };
-  for (int pass = 0; pass < kPasses; ++pass) {
-    game.marks_writes() ? play(std::vector(crowd, StateChanges(game, first)))
-                        : play(std::vector(crowd, StateCopies(game, first)));
   }
   return timings.mean_us() / static_cast<double>(crowd);
 }
 
 }  // namespace
 
-std::string report_cost(const Game& game, const Recording& recording) {
+std::string report_cost(const Game& game, const Game& build, const Recording& recording) {
   const tw_game& table = game.table();
   const std::vector<tw_audience> audiences = Audiences(table, recording.setup).all;
   const std::size_t ticks = recording.turns.size();
@@ -121,7 +138,7 @@ std::string report_cost(const Game& game, const Recording& recording) {
     }
   }
 
-  const double game_us = time_in_a_crowd(game, recording, audiences);
+  const double game_us = time_in_a_crowd(build, recording, audiences).value_or(steps.mean_us() + views.mean_us());
   const auto matches_per_core = [&](double us_per_player) {
     const auto players = static_cast<double>(recording.setup.players.size());
     return kUsableShare * 1e6 / table.tick_rate /
@@ -130,11 +147,11 @@ std::string report_cost(const Game& game, const Recording& recording) {
   return fmt::format(
       "step     {:.2f} us on average, {:.2f} us at most\n"
       "views    {:.2f} us a tick, and {} bytes each as a delta over {} ticks\n"
-      "tick     {:.1f} us among other matches, with its copy, hash and views\n"
+      "tick     {:.1f} us among other matches, with its hash and views, in {}\n"
       "plan     for about {:.0f} matches per core on sockets, {:.0f} on AF_XDP, so as to outlast the loss of "
       "one site in four\n",
       steps.mean_us(), steps.max_us(), views.mean_us(), delta_bytes / ticks / audiences.size(),
-      kBaselineAgeTicks, game_us, matches_per_core(kSocketUsPerPlayer), matches_per_core(kXdpUsPerPlayer));
+      kBaselineAgeTicks, game_us, build.process_bytes() > 0 ? "a process of its own" : "a shared process", matches_per_core(kSocketUsPerPlayer), matches_per_core(kXdpUsPerPlayer));
 }
 
 }  // namespace tw::rehearsal
