@@ -12,43 +12,34 @@
 
 enum { kStackArgumentBytesMax = 16 * 1024 };
 
-/* One for each thread that calls the game. */
+/* One for each thread that calls the game. A relay's calls keep nothing else, so its matches can share a
+ * process. */
 struct caller {
   Z_game_instance_t instance;
-  uint8_t* spare; /* A memory for calls that must not change any state, or that have none. */
+  uint8_t* spare; /* A memory for calls that have no state. */
   bool spare_is_fresh;
   uint8_t* outer_registers[2];
   uint8_t marks[kBlocks + 1];
 };
 
-static pthread_key_t caller_key;
+static pthread_key_t spare_key; /* To free it. */
+static Z_game_instance_t first_instance;
 static uint8_t* fresh; /* The memory as tw_game_entry left it. */
 static struct table table;
 static tw_game game;
 
 _Noreturn void throw_failure(const char* cause);
 
-static void forget_caller(void* own) {
-  struct caller* const caller = own;
-  caller->instance.w2c_memory.data = caller->spare;
-  Z_game_free(&caller->instance);
-  free(caller);
-}
-
 static struct caller* this_caller(void) {
-  struct caller* caller = pthread_getspecific(caller_key);
-  if (caller != NULL) return caller;
-  caller = zeros(1, sizeof *caller);
-  Z_game_instantiate(&caller->instance);
-  caller->spare = caller->instance.w2c_memory.data;
-  pthread_setspecific(caller_key, caller);
-  return caller;
+  static _Thread_local struct caller own;
+  return &own;
 }
 
 static struct caller* enter(const void* block) {
   struct caller* const caller = this_caller();
   caller->outer_registers[0] = memory;
   caller->outer_registers[1] = marks;
+  caller->instance = first_instance;
   memory = caller->instance.w2c_memory.data = (uint8_t*)block;
   marks = caller->marks;
   caller->instance.w2c___stack_pointer = STACK_BYTES;
@@ -78,6 +69,7 @@ static void leave_unchanged(struct caller* caller) {
 
 static struct caller* enter_fresh_spare(void) {
   struct caller* const caller = this_caller();
+  if (caller->spare == NULL) pthread_setspecific(spare_key, caller->spare = zeros(1, MEMORY_BYTES));
   if (!caller->spare_is_fresh) memcpy(caller->spare, fresh, MEMORY_BYTES);
   caller->spare_is_fresh = false; /* Until the call has come back. */
   return enter(caller->spare);
@@ -195,14 +187,15 @@ static int result(const void* state, char* outcome, uint32_t* size) {
     leave_unchanged(caller);
     return over;
   }
-  this_caller()->spare_is_fresh = false;
-  struct caller* const caller = enter(memcpy(this_caller()->spare, state, MEMORY_BYTES));
+  void* const copy = memcpy(zeros(1, MEMORY_BYTES), state, MEMORY_BYTES);
+  struct caller* const caller = enter(copy);
   const uint32_t size_at = reserve(caller, sizeof *size);
   const uint32_t outcome_at = reserve(caller, TW_OUTCOME_BYTES_MAX);
   const int over = (int)Z_gameZ_result(&caller->instance, outcome_at, size_at);
   memcpy(size, memory + size_at, sizeof *size);
   if (*size <= TW_OUTCOME_BYTES_MAX) memcpy(outcome, memory + outcome_at, *size);
   leave(caller);
+  free(copy);
   return over;
 }
 
@@ -228,10 +221,10 @@ static uint32_t bot(const tw_bot_turn* turn, uint8_t* input) {
 }
 
 const tw_game* tw_game_entry(const char* options) {
-  if (strlen(options) >= kStackArgumentBytesMax || pthread_key_create(&caller_key, forget_caller) != 0)
-    return NULL;
+  if (strlen(options) >= kStackArgumentBytesMax || pthread_key_create(&spare_key, free) != 0) return NULL;
   Z_game_init_module();
-  fresh = memcpy(zeros(1, MEMORY_BYTES), this_caller()->spare, MEMORY_BYTES);
+  Z_game_instantiate(&first_instance);
+  fresh = first_instance.w2c_memory.data;
   struct caller* const caller = enter(fresh);
   Z_gameZ__initialize(&caller->instance);
   const uint32_t table_at = reserve(caller, sizeof table);

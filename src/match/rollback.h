@@ -16,7 +16,8 @@ class Rollback {
 
   /// Its states are copied whole, and frames need only one view of each. So most are stepped in place.
   [[nodiscard]] static bool may_overwrite(const Game& game) {
-    return !game.marks_writes() && game.table().view_scope == TW_SCOPE_EVERYONE && game.table().shares_world == 0;
+    return !game.marks_writes() && game.table().view_scope == TW_SCOPE_EVERYONE &&
+           game.table().shares_world == 0;
   }
 
   /// An entry has been made for this tick. Nothing is simulated until the next replay, so any number of

@@ -66,8 +66,10 @@ void require(bool succeeded) {
 }
 
 /// What an authority spends on the game in a tick that needs no rewind, in child processes as in a relay.
-std::optional<double> time_in_a_crowd(const Game& build, const Recording& recording, std::span<const tw_audience> audiences) {
-  const std::size_t bytes = build.table().state_bytes + (build.build()->starts_slowly ? kCrowdBytesMax / 4 : 0);
+std::optional<double> time_in_a_crowd(const Game& build, const Recording& recording,
+                                      std::span<const tw_audience> audiences) {
+  const std::size_t bytes =
+      build.table().state_bytes + (build.build()->starts_slowly ? kCrowdBytesMax / 4 : 0);
   const std::size_t crowd = std::clamp<std::size_t>(kCrowdBytesMax / bytes, 1, kCrowdMax);
   const std::size_t ticks = std::min(recording.turns.size(), kCrowdTicksMax);
   HostedStates::Questions questions;
@@ -75,7 +77,8 @@ std::optional<double> time_in_a_crowd(const Game& build, const Recording& record
   ProcessHost host;
   FirstState first({build, host}, recording.setup);
   while (!first.poll()) std::this_thread::yield();
-  if (first.refusal && first.refusal->by_game) throw Flaw("in a relay's child process: " + first.refusal->why);
+  if (first.refusal && first.refusal->by_game)
+    throw Flaw("in a relay's child process: " + first.refusal->why);
   if (first.refusal) return std::nullopt;
 
   Timings timings(ticks);
@@ -84,7 +87,7 @@ std::optional<double> time_in_a_crowd(const Game& build, const Recording& record
     for (std::size_t at = 0; at < crowd; ++at)
       matches[at].run_in({build, host, static_cast<GameHost::Group>(at / kMatchesPerBeat)});
     const auto play = [&](std::size_t tick) -> std::optional<HostedStates::Failure> {
-      for (std::size_t queued = 0; HostedStates& states : matches) {
+      for (std::size_t queued = 0; HostedStates & states : matches) {
         states.plan(recording.turns[tick].plain());
         states.queue_steps(questions, Rollback::may_overwrite(build));
         if (++queued % kMatchesPerBeat == 0) host.run();
@@ -138,7 +141,8 @@ std::string report_cost(const Game& game, const Game& build, const Recording& re
     }
   }
 
-  const double game_us = time_in_a_crowd(build, recording, audiences).value_or(steps.mean_us() + views.mean_us());
+  const double game_us =
+      time_in_a_crowd(build, recording, audiences).value_or(steps.mean_us() + views.mean_us());
   const auto matches_per_core = [&](double us_per_player) {
     const auto players = static_cast<double>(recording.setup.players.size());
     return kUsableShare * 1e6 / table.tick_rate /
@@ -151,7 +155,8 @@ std::string report_cost(const Game& game, const Game& build, const Recording& re
       "plan     for about {:.0f} matches per core on sockets, {:.0f} on AF_XDP, so as to outlast the loss of "
       "one site in four\n",
       steps.mean_us(), steps.max_us(), views.mean_us(), delta_bytes / ticks / audiences.size(),
-      kBaselineAgeTicks, game_us, build.process_bytes() > 0 ? "a process of its own" : "a shared process", matches_per_core(kSocketUsPerPlayer), matches_per_core(kXdpUsPerPlayer));
+      kBaselineAgeTicks, game_us, build.process_bytes() > 0 ? "a process of its own" : "a shared process",
+      matches_per_core(kSocketUsPerPlayer), matches_per_core(kXdpUsPerPlayer));
 }
 
 }  // namespace tw::rehearsal
