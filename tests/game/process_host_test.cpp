@@ -193,14 +193,16 @@ TEST(ProcessHost, ALargerBlockHoldsNothingThatAnotherMatchWrotePastItsOwn) {
   EXPECT_EQ(host.counters().lost, 0U);
 }
 
-TEST(ProcessHost, ABlockThatAGlobalLeadsToIsKept) {
-  const auto game = load_build(VANDAL_MODULE, "1013").game;
-  ProcessHost host;
-  Batch batch(host);
-  const Batch::Match& match = batch.add(*game, 1, "kept-block 1");
-  batch.play_until(10);
-  EXPECT_EQ(match.fault, std::nullopt);
-  EXPECT_GT(game->process_bytes(), 0U) << "It has its process for good, and not as a suspect";
+TEST(ProcessHost, AMatchThatKeepsABlockOrAKeysValueHasItsOwnProcessForGood) {
+  for (const auto& [options, setup] : {std::pair{"1013", "kept-block 1"}, {"1014", "keyed 1"}}) {
+    const auto game = load_build(VANDAL_MODULE, options).game;
+    ProcessHost host;
+    Batch batch(host);
+    const Batch::Match& match = batch.add(*game, 1, setup);
+    batch.play_until(10);
+    EXPECT_EQ(match.fault, std::nullopt);
+    EXPECT_GT(game->process_bytes(), 0U) << setup;
+  }
 }
 
 TEST_F(Neighbourhood, AMatchFindsNothingOfAnothersInTheHeap) {
@@ -291,7 +293,7 @@ TEST_F(Neighbourhood, AGameInRustSharesAChildAndFailsAlone) {
 #endif
 }
 
-TEST(ProcessHost, MatchesWithScratchMemoryAndAFewGlobalsShareAChildButNeitherOfThose) {
+TEST(ProcessHost, MatchesWithThreadLocalsAndAFewGlobalsShareAChildButNeitherOfThose) {
   const auto game = load_build(VANDAL_MODULE, "1012").game;
   ProcessHost host;
   Batch batch(host);

@@ -23,6 +23,8 @@ namespace {
 
 /// Zeroing more costs as much as a process for each match.
 constexpr std::size_t kWipedBytesMax = 512 * 1024;
+/// Each slot keeps a copy.
+constexpr std::size_t kLocalBytesMax = 64 * 1024;
 #ifdef TW_SANITIZED  // They have a heap of their own, and keep records about the stack.
 constexpr bool kSanitized = true;
 #else
@@ -133,7 +135,8 @@ void GameMemory::survey() {
 }
 
 bool GameMemory::can_be_shared() const {
-  return !shares_heap_ && stack_top_ - stack_open_from_ + fresh_locals_.size() <= kWipedBytesMax;
+  return !shares_heap_ && stack_top_ - stack_open_from_ <= kWipedBytesMax &&
+         fresh_locals_.size() <= kLocalBytesMax;
 }
 
 void GameMemory::protect(int access) const {
@@ -194,10 +197,16 @@ bool GameMemory::extend_stack(std::uintptr_t address) {
   return true;
 }
 
-void GameMemory::wipe() const {
-  for (ByteView fresh = fresh_locals_; const ByteSpan local : locals_) {
-    copy_bytes(fresh.first(local.size()), local.data());
-    fresh = fresh.subspan(local.size());
+void GameMemory::leave(Bytes& locals) const {
+  locals.clear();
+  for (const ByteSpan local : locals_) locals.insert(locals.end(), local.begin(), local.end());
+}
+
+void GameMemory::enter(ByteView locals) const {
+  if (locals.empty()) locals = fresh_locals_;
+  for (const ByteSpan local : locals_) {
+    copy_bytes(locals.first(local.size()), local.data());
+    locals = locals.subspan(local.size());
   }
   if (stack_top_ != 0)
     std::memset(reinterpret_cast<void*>(stack_open_from_), 0, stack_top_ - stack_open_from_);

@@ -13,7 +13,7 @@ namespace tw::child {
 inline constexpr std::size_t kWorkerStackBytes = 128 * 1024;
 
 /// The data of the module and of the libraries that came with it, and what it allocated or mapped as it
-/// loaded, are made read-only. Its thread-local data and the stack are put back between jobs.
+/// loaded, are made read-only. Between jobs its thread-local data is exchanged, and the stack wiped.
 class GameMemory {
  public:
   /// Before the module loads, on the main thread.
@@ -26,7 +26,6 @@ class GameMemory {
   /// After that, on the thread that will make the calls. It must be another, so as to have a heap of its own.
   void survey();
   [[nodiscard]] bool can_be_shared() const;
-  [[nodiscard]] std::span<const ByteSpan> thread_locals() const { return locals_; }
 
   void seal() const;
   void unseal() const;
@@ -42,7 +41,9 @@ class GameMemory {
   [[nodiscard]] std::uintptr_t stack_top() const { return stack_top_; }
   /// For such a fault. False if it was another.
   [[nodiscard]] bool extend_stack(std::uintptr_t address);
-  void wipe() const;
+  /// Wipes the stack, and brings back what leave() took. At first that is empty.
+  void enter(ByteView locals) const;
+  void leave(Bytes& locals) const;
 
  private:
   void protect(int access) const;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "game/child/call_heap.h"
-
 namespace tw::child {
 namespace {
 
@@ -84,8 +82,7 @@ std::uint32_t OwnGlobals::count_first_changes() {
 
 bool OwnGlobals::can_be_kept() const {
   constexpr std::size_t kChangesMax = 2048;
-  return changes_.size() <= kChangesMax &&
-         !(call_heap::has_blocks() && std::ranges::any_of(changes_, call_heap::holds, &Change::own));
+  return changes_.size() <= kChangesMax;
 }
 
 }  // namespace tw::child

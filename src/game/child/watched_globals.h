@@ -46,7 +46,7 @@ class OwnGlobals final : public Executor::Globals {
   std::uint32_t count_first_changes() override;
   /// Takes its changes away.
   void leave();
-  /// They are few, and do not lead into the heap of calls.
+  /// They are few.
   [[nodiscard]] bool can_be_kept() const;
 
  private:

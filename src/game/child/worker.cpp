@@ -81,21 +81,21 @@ void Worker::run_job(const mailbox::Parcel& job) {
   answered_.store(0, std::memory_order_relaxed);
   slot_ = job.label.slot;
   shared_.running.store(*slot_, std::memory_order_relaxed);
+  Slot& slot = slots_.try_emplace(*slot_, game_, globals_).first->second;
   if (is_shared_) {
-    memory_->wipe();
+    memory_->enter(slot.thread_locals);
     call_heap::wipe();
   }
   const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
-  Slot& slot = slots_.try_emplace(*slot_, game_, globals_).first->second;
   Executor::Globals* globals = &globals_;
   if (is_shared_) globals = &slot.globals;
   const Executor::Result result =
       slot.executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, globals});
-  if (memory_ != nullptr && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {
-    call_heap::end_job(memory_->thread_locals());
-    if (is_shared_) slot.globals.leave();
+  if (is_shared_ && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {
+    memory_->leave(slot.thread_locals);
+    slot.globals.leave();
     if (!slot.globals.can_be_kept()) keep_memory();
   }
   switch (result) {
@@ -169,7 +169,7 @@ bool Worker::admit(std::uintptr_t address) {
     if (!memory_->can_be_shared()) keep_memory();
     return true;
   }
-  if (!memory_->is_sealed(address)) return call_heap::admit(address);
+  if (!memory_->is_sealed(address)) return false;
   if (!memory_->open_global(address, globals_)) give_up_process();
   return true;
 }

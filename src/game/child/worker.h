@@ -12,9 +12,9 @@
 
 namespace tw::child {
 
-/// Matches share a process only while nothing of one's outlasts its job but its states and a few globals,
-/// which are put aside. A job that keeps anything else ends a shared process, and is let do so in one of its
-/// own.
+/// Matches share a process only while nothing of one's outlasts its job but its states, its thread-local data
+/// and a few globals, which are put aside. A job that keeps anything else ends a shared process, and is let
+/// do so in one of its own.
 class Worker final : private Supervisor {
  public:
   /// Unless it `seals` the memory, the game has the run of the process from the start.
@@ -29,6 +29,7 @@ class Worker final : private Supervisor {
 
     Executor executor;
     OwnGlobals globals;
+    Bytes thread_locals;
   };
 
   std::uintptr_t begin_call() override;

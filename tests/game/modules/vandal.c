@@ -37,7 +37,9 @@ static volatile uint64_t steps_taken;
 static uint64_t* mapped_asset;
 static _Thread_local uint64_t local_asset = 5;
 static _Thread_local State* last_state;
-static _Thread_local uint64_t* local_scratch;
+static _Thread_local uint64_t thread_number;
+static uint64_t threads_seen;
+static pthread_key_t key;
 static uint64_t* kept_block;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 
@@ -87,18 +89,15 @@ __attribute__((noinline)) static void use_unset_pointer(State* state, int writes
 }
 
 /* It would be given away by anything that another match had left there. */
-static void use_local_scratch(const State* state) {
-  if (local_scratch == NULL) local_scratch = calloc(8, 1 << 20);
-  for (size_t word = 0; word < 1 << 20; word += 100000) {
-    if (local_scratch[word] != 0 && local_scratch[word] != state->at) abort();
-    local_scratch[word] = state->at;
-  }
+static void use_globals(const State* state) {
+  if (thread_number == 0) thread_number = ++threads_seen;
+  if (thread_number != 1 || threads_seen != 1) abort();
   if (lazy_table != 0 && lazy_table != state->at) abort();
   lazy_table = state->at;
 }
 
 static void use_kept_block(void) {
-  if (kept_block == NULL) *(kept_block = local_scratch = malloc(sizeof *kept_block)) = 7;
+  if (kept_block == NULL) *(kept_block = malloc(sizeof *kept_block)) = 7;
   if (*kept_block != 7) abort();
 }
 
@@ -127,7 +126,8 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
     if (is(state, "overrun-heap")) memset((char*)block, 0x41, 8000);  // NOLINT(clang-analyzer-*)
   }
   if (is(state, "scratch")) memset(scratch + (tick->number % 32 << 20), 1, 1 << 20);
-  if (is(state, "engine")) use_local_scratch(state);
+  if (is(state, "engine")) use_globals(state);
+  if (is(state, "keyed")) pthread_setspecific(key, &thread_number);
   if (is(state, "kept-block")) use_kept_block();
   if (is(state, "lazy-counted")) ++steps_taken;
   if ((is(state, "lazy") || is(state, "lazy-counted")) && tick->number == state->at) lazy_table = 1;
@@ -225,6 +225,7 @@ static void* idle(void* unused) {
 
 const tw_game* tw_game_entry(const char* options) {
   pthread_t loader;
+  pthread_key_create(&key, NULL);
   if (strstr(options, "slow") != NULL) usleep(500000);
   if (strstr(options, "runtime") != NULL) pthread_create(&loader, NULL, idle, NULL);
   if (strstr(options, "thread") != NULL && pthread_create(&loader, NULL, load_assets, NULL) == 0) {
