@@ -57,7 +57,8 @@ It showed only 54, presumably since in the rest another bot kicked in the same t
   every wrong view from the game. Steps now say how recent a frame they need.
 - **A vain round shows that a path swallows large datagrams.** It does, but a round of a large state is long. The first now has 20 units until any arrives.
 - **Fewer frames would make room for a state on a full line (F475).** Asking for 15 a second did get Rubble's through 200 kbit/s. But the wish also arose when the relay was the full one, and
-  then held a player of a 1 MiB state at 12 frames a second with no end in sight, in 2 of 3,000 seeds. It was taken out: a fetch may be slow, but must not cost play.
+  then held a player of a 1 MiB state at 12 frames a second with no end in sight, in 2 of 3,000 seeds. It was taken out.
+  Sending single units on a full line did not get the state through either, and cut the test's frames from 31 a second to 25. Before its fetch it had 38.
 - **Other processors would differ.** Rubble built for Windows and for ARM64 had no mismatch under Wine and QEMU. QEMU takes 3.2 ms a step, so CI leaves ARM64 on views.
   MinGW's gcc 12 crashed until `-fstack-clash-protection` and wasm2c's count of stack depth were turned off.
 
