@@ -214,7 +214,7 @@ TEST(Reserve, HoldsOnEverySeedAfterABurstOfDearMatches) {
 #ifdef TW_SANITIZED
   constexpr std::uint64_t kLastSeed = 2;
 #else
-  constexpr std::uint64_t kLastSeed = 9;
+  constexpr std::uint64_t kLastSeed = 30;
 #endif
   EXPECT_LT(worst_demand({.match_cost = 0.06, .standby_cost = 0.01, .ramp = 0s}, 600, kLastSeed), kDemandMax);
 }

@@ -106,6 +106,18 @@ TEST(Allowance, ProbesOfOneThatDropsCostFewFrames) {
   }
 }
 
+#ifndef TW_SANITIZED
+TEST(Allowance, ProbesOfOneThatDropsCostFewFramesOnEverySeed) {
+  double fewest = 120;
+  for (std::uint64_t seed = 2; seed <= 100 && fewest > 118; ++seed) {
+    Cloud cloud(Limit::kDrops, 13'000, seed);
+    cloud.offer(60, 5s);
+    fewest = cloud.watch(6s).frames_per_s;
+  }
+  KNOWN_BUG("F321") EXPECT_GT(fewest, 118);
+}
+#endif
+
 TEST(Allowance, OneThatDropsIsFoundBeforeABurstHasPassedIt) {
   const std::size_t taken = Cloud(Limit::kDrops, 13'000, 1).offer(60, 200ms);
   KNOWN_BUG("F313") EXPECT_LE(taken, 36U);
