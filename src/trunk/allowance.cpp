@@ -11,6 +11,7 @@ namespace {
 // In reviews, of which there are 40 a second.
 constexpr int kReviewsRising = 14;
 constexpr int kReviewsAtTop = 6;
+constexpr int kReviewsToArrive = 4;
 constexpr int kReviewsToDrain = 12;
 constexpr int kReviewsBetweenMin = 20;
 constexpr int kReviewsBetweenMax = 2400;
@@ -30,9 +31,13 @@ constexpr double kPaddingWorthSending = 300;
 /// A finding that no probe can reach must not last for good.
 constexpr double kRisePerSecond = 0.0001;
 
+bool is_queued(const Evidence& evidence, const Evidence& usual) {
+  return evidence.queueing > 2 * usual.queueing + kSignOfALimit.queueing;
+}
+
 /// A loss is counted over some tens of datagrams, so the usual one strays by up to about its square root.
 bool is_troubled(const Evidence& evidence, const Evidence& usual) {
-  return evidence.queueing > 2 * usual.queueing + kSignOfALimit.queueing ||
+  return is_queued(evidence, usual) ||
          evidence.loss > usual.loss + 0.7 * std::sqrt(usual.loss) + kSignOfALimit.loss;
 }
 
@@ -117,14 +122,7 @@ void Allowance::follow_probe(const Evidence& evidence) {
   Probe& probe = *probe_;
   probe.troubled = is_troubled(evidence, usual_) ? probe.troubled + 1 : 0;
   ++probe.reviews;
-  if (probe.carried > 0) {
-    if (probe.troubled == 0) return conclude_probe(probe.carried);
-    // The trouble was not the padding's, so nothing has been learned.
-    if (probe.reviews < kReviewsToDrain) return;
-    probe_.reset();
-    reviews_since_probe_ = 0;
-    return;
-  }
+  if (probe.carried > 0) return await_calm();
   probe.loss += (evidence.loss - probe.loss) / kReviewsAtTop;
   if (findings_ > 1)
     probe.yielded = std::max(std::midpoint(probe.yielded, last_.offered - probe.from - padding()), 0.0);
@@ -138,9 +136,24 @@ void Allowance::follow_probe(const Evidence& evidence) {
     const double kept = std::pow(1 - std::max(evidence.loss - usual_.loss, 0.0), 2);
     probe.carried = std::max(offered * kept / (1 + queued), probe.from);
     probe.reviews = 0;
+    probe.met_a_queue = is_queued(evidence, usual_);
   } else if (probe.troubled == 0 && probe.reviews >= kReviewsRising + kReviewsAtTop) {
     conclude_probe(0);
   }
+}
+
+/// Nothing has been learned if the trouble outlasts the padding, or if what was missing arrives after all.
+/// The least jitter shuffles a snapshot's burst, and dozens of its datagrams are then missing for a review or
+/// two.
+void Allowance::await_calm() {
+  Probe& probe = *probe_;
+  probe.surplus += last_.count.lost;
+  const bool were_overtaken = !probe.met_a_queue && probe.surplus < 0;
+  if (!were_overtaken && probe.troubled == 0 && (probe.met_a_queue || probe.reviews >= kReviewsToArrive))
+    return conclude_probe(probe.carried);
+  if (!were_overtaken && probe.reviews < kReviewsToDrain) return;
+  probe_.reset();
+  reviews_since_probe_ = 0;
 }
 
 /// `carried` is 0 if it met no limit.

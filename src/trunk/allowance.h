@@ -57,6 +57,7 @@ class Allowance {
     int reviews = 0;
     int troubled = 0;    ///< Reviews in a row.
     double carried = 0;  ///< Set once it has met a limit, and stopped padding.
+    bool met_a_queue = false;
   };
 
   /// One probe has met a limit, which a stall of the host would explain too.
@@ -66,6 +67,7 @@ class Allowance {
   /// True once the probe has lost more datagrams than chance explains.
   bool count_drops();
   void follow_probe(const Evidence& evidence);
+  void await_calm();
   void conclude_probe(double carried);
 
   Reading last_;

@@ -50,5 +50,29 @@ TEST(AFoundAllowance, RisesWithoutBeingDroppedWhenItProvesALittleLow) {
   EXPECT_NEAR(shard.allowance.found(), shard.allowed, 0.15 * shard.allowed);
 }
 
+/// The second review of each probe misses a burst's datagrams, of which so many come two reviews later.
+double found_if_bursts_are_missing(std::int32_t come_late) {
+  Allowance allowance;
+  for (int count = 0, probed = 0; count < 200; ++count) {
+    probed += allowance.is_probing() ? 1 : 0;
+    const std::int32_t lost = probed == 2 ? 80 : probed == 4 ? -come_late : 0;
+    allowance.review({.offered = 5000 + allowance.padding(),
+                      .use = 5000,
+                      .players = 5000,
+                      .affordable = 9000,
+                      .evidence = Evidence{{}, lost > 0 ? 0.2 : 0},
+                      .count = {300, lost}},
+                     25ms);
+    if (!allowance.is_probing()) probed = 0;
+    if (allowance.wants_probe()) allowance.probe();
+  }
+  return allowance.found();
+}
+
+TEST(AnAllowance, F495IsNotFoundByDatagramsThatWereOnlyOvertaken) {
+  EXPECT_EQ(found_if_bursts_are_missing(80), 0);
+  EXPECT_GT(found_if_bursts_are_missing(20), 0);
+}
+
 }  // namespace
 }  // namespace tw
