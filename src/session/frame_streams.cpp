@@ -257,9 +257,12 @@ std::int64_t FrameStreams::stride_of(Stream& stream, Instant now) const {
                                  1 + weighed / kRoundTripPerStride});
 }
 
+/// A large one need not wait longer if it will be paced, since it is then no burst, and backs off by itself.
 bool FrameStreams::owes_first_view(const Stream& stream, Instant now) {
   return stream.acked.own == stream.first && stream.first_tries < kFirstFrames &&
-         stream.alone_bytes <= kDatagramBytesMax && now - stream.alone_at >= kFirstFramesGap;
+         (stream.alone_bytes <= kDatagramBytesMax ||
+          (stream.vain_tries >= kTriesBeforeRepeats && !stream.repeated_in_vain)) &&
+         now - stream.alone_at >= kFirstFramesGap;
 }
 
 /// The controller would take its lost frames, and acknowledgements that cannot be timed, for a slow path.

@@ -40,22 +40,23 @@ class PacedFrame {
   [[nodiscard]] bool is_displaced_by(std::uint32_t number) const {
     return (number - pieces_.front().message) % Assembler::kMessagesMax == 0;
   }
-  [[nodiscard]] bool is_done() const { return sent_ == kRoundsMax * pieces_.size(); }
+  [[nodiscard]] bool is_done() const { return turns_ == kRoundsMax * pieces_.size(); }
 
   /// The link has sent something else. That counts twice, since the first rounds are too fast for a thin
   /// line, and events do not get through a buffer that is always full.
   void yield_to(std::size_t bytes) { yielded_bytes_ += 2 * bytes; }
 
-  /// Null unless a piece should leave now. Those that fall due outside the lease are left out.
+  /// Null unless a piece should leave now. One that falls due outside the lease takes the next turn. A slow
+  /// game renews the lease only once in a round, so the same piece would otherwise be left out each time.
   const Piece* take_due(Instant now) {
     if (now < next_at_) return nullptr;
-    const Duration gap = round_time(message_.size(), sent_ / pieces_.size()) / std::ssize(pieces_);
+    const Duration gap = round_time(message_.size(), turns_ / pieces_.size()) / std::ssize(pieces_);
     const auto yielded = static_cast<std::int64_t>(std::min(yielded_bytes_, kGapsYieldedMax * piece_bytes_));
     if (now < next_at_ + gap * yielded / static_cast<std::int64_t>(piece_bytes_)) return nullptr;
     yielded_bytes_ = 0;
     next_at_ = std::max(next_at_, now - gap / 4) + gap;
-    const Piece& piece = pieces_[sent_++ % pieces_.size()];
-    return now < lease_end ? &piece : nullptr;
+    ++turns_;
+    return now < lease_end ? &pieces_[next_piece_++ % pieces_.size()] : nullptr;
   }
 
   Instant lease_end = kLongAgo;  ///< Of the frame's authority.
@@ -66,7 +67,8 @@ class PacedFrame {
   Bytes message_;
   std::size_t piece_bytes_;
   std::vector<Piece> pieces_;
-  std::size_t sent_ = 0;
+  std::size_t turns_ = 0;
+  std::size_t next_piece_ = 0;
   std::size_t yielded_bytes_ = 0;  ///< Since the last piece.
   Instant next_at_ = kLongAgo;
 };

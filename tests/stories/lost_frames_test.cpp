@@ -1,5 +1,4 @@
 // Frames that leave an authority and never arrive. The games are slow, since there each try costs the most.
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -43,11 +42,10 @@ TEST(LostFrames, FirstOnesThatOverflowAShallowBufferReachEveryPlayerInTurn) {
     EXPECT_LT(longest_gap_behind_a_shallow_buffer(seed, seed * 20ms), 400ms) << "seed " << seed;
 }
 
-TEST(LostFrames, ReachEveryPlayerAsSoonInManyMoreSuchTakeovers) {
-  Duration longest{};
-  for (std::uint64_t seed = 21; seed <= 500 && longest < 400ms; ++seed)
-    longest = longest_gap_behind_a_shallow_buffer(seed, seed % 20 * 20ms);
-  KNOWN_BUG("F365") EXPECT_LT(longest, 400ms);
+/// In these the second whole frame overflows at the same player.
+TEST(LostFrames, F365ReachAPlayerAsSoonWhoHasLostTwo) {
+  for (const std::uint64_t seed : {65, 89, 90, 126, 225, 345, 406, 426, 466, 843, 1223, 1329})
+    EXPECT_LT(longest_gap_behind_a_shallow_buffer(seed, seed % 20 * 20ms), 400ms) << "seed " << seed;
 }
 
 }  // namespace
