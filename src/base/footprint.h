@@ -17,7 +17,6 @@ class Footprint {
  public:
   /// The processor streams the rest of a longer one by itself.
   static constexpr std::size_t kStretchBytesMax = 2048;
-  static constexpr std::size_t kStretchLinesMax = kStretchBytesMax / kCacheLineBytes + 1;
   /// One word: an address in its first line, and how many lines it has.
   class Stretch {
    public:
@@ -26,14 +25,16 @@ class Footprint {
         : word_(std::uint64_t{address} << 8 |
                 (address % kCacheLineBytes + bytes + kCacheLineBytes - 1) / kCacheLineBytes) {}
 
-    /// Returns the lines that it asked for. Each length has its own routine, of one instruction a line.
+    /// Returns the lines that it asked for. A routine for each length takes fewer instructions, and more
+    /// time.
     std::size_t fetch() const {  // NOLINT(modernize-use-nodiscard)
-      static constexpr auto kRoutines = []<std::size_t... Lines>(std::index_sequence<Lines...>) {
-        return std::array{&prefetch_lines<Lines>...};
-      }
-      (std::make_index_sequence<kStretchLinesMax + 1>{});
       const auto lines = static_cast<std::uint8_t>(word_);
-      kRoutines[lines](static_cast<std::uintptr_t>(word_ >> 8));
+      auto at = static_cast<std::uintptr_t>(word_ >> 8);
+      const std::uintptr_t end = at + lines * kCacheLineBytes;
+      do {
+        prefetch_line(at);
+        at += kCacheLineBytes;
+      } while (at != end);
       return lines;
     }
 

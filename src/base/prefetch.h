@@ -6,29 +6,19 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <utility>
 
 namespace tw {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
 
 /// Any address will do, even one that is no longer mapped.
-template <std::size_t Offset = 0>
-void prefetch_line(std::uintptr_t address) {
+inline void prefetch_line(std::uintptr_t address) {
 #ifdef __x86_64__
   // GCC takes a function that only calls the builtin to have no effect, and drops the calls to it.
-  asm volatile("prefetcht0 %c1(%0)" : : "r"(address), "i"(Offset));
+  asm volatile("prefetcht0 (%0)" : : "r"(address));
 #else
-  __builtin_prefetch(reinterpret_cast<const void*>(address + Offset));
+  __builtin_prefetch(reinterpret_cast<const void*>(address));
 #endif
-}
-
-template <std::size_t Count>
-[[gnu::flatten]] void prefetch_lines([[maybe_unused]] std::uintptr_t first) {
-  if constexpr (Count > 0) {
-    prefetch_lines<Count - 1>(first);
-    prefetch_line<(Count - 1) * kCacheLineBytes>(first);
-  }
 }
 
 inline void prefetch_bytes(const void* start, std::size_t count) {

@@ -100,8 +100,11 @@ class Writer {
   [[gnu::noinline]] static void grow(Bytes& out, std::size_t size) { out.resize(size + 64); }
 
   void varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) *claim(1) = static_cast<std::uint8_t>(value | 0x80);
-    *claim(1) = static_cast<std::uint8_t>(value);
+    constexpr std::size_t kBytesMax = 10;
+    std::uint8_t* at = claim(kBytesMax);
+    for (; value >= 0x80; value >>= 7) *at++ = static_cast<std::uint8_t>(value | 0x80);
+    *at = static_cast<std::uint8_t>(value);
+    at_ = at + 1;
   }
 
   template <std::integral T>

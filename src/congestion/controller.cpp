@@ -1,5 +1,6 @@
 #include "congestion/controller.h"
 
+#include <cstdlib>
 #include <utility>
 
 namespace tw::congestion {
@@ -136,7 +137,9 @@ std::uint32_t Controller::window_for(float rate, Duration span) const {
   if (smoothed_ == Micros{}) smoothed_ = recent_ = last_ = sample;
   const Micros change = sample - std::exchange(last_, sample);
   const bool turned = (change > Micros{}) != (last_change_ > Micros{});
-  const Micros swing = turned ? std::min({abs(change), abs(last_change_), Micros{kSwingMax}}) : Micros{};
+  // Whether it turned is a toss of a coin, so nothing here branches on it.
+  const Micros least{std::min(std::abs(change.count()), std::abs(last_change_.count()))};
+  const Micros swing = std::min(least, Micros{kSwingMax}) * static_cast<int>(turned);
   jitter_ += (swing - jitter_) / 16;
   last_change_ = change;
   smoothed_ += (sample - smoothed_) / 16;

@@ -26,7 +26,7 @@ void for_each_marked(Reader& reader, std::size_t start, std::size_t part_bytes, 
 }
 
 /// Compares a stretch's blocks before it writes any, so that unchanged ones cost no branch.
-template <auto kChangedBytes>
+template <auto kChangedBytes, auto kWriteBlock = steps::write_block>
 std::uint8_t* write_stretches(ByteView baseline, ByteView view, std::uint8_t* at) {
   std::uint8_t* end = at;
   for (std::size_t stretch = 0; stretch < view.size(); stretch += kStretchBytes) {
@@ -41,7 +41,7 @@ std::uint8_t* write_stretches(ByteView baseline, ByteView view, std::uint8_t* at
     *at++ = static_cast<std::uint8_t>(blocks);
     for (; blocks != 0; blocks &= blocks - 1) {
       const std::size_t block = std::countr_zero(blocks) % changed.size();
-      end = at = steps::write_block(&view[stretch + block * kDeltaBlockBytes], changed[block], at);
+      end = at = kWriteBlock(&view[stretch + block * kDeltaBlockBytes], changed[block], at);
     }
   }
   return end;
@@ -52,15 +52,21 @@ std::uint8_t* write_stretches(ByteView baseline, ByteView view, std::uint8_t* at
                                                                          std::uint8_t* at) {
   return write_stretches<steps::changed_bytes_avx2>(baseline, view, at);
 }
+
+[[gnu::target("avx512vbmi,avx512vbmi2,avx512bw,bmi2,popcnt"), gnu::flatten]] std::uint8_t*
+write_stretches_avx512(ByteView baseline, ByteView view, std::uint8_t* at) {
+  return write_stretches<steps::changed_bytes_avx512, steps::write_block_avx512>(baseline, view, at);
+}
 #endif
 
 }  // namespace
 
 ByteView write_delta(ByteView baseline, ByteView view, Bytes& out) {
   TW_CHECK(baseline.size() == view.size() && view.size() % kDeltaBlockBytes == 0);
-  const std::size_t worst_bytes = view.size() + view.size() / 4 + kDeltaWordBytes;
+  const std::size_t worst_bytes = view.size() + view.size() / 4 + kDeltaBlockBytes;
   if (out.size() < worst_bytes) out.resize(worst_bytes);
 #ifdef __x86_64__
+  if (steps::has_avx512()) return {out.data(), write_stretches_avx512(baseline, view, out.data())};
   if (__builtin_cpu_supports("avx2")) return {out.data(), write_stretches_avx2(baseline, view, out.data())};
 #endif
   return {out.data(), write_stretches<steps::changed_bytes>(baseline, view, out.data())};

@@ -76,6 +76,47 @@ inline std::uint64_t changed_bytes(const std::uint8_t* a, const std::uint8_t* b)
   return out;
 }
 
+[[gnu::target("avx512bw")]] inline std::uint64_t changed_bytes_avx512(const std::uint8_t* a,
+                                                                      const std::uint8_t* b) {
+  return _mm512_cmpneq_epi8_mask(_mm512_loadu_si512(a), _mm512_loadu_si512(b));
+}
+
+/// For each half of a block, the shuffle that puts each word after its bitmap, which is in a second vector.
+inline constexpr auto kInterleavings = [] {
+  std::array<std::array<std::uint8_t, kDeltaBlockBytes>, 2> halves{};
+  for (std::size_t word = 0; word < 8; ++word) {
+    std::uint8_t* const lanes = &halves[word / 4][word % 4 * (1 + kDeltaWordBytes)];
+    lanes[0] = static_cast<std::uint8_t>(kDeltaBlockBytes + word);
+    for (std::size_t byte = 0; byte < kDeltaWordBytes; ++byte)
+      lanes[1 + byte] = static_cast<std::uint8_t>(word * kDeltaWordBytes + byte);
+  }
+  return halves;
+}();
+
+/// Lays out every bitmap and byte, and squeezes out those that are not wanted. It may write a block past its
+/// end.
+[[gnu::target("avx512vbmi,avx512vbmi2,avx512bw,bmi2,popcnt")]] inline std::uint8_t* write_block_avx512(
+    const std::uint8_t* block, std::uint64_t changed, std::uint8_t* out) {
+  constexpr std::uint64_t kBitmapLanes = 1 | 1 << 9 | 1 << 18 | 1 << 27;
+  const __m512i bytes = _mm512_loadu_si512(block);
+  const __m512i bitmaps = _mm512_set1_epi64(static_cast<std::int64_t>(changed));
+  const auto words = static_cast<std::uint8_t>(_mm512_test_epi8_mask(bitmaps, bitmaps));
+  *out++ = words;
+  for (unsigned half = 0; half < 2; ++half) {
+    const std::uint64_t wanted = _pdep_u64(words >> 4 * half, kBitmapLanes) |
+                                 _pdep_u64(static_cast<std::uint32_t>(changed >> 32 * half), ~kBitmapLanes);
+    const __m512i all =
+        _mm512_permutex2var_epi8(bytes, _mm512_loadu_si512(kInterleavings[half].data()), bitmaps);
+    _mm512_storeu_si512(out, _mm512_maskz_compress_epi8(wanted, all));
+    out += _mm_popcnt_u64(wanted);
+  }
+  return out;
+}
+
+inline bool has_avx512() {
+  return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2");
+}
+
 /// Reads a word's bitmap and the bytes that it marks, with no branch on either while a whole word is left.
 [[gnu::target("ssse3")]] inline void read_word(Reader& reader, std::uint8_t* word) {
   const Gather& gather = kGathers[reader.read<std::uint8_t>()];

@@ -49,7 +49,11 @@ class Inbox {
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] ByteView contents() const { return {bytes_.data(), used_}; }
   /// Where the next letter will go.
-  void prefetch_end() const { prefetch_lines<2>(reinterpret_cast<std::uintptr_t>(bytes_.data()) + used_); }
+  void prefetch_end() const {
+    const std::uintptr_t end = reinterpret_cast<std::uintptr_t>(bytes_.data()) + used_;
+    prefetch_line(end);
+    prefetch_line(end + kCacheLineBytes);
+  }
 
   /// Hands over each letter, player by player and each player's in order of arrival, which is the order
   /// that the game wants its inputs in. `take` puts nothing back.

@@ -126,7 +126,7 @@ void CommittedState::hear(SeatId seat, const checkpoint::Verified& said) {
 
 LogIndex CommittedState::spent(const Leader* leader) const {
   const LogIndex own = index_ - kRecordsKept;
-  return leader != nullptr ? leader->unwanted(own, {kBacklogMax, replica_.state.state_bytes()}) : own;
+  return leader != nullptr ? leader->unwanted(own, {kBacklogMax, charter_.game->table().state_bytes}) : own;
 }
 
 bool CommittedState::is_behind() const {

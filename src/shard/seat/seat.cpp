@@ -238,7 +238,11 @@ double Seat::playing_share(Instant now) const {
 
 void Seat::trace(Footprint& footprint) {
   footprint.add(this, state_.cold_part() - reinterpret_cast<const char*>(this));
-  if (standby() != nullptr) footprint.add_object(state_.replica().fit);
+  footprint.add_object(charter_.game);
+  if (standby() != nullptr) {
+    footprint.add_object(state_.replica().fit);
+    footprint.add_elements(group_.log().seating().seats);
+  }
   if (is_behind()) state_.trace(footprint);
   if (const Authority* const office = authority()) office->trace(footprint);
 }
