@@ -122,7 +122,7 @@ One tick's copy, two passes over the state and hash, among 120 matches of 144 Ki
 
 A tick that has all its inputs could be stepped with no copy, for about 3% of that game. It is not built: a later question about an earlier state would need a restoration, which ends a game that has diverged unnoticed.
 
-**SIMD in the SDK** needs a newer `wasm2c`. Debian 12's 1.0.32 aborts on a module with one vector instruction.
+**SIMD in the SDK** needs a newer `wasm2c`. Debian 12's 1.0.32 aborts on a module with one vector instruction. [It was later worked round](simd-in-the-sdk.md).
 
 **The neighbours' pause.** A restoration steps the window again for each match in the child, so a child now takes only as many matches as have 2 ms of work a tick. With 105 to 115 matches of 100 µs a step on one core and 24 faults, p99 of the
 longest wait for a frame was 115, 65 and 78 ms before, and 68, 76 and 77 after. Three runs do not show that the slow case is gone. Matches are not moved when they grow costly, so their first fault can still be slow.

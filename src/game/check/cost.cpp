@@ -34,7 +34,7 @@ constexpr double kSocketUsPerPlayer = 6;
 constexpr double kXdpUsPerPlayer = 3;
 /// For each microsecond of the authority's first run: its rewinds, the standbys' checkpoints, and the rest
 /// of the relay's work, which the game drives out of the caches.
-constexpr double kGameUsPerUs = 2.6;
+constexpr double kGameUsPerUs = 4;
 /// Of the cores of four sites: one site is lost, and admission keeps the rest this busy at most.
 constexpr double kUsableShare = 0.75 * 0.7;
 
