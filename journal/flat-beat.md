@@ -3,6 +3,8 @@
 **Problem.** The goal is 1.2 times 0.5.0's Skyline Brawl matches on a paid core, and [with children](cost-of-children.md) a relay held 0.84 of them. A prototype of a tick's unavoidable
 work takes 17,500 instructions, and ours took 106,000. **The goal is missed. This work took 4,000 off, which is about 1% of a relay on sockets, and the rules were not rewritten as flat passes.**
 
+[A second attempt](once-for-a-match.md) changed the structure.
+
 A beat is three passes: open and judge, step in the child, then log, encode and seal. All figures are from a busy Zen 5 with no hardware counters.
 
 ## Where the instructions are
