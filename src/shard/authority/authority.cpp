@@ -106,11 +106,12 @@ std::optional<StepDown> Authority::tick(const Moment& moment) {
   const Tick due = keep_time(moment);
   if (due <= last_due_) return std::nullopt;
   if (!leader_.review(moment)) return StepDown{};
+  // By the tick that has waited longest. The newest shows only a part of each slow turn.
+  const Duration behind = moment.now - clock().due(last_due_ + 1);
   if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags()) make_frame(moment);
   if (context_.egress.congested) publisher_.retry_or_hold(last_due_, moment.now);
   tally_.report_if_due(context_.host, moment.now);
-  return duties_.are_due(moment.now) ? duties_.attend(moment, moment.now - clock().due(last_due_))
-                                     : std::nullopt;
+  return duties_.are_due(moment.now) ? duties_.attend(moment, behind) : std::nullopt;
 }
 
 void Authority::make_frame(const Moment& moment) {
