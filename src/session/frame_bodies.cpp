@@ -68,6 +68,8 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from) {
   while (past(reference_).head > frame_.confirmed && remembers(reference_ - 1)) reference_ = reference_ - 1;
   // Early in an epoch every confirmed tick would lean on its first frame, and be lost with it.
   if (past(reference_).head > frame_.confirmed) reference_ = frame_.number;
+  // Where frames are far apart, its own head may be the nearer, and so the cheaper.
+  if (frame_.confirmed - past(reference_).head > head - frame_.confirmed) reference_ = frame_.number;
   body_count_ = 0;
   head_viewed_ = confirmed_viewed_ = 0;
   ages_used_ = 1;

@@ -266,7 +266,8 @@ TEST(Links, APlayerWhoHasClosedIsNotToldTheOutcomeAgain) {
 /// Four relays, each with the matches of the players beside it.
 class FullMesh : public Story {
  public:
-  FullMesh() : Story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}, {{14, 8}}}, .backbone = {.jitter = 1ms}}) {
+  explicit FullMesh(std::uint64_t seed = 1)
+      : Story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}, {{14, 8}}}, .backbone = {.jitter = 1ms}}, seed) {
     for (std::size_t count = 0; count < 36; ++count) {
       const Entrant entrant{layout.sites[count % layout.sites.size()].place, {.delay = 3ms, .jitter = 2ms}};
       host({.entrants = {kPlayers, entrant}});
@@ -288,15 +289,18 @@ class FullMesh : public Story {
     return all;
   }
 
+  void lose_a_third() {
+    for (const auto& machine : machines)
+      fault::throttle(*this, machine->node(), {8 * usual.bytes_per_s[machine->node()] * 2 / 3, 100ms}, 5s);
+  }
+
   Service usual;
 };
 
 /// The way in is then as good as full, and players who looked for another would keep it so.
 TEST(Links, NoMatchStallsWhenEveryLinkLosesAThirdAtOnce) {
   FullMesh story;
-  for (const auto& machine : story.machines)
-    fault::throttle(story, machine->node(), {8 * story.usual.bytes_per_s[machine->node()] * 2 / 3, 100ms},
-                    5s);
+  story.lose_a_third();
   const Player::Experience before = story.everybody();
   story.run_for(7s);
   const Player::Experience after = story.everybody();
@@ -305,6 +309,13 @@ TEST(Links, NoMatchStallsWhenEveryLinkLosesAThirdAtOnce) {
   EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
   EXPECT_GE(std::ranges::min(Service::during(story, 1s).frames_per_s), 59);
   story.conclude();
+}
+
+TEST(Links, F465NorWhereAFrameWentToOnlySomeOfItsPlayers) {
+  FullMesh story(25);
+  story.lose_a_third();
+  story.run_for(1500ms);
+  EXPECT_LT(story.everybody().longest_gap, 1s);
 }
 
 /// Far apart, and half of its matches are played through an entry relay.

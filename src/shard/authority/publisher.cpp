@@ -48,10 +48,11 @@ void Publisher::send_frames(Tick due, Tick head, Sessions::To to) {
   const Instant lease_end = std::min(leader_.lease_end(), now + timing::kMarginMax);
   const std::uint8_t turns = context_.egress.frame_turns;
   if (now >= lease_end || now < rests_until_ ||
-      (turns > 1 ? due < frame_due_ : !context_.egress.admits_frames(now - referee_.clock().due(frame_due_))))
+      (turns > 1 ? due < frame_due_ : !context_.egress.admits_frames(now - referee_.clock().due(owed_from_))))
     return;
   will_.note_head(head);
   frame_due_ = due + pace_.stride;
+  owed_from_ = owed_from_ == Tick{} ? frame_due_ : owed_from_ + (frame_due_ - owed_from_) / turns;
   const std::size_t bytes = sessions_.publish(
       {head, pace_.stride, context_.one_path, lease_end, line_is_poor_, turns}, to, now, time_for_views(now));
   if (sessions_.ran_out_of_time()) rests_until_ = context_.host.now() + kViewsRest;

@@ -37,7 +37,10 @@ class Publisher {
   void retry_or_hold(Tick due, Instant now);
 
   /// The clock has slipped by so many ticks.
-  void slip(std::int64_t ticks) { frame_due_ = frame_due_ - ticks; }
+  void slip(std::int64_t ticks) {
+    frame_due_ = frame_due_ - ticks;
+    owed_from_ = owed_from_ - ticks;
+  }
   void note_poor_line(bool is_poor) { line_is_poor_ = is_poor; }
 
   /// Says whether there is time for another audience's view.
@@ -57,7 +60,8 @@ class Publisher {
   Will& will_;
   Pace& pace_;
   Tick released_head_;
-  Tick frame_due_;                  ///< By then its players expect a frame.
+  Tick frame_due_;  ///< By then its players expect a frame.
+  Tick owed_from_;  ///< The mean over its players, since a frame may have gone to only some of them.
   Instant rests_until_ = kLongAgo;  ///< After a frame whose views took too long.
   Instant held_at_ = kLongAgo;
   bool line_is_poor_ = false;
