@@ -15,4 +15,4 @@ The third frame is [paced](../src/session/paced_frame.h), so it does arrive. Tra
 | No gap at all before it (a wrong guess: the controller held it) | 7 | 327 | 429 |
 | **In place of those two, a first view that will be paced is owed like a small one** | 0 | 326 | 399 |
 
-The median stays at 232 ms. The first change does little for the tail by itself, but took the worst seed out of it.
+The median stays at 232 ms. The first change does little for the tail by itself.

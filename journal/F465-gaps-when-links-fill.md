@@ -21,4 +21,4 @@ One lead: the limit that a relay found fell to a sixth of the truth for a moment
 ## F496
 
 The smaller frames flipped `Trouble.AnAuthorityThatFallsFarBehind...`, and that was a stall too. With turns of 400 ms, an authority judged by its newest due tick, which shows about half of a turn, and kept its matches.
-It now judges by the tick that has waited longest. Of that story's 7 loads on 16 seeds, a handoff came in 102 runs, where it had come in 39. Takeovers came in 2.
+It now judges by the tick that has waited longest. Of that story's 7 loads on 16 seeds, a handoff came in 101 runs, where it had come in 41. Takeovers came in 2.
