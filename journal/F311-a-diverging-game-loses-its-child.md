@@ -12,4 +12,7 @@ match whose game is broken, as the death of its authority would. In 0.5.0 the pr
 | Go on from the state that came out differently | Later states would not follow from the confirmed ones, against promise 3 |
 | Keep states in a file in memory that outlives the child, and find them there by hash | Free in play. But a kill amid a step tears a state that is kept as changes, so the relay must read and undo the child's own records, which it distrusts. Each hidden state needs a shared mapping. |
 
-The third is the way if it ever matters. `AGameThatDivergesOutlivesAChildThatIsKilled` runs both halves on real processes.
+**It needs no kill (F503).** A neighbour's fault ends a shared child too, and so does a neighbour that merely needs a process of its own. In trials of a game that starts to diverge in mid-play, a quarter of the matches crashed,
+and 4 of the 65 others ended as `nondeterministic`. When they leaked ten bytes instead, 2 of 72 did. 0.5.0 ended none of 64 and none of 72. So the verdict is true, but one match can cost another its end.
+
+The third is the way to mend it. `AGameThatDivergesOutlivesAChildThatIsKilled` runs both halves on real processes.

@@ -41,5 +41,12 @@ Words and not pages, because a counter that every step raises often shares a pag
 goes with the state into snapshots, spectators' keys and, if the standby lacks it, checkpoints. A new process plays it first. A game that keeps the rules has none, and pays three bytes in a snapshot.
 If a process dies in a primer, the primer is dropped and nobody is blamed.
 
+**Two holes (F501, F502)** showed in trials of 20 matches, of which a quarter crashed and so had their neighbours restored. 0.5.0 restores nobody after a crash.
+
+| The game | Before | Mend | After |
+|---|---|---|---|
+| `view` fills the table before any step would | 21 of 31 sound matches diverged, and 2 saved a wrong outcome | A passage repeats its job's views, and its asking whether the match is over | 0 of 47 |
+| 256 bytes of global scratch spend the 16 passages before the table is filled | 29 of 48 diverged | A match whose primer is full has its own process | 0 of 46 |
+
 **Left.** A game that uses its globals as scratch memory keeps changing new words, so there are limits: 16 passages, three states' worth or 1 MiB, and 32 pages. A table that is first filled after those are spent is missed, and so is one in
 thread-local data. 0.5.0 missed every table on a relay where no match had yet filled it.

@@ -77,6 +77,9 @@ class GameHost {
     [[nodiscard]] virtual bool may_hang() const { return false; }
     /// Its last answers were wrong, and it was not alone. Its owner goes on as after a loss.
     virtual void distrust() = 0;
+    /// Its globals could not be made again, so no other match may cost it its process. Its next job may be
+    /// lost.
+    virtual void keep_alone() {}
   };
 
   virtual ~GameHost() = default;

@@ -124,6 +124,15 @@ class ProcessHost::Tenant final : public Slot {
     host.tidy();
   }
 
+  void keep_alone() override {
+    note_kept_memory();
+    if (child != nullptr && child->tenancy == Tenancy::kShared) host.vacate(*this);
+  }
+
+  void note_kept_memory() {
+    if (!std::exchange(keeps_memory, true)) family.spawner.count_slot_that_keeps_memory();
+  }
+
   void suspect() {
     is_suspect = true;
     alone_until = host.now_ + kProbation * (1 << std::min(offences++, 16));
@@ -338,8 +347,7 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
         label.answer_bytes > std::min(label.size, child.jobs.front().answer_bytes_max))
       return blame(child);
     Tenant* const tenant = child.jobs.front().tenant;
-    if (tenant != nullptr && label.keeps_memory != 0 && !std::exchange(tenant->keeps_memory, true))
-      child.family.spawner.count_slot_that_keeps_memory();
+    if (tenant != nullptr && label.keeps_memory != 0) tenant->note_kept_memory();
     if (label.keeps_memory != 0 && label.kind == Kind::kDone) child.family.spawner.weigh(process.id(), now_);
     waited -= Duration{label.took_ns};
     Reply reply{.answers = parcel->content.first(label.answer_bytes),

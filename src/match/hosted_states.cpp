@@ -155,6 +155,7 @@ void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
     return take({GameHost::Fate::kLost});
   if (!slot_) slot_ = hosted_->open();
   if (std::exchange(is_distrusted_, false)) slot_->distrust();
+  if (primer_.is_full()) slot_->keep_alone();
   slot_->queue(job.calls, job.answer_bytes_max, *this);
 }
 
@@ -287,7 +288,7 @@ void HostedStates::take(const GameHost::Reply& reply) {
   const bool is_done = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
   is_resident_ = is_done && job_->holds_all;
   is_primed_ = is_done;
-  if (is_done && changed_words > 0) extend_primer(changed_words);
+  if (is_done && changed_words > 0) extend_primer(reply.answers, changed_words);
   losses_ = is_done || last_job_failed_ ? 0 : losses_ + 1;
   if (verdict != Verdict::kSound) history_.unsave_after(made_);
   if (!job_->keeps_plan) history_.drop_after(made_);
@@ -356,10 +357,28 @@ HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone)
       given);
 }
 
-void HostedStates::extend_primer(std::uint32_t words) {
+/// It may have been one of the job's questions that changed them, and no step.
+void HostedStates::extend_primer(ByteView answers, std::uint32_t words) {
+  Bytes questions;
+  JobWriter asked(0, questions);
+  StateNumber first_asked = made_;
+  const auto repeat = [&](const auto& question) {
+    if (question.number < history_.checkpoint().number || question.number > made_) return;
+    first_asked = std::min(first_asked, question.number);
+    asked.add(question);
+  };
+  for (Reader rest(answers); !rest.empty();) {
+    std::visit(Overloaded{[&](const answer::Viewed& viewed) {
+                            repeat(call::View{viewed.number, viewed.viewer});
+                          },
+                          [&](const answer::IsOver& said) { repeat(call::IsOver{said.number}); },
+                          [](const auto& /*other*/) {}},
+               rest.read<answer::Any>());
+  }
   Bytes calls;
   JobWriter passage(0, calls);
-  write_restoration(passage, made_);
+  write_restoration(passage, first_asked);
+  calls.insert(calls.end(), questions.begin(), questions.end());
   primer_.add(calls, words, state_bytes());
 }
 

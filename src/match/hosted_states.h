@@ -141,7 +141,7 @@ class HostedStates final : GameHost::Receiver {
   enum class Verdict : std::uint8_t { kSound, kMalformed, kDiffers };
   Verdict accept(const answer::Stepped& stepped);
   Verdict accept(const answer::Any& given, bool alone);
-  void extend_primer(std::uint32_t words);
+  void extend_primer(ByteView answers, std::uint32_t words);
   void fail(Failure failure);
 
   std::optional<HostedGame> hosted_;

@@ -5,14 +5,15 @@
 namespace tw {
 
 void Primer::add(ByteView passage, std::uint32_t first_changes, std::size_t state_bytes) {
-  constexpr std::uint32_t kPassagesMax = 16;
-  if (calls().size() + passage.size() > primer_bytes_max(state_bytes) ||
-      (held_ && held_->passages >= kPassagesMax))
-    return;
+  if (is_full()) return;
   Held longer = held_ ? *held_ : Held{};
-  longer.words += first_changes;
-  ++longer.passages;
-  longer.calls.insert(longer.calls.end(), passage.begin(), passage.end());
+  if (calls().size() + passage.size() > primer_bytes_max(state_bytes)) {
+    longer.passages = kPassagesMax;
+  } else {
+    longer.words += first_changes;
+    ++longer.passages;
+    longer.calls.insert(longer.calls.end(), passage.begin(), passage.end());
+  }
   held_ = std::make_shared<const Held>(std::move(longer));
 }
 

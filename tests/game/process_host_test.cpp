@@ -345,13 +345,24 @@ TEST(ProcessHost, ATableThatTheGameFillsOnFirstUseIsThereInItsNextChild) {
   for (const char* const options : {"1010", "20010 marks", "1010 runtime"}) {
     ProcessHost host;
     Batch batch(host);
-    for (const char* const setup : {"lazy-init 1", "lazy 1", "lazy 100", "lazy-counted 140"})
+    for (const char* const setup :
+         {"lazy-init 1", "lazy 1", "lazy 100", "lazy-counted 140", "lazy-viewed 100"})
       batch.add(*load_build(VANDAL_MODULE, options).game, 1, setup);
     batch.play_until(300);  // Past a checkpoint.
     for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
     batch.play_until(310);
     for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt) << options;
   }
+}
+
+TEST(ProcessHost, ATableThatItsPrimerHadNoRoomForOutlastsANeighboursFault) {
+  const auto game = load_build(VANDAL_MODULE, "1030").game;
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& match = batch.add(*game, 1, "lazy-scratch 40");
+  batch.add(*game, 2, "crash 200");  // Past a checkpoint.
+  batch.play_until(210);
+  EXPECT_EQ(match.fault, std::nullopt);
 }
 
 TEST(ProcessHost, AMatchIsNotBlamedForItsPrimer) {
@@ -392,6 +403,17 @@ TEST(ProcessHost, AGameThatDivergesOutlivesAChildThatIsKilled) {
   const bool large = outlives_its_child("300000 marks", true);
   KNOWN_BUG("F311") EXPECT_TRUE(unnoticed);
   KNOWN_BUG("F311") EXPECT_TRUE(large);
+}
+
+TEST(ProcessHost, AGameThatDivergesOutlivesANeighboursFault) {
+  const auto game = load_build(VANDAL_MODULE, "1031").game;
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& match = batch.add(*game, 1, "clock 1");
+  const Batch::Match& faulty = batch.add(*game, 2, "crash 10");
+  batch.play_until(15);
+  EXPECT_NE(faulty.fault, std::nullopt);
+  KNOWN_BUG("F311") EXPECT_EQ(match.fault, std::nullopt);
 }
 
 TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {

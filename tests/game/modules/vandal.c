@@ -130,7 +130,10 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
   if (is(state, "keyed")) pthread_setspecific(key, &thread_number);
   if (is(state, "kept-block")) use_kept_block();
   if (is(state, "lazy-counted")) ++steps_taken;
-  if ((is(state, "lazy") || is(state, "lazy-counted")) && tick->number == state->at) lazy_table = 1;
+  if ((is(state, "lazy") || is(state, "lazy-counted") || is(state, "lazy-viewed") ||
+       is(state, "lazy-scratch")) &&
+      tick->number == state->at)
+    lazy_table = 1;
   if (strncmp(state->deed, "lazy", 4) == 0 && !lazy_table) abort();
   if (is(state, "pid")) state->words[2] += (uint64_t)getpid();
   if (is(state, "clock")) state->words[2] += __builtin_ia32_rdtsc();
@@ -185,6 +188,7 @@ static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   free((void*)one);
   free((void*)other);
   state->tick = tick->number;
+  if (is(state, "lazy-scratch")) scratch[tick->number % 32 * sizeof(uint64_t)] = 1;
   if (state->at != 0 && tick->number >= state->at) do_harm(state, tick, events);
   use_unset_pointer(state, 0);
   last_state = state;
@@ -201,6 +205,7 @@ static uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* ev
 static void view(const void* state, tw_audience audience, void* out) {
   (void)audience;
   if (is(state, "sleep-view")) sleep(100);
+  if (is(state, "lazy-viewed")) lazy_table = 1;
   memcpy(out, state, sizeof(State));
 }
 
