@@ -49,6 +49,19 @@ An engine that numbers its threads, charges their arenas to a budget or lists th
 Each such habit can be detected. But a global flag that guards what is in the scratch looks, from outside, just like Box2D's table. So the rule is now exact: **nothing of a match's is forgotten.**
 Its thread-local data is put aside with its globals, and whatever cannot be gives it a process. A studio can avoid that by allocating its scratch in each call, or by building with `tidewater-heap-game`.
 
+## One process for a seat
+
+A takeover forks up to three processes for a match, and primes each. Modules that load slowly already keep one for all a match's copies on a relay, and a few lines extend that to these. Crates through a kill, on an idle Zen 3, two meshes at a time:
+
+| | A paid core | On time, % | Gap p99, ms |
+|---|---|---|---|
+| 0.5.0, six runs | 33.9 to 35.8 | 99.97 to 100 | 146 to 234 |
+| Now | **27.8, 28.6, 28.7** | **99.81, 99.70, 99.82** | 491, 276, 393 |
+| One process for a seat | 28.5, 28.4, 28.5 | 99.94, 99.92, 100 | 175, 246, 254 |
+
+So it is the takeovers that miss the service level. The change is on the branch `one-process-a-seat`, and not merged, because reading it shows a hole. A process reports a global's first change once. If the copy that
+made it is dropped, as when an authority steps down, another replays that tick unnoticed, and its [primer](F355-tables-filled-on-first-use.md) lacks the passage. The primer must first belong to the seat.
+
 ## `game check`
 
 It timed a crowd in its own process, and so could not see a hand-over. It now plays the crowd in real children. That showed at once that every module from `tidewater-heap-game` had a process for each match, since it kept a block for its thread.
