@@ -32,3 +32,5 @@ It needs the `matchmake` scope, because it shows a live match's hidden state.
 The match's clock says when tick 0 was due, until it slips. So the date is logged at the first slip, or else with the end, and a healthy match's records and snapshots do not grow. The end less the ticks would be short by every outage.
 
 **Tests.** `Tracing.*`, `DivergedStates.*`, `backend.tracing_test.Tracing`, and the console's. The simulator's downloads require each fault to recur.
+
+**F486.** The manual first divided `tidewater_divergences_total` by the matches that ended. But each standby counts each time, and one match in ten that diverged for 5 s gave 120%. `tidewater_matches_diverged_total` counts it once.

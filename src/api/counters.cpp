@@ -49,6 +49,8 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
                &BuildCounters::divergences),
       by_build("game_faults", "Matches that ended because the game crashed or hung.",
                &BuildCounters::game_faults),
+      by_build("matches_diverged", "Matches that ended while it led them, and whose seats had differed.",
+               &BuildCounters::matches_diverged),
       by_build("matches_ended", "Matches that ended while it led them, for any reason.",
                &BuildCounters::matches_ended),
       {"spectator_datagrams_out", "Datagrams to spectators.", total(status, &Figures::datagrams_out)},

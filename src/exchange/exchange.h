@@ -118,7 +118,8 @@ struct BuildCounters {
   std::string game_name;
   std::uint64_t matches_ended = 0;  ///< Of those that the shard led.
   std::uint64_t game_faults = 0;
-  std::uint64_t divergences = 0;
+  std::uint64_t matches_diverged = 0;
+  std::uint64_t divergences = 0;  ///< Each standby counts each time.
 };
 
 /// Totals since the shard started.

@@ -36,6 +36,9 @@ class Tracing(MeshTest):
         match_id = match.rsplit("/", 1)[1]
         result = self.finish(match)
         self.assertLessEqual(result["started_at_s"], result["ended_at_s"])
+        if result["diverged"]:
+            diverged = eventually(lambda: self.counts("matches_diverged")["vandal"])
+            self.assertLessEqual(diverged, self.counts("matches_ended")["vandal"])
 
         report = json.loads(self.tidewater("match", "states", match_id))
         right, wrong = ((self.folder / report[f"{seat}_file"]).read_bytes() for seat in ("authority", "standby"))

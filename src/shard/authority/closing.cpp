@@ -13,6 +13,7 @@ void Closing::hand_over_result(Instant now) {
   if (now < next_report_) return;
   const Ledger& ledger = office_.referee.ledger();
   if (next_report_ == kLongAgo) ++context_.counters.of(*charter_.game).matches_ended;
+  if (next_report_ == kLongAgo && ledger.diverged()) ++context_.counters.of(*charter_.game).matches_diverged;
   if (next_report_ == kLongAgo && ledger.ending()->reason == EndReason::kGameFault) {
     ++context_.counters.of(*charter_.game).game_faults;
     announcer_.announce(report::Activity::Kind::kGameFault, kNoRelay, now);
