@@ -35,6 +35,10 @@ In each case the disks are, byte for byte, those of a mesh in which the result i
 3. A match ended without most sites on a relay whose calendar was ahead, a disk was copied in that outage, and the copy answers after the result has expired, while the wrong date is past but young and every home with a mark is silent.
    A documented backup does not answer then, so it takes one that includes `layout`, or a change of homes. We could refuse it only by hiding the results of every outage, or by letting one calendar keep a result for years.
 
+**Reviewed.** Cases 1 and 2 stand. Case 3 is a choice and no proof: the disks are alike, but a restored relay has restarted, and one that took the result in its present run knows how old it is.
+Undated copies from before a restart could wait for all their homes. That would hide an outage's results on every relay that restarted in it, and was not built.
+The list also missed that repair copies marks as it does dates ([F485](F485-a-copied-mark-is-no-witness.md)).
+
 ## Costs
 
 - With a retention, an open result of 0.5 is `unavailable` while any home is out, where most used to do. It is also kept until that relay is back or removed. Once fixed it needs one home, where it used to need three.

@@ -24,12 +24,13 @@ std::vector<MockMesh::SitePlan> first_plan(Dice& dice) {
 
 class Churn {
  public:
-  Churn(std::uint64_t seed, bool keys)
+  Churn(std::uint64_t seed, bool keys, bool old_marks)
       : dice_(~seed),
         plan_(first_plan(dice_)),
         world_(plan_, seed),
-        undated_rounds_(seed % 3 == 0 ? kRounds / 2 : 0),
+        undated_rounds_(old_marks || seed % 3 == 0 ? kRounds / 2 : 0),
         undated_backups_(seed % 9 == 0),
+        old_marks_(old_marks),
         keys_(keys) {}
 
   ChurnReport run() {
@@ -39,6 +40,7 @@ class Churn {
       if (dice_.chance(0.6)) drain_without_faults();
       if (dice_.chance(0.8)) endure_faults();
       calm();
+      if (old_marks_ && round < undated_rounds_) leave_old_marks();
     }
     check_feed();
     report_.expired = called_expired_.size();
@@ -110,6 +112,26 @@ class Churn {
     for (const auto& [match, copy] : world_.machine(id).disk.copies())
       backups_[id].execute(
           {{0, store::Put{copy.expired() ? copy : store::Copy{match, copy.result, copy.settled}}}});
+  }
+
+  /// As 0.5 would have. The first relay has also emptied young results, of those that have four other copies.
+  void leave_old_marks() {
+    tell("make all marks old");
+    const std::vector<RelayId> ids = all();
+    const auto has_five_copies = [&](const MatchId& match) {
+      return 5 == std::ranges::count_if(ids, [&](RelayId id) {
+               const auto& copies = world_.machine(id).disk.copies();
+               return copies.contains(match) && !copies.at(match).expired();
+             });
+    };
+    for (const RelayId id : ids) {
+      MemoryStore& disk = world_.machine(id).disk;
+      for (const auto& [match, copy] : disk.copies()) {
+        const bool wrong = id == ids[0] && ended_at_.contains(match) && has_five_copies(match) &&
+                           wrongly_marked_.insert(match).second;
+        if (copy.expired() || wrong) disk.hold({.match = match, .settled = true});
+      }
+    }
   }
 
   void partition(double share) {
@@ -357,6 +379,8 @@ class Churn {
   void read(RelayId via, const MatchId& match, bool must_answer = false) {
     const bool saved = world_.shards().saved().contains(match);
     const bool expired = called_expired_.contains(match) && is_rolled_out();
+    // A silent home could have a second mark.
+    if (wrongly_marked_.contains(match) && !stopped().empty()) must_answer = false;
     const bool untold = untold_.contains({match, layout_of(via)});
     world_.ask(via, request::ReadResult{match}, [=, this](const Reply& reply) {
       const bool denied = (std::holds_alternative<reply::NoSuchMatch>(reply) && !untold) ||
@@ -402,6 +426,7 @@ class Churn {
   MockMesh world_;
   int undated_rounds_;    ///< Their results are as those of 0.5.
   bool undated_backups_;  ///< As if each was made before its copies had been given dates.
+  bool old_marks_;
   bool keys_;
   std::vector<std::optional<MatchId>> bound_;  ///< For each key so far.
   std::map<RelayId, State> states_;
@@ -412,14 +437,15 @@ class Churn {
   std::map<MatchId, Instant> ended_at_;
   std::set<std::pair<MatchId, std::uint64_t>> untold_;  ///< Layouts under which a made-up match is unknown.
   std::set<MatchId> called_expired_;
+  std::set<MatchId> wrongly_marked_;
   Instant due_through_ = kLongAgo;
   ChurnReport report_;
 };
 
 }  // namespace
 
-ChurnReport run_churn(std::uint64_t seed, bool keys) {
-  return Churn(seed, keys).run();
+ChurnReport run_churn(std::uint64_t seed, bool keys, bool old_marks) {
+  return Churn(seed, keys, old_marks).run();
 }
 
 }  // namespace tw::lab

@@ -26,7 +26,8 @@ struct ChurnReport {
   }
 };
 
-/// With `keys`, creations are also repeated through any relay, at once and long after.
-ChurnReport run_churn(std::uint64_t seed, bool keys = false);
+/// With `keys`, creations are also repeated through any relay, at once and long after. With `old_marks`,
+/// disks get the marks of 0.5, wrong ones too.
+ChurnReport run_churn(std::uint64_t seed, bool keys = false, bool old_marks = false);
 
 }  // namespace tw::lab

@@ -71,11 +71,11 @@ void print(const UpheavalFigures& got) {
 }
 
 /// A single seed is told in full. Returns whether none had a fault.
-bool sweep_churn(std::uint64_t first, std::uint64_t seeds, bool keys) {
+bool sweep_churn(std::uint64_t first, std::uint64_t seeds, bool keys, bool old_marks) {
   ChurnReport all;
   std::uint64_t failed = 0;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const ChurnReport got = run_churn(seed, keys);
+    const ChurnReport got = run_churn(seed, keys, old_marks);
     if (seeds == 1) fmt::print("{}\n", fmt::join(got.story, "\n"));
     if (!got.faults.empty()) fmt::print("seed {}: {}\n", seed, got.faults.front());
     failed += got.faults.empty() ? 0 : 1;
@@ -157,7 +157,9 @@ int run(int argc, char** argv) {
   churn.add_option("--seeds", seeds)->check(CLI::Range(1, 1'000'000));
   bool keys = false;
   churn.add_flag("--keys", keys, "Also repeat creations that have keys");
-  churn.callback([&] { held = sweep_churn(launch.seed, seeds, keys); });
+  bool old_marks = false;
+  churn.add_flag("--old-marks", old_marks, "Give disks the marks of 0.5, and one disk wrong ones");
+  churn.callback([&] { held = sweep_churn(launch.seed, seeds, keys, old_marks); });
 
   CLI::App& elastic =
       *app.add_subcommand("elastic", "List one relay at each site, and have the rest come and go");

@@ -43,13 +43,13 @@ store::Answer MemoryStore::keep(const store::Put& put, std::int64_t now_s) {
   if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
   if (const auto held = copies_.find(put.copy.match); held != copies_.end()) {
     held->second.settled |= put.copy.settled;
-    store::learn_date(held->second, put.copy, [this](const auto& task) { perform(task); });
+    if (const auto learned = store::learned_from(put.copy, held->second)) hold(*learned);
     return store::Done{};
   }
   if (full_) return store::Failed{"the disk is full"};
-  store::Copy& kept = copies_.emplace(put.copy.match, put.copy).first->second;
+  store::Copy kept = put.copy;
   kept.stored_at_s = store::date_for(kept, now_s);
-  if (!kept.expired()) by_age_.insert(age_of(kept));
+  hold(kept);
   if (const std::optional<MatchEnding> ending = ending_of(put.copy.result)) endings_.add(*ending, now_s_);
   unfinished_.erase(put.copy.match);
   tally(put.copy.match);
@@ -126,14 +126,15 @@ store::Answer MemoryStore::perform(const store::LogEndings& log) {
 
 store::Answer MemoryStore::perform(const store::Expire& expire) {
   const auto held = copies_.find(expire.match);
-  if (held != copies_.end() && by_age_.erase(age_of(held->second)) != 0)
-    held->second = {expire.match, {}, true, store::kUndated, expire.date_fixed};
+  if (held != copies_.end() && by_age_.contains(age_of(held->second)))
+    hold({expire.match, {}, true, store::kUndated, expire.date_fixed});
   return store::Done{};
 }
 
 store::Answer MemoryStore::perform(const store::Redate& redate) {
   const auto held = copies_.find(redate.match);
-  if (by_age_.erase({store::kUndated, redate.match}) != 0) {
+  if (held != copies_.end() && !held->second.expired() &&
+      by_age_.erase({store::kUndated, redate.match}) != 0) {
     held->second.stored_at_s = redate.stored_at_s;
     held->second.date_fixed = redate.date_fixed;
     by_age_.insert(age_of(held->second));
@@ -158,6 +159,12 @@ std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {
   const auto end = copies_.upper_bound(range.last());
   for (auto copy = copies_.lower_bound(range.first()); copy != end; ++copy) ids.push_back(copy->first);
   return ids;
+}
+
+void MemoryStore::hold(const store::Copy& copy) {
+  if (const auto held = copies_.find(copy.match); held != copies_.end()) by_age_.erase(age_of(held->second));
+  copies_[copy.match] = copy;
+  if (!copy.expired() || store::is_open(copy)) by_age_.insert(age_of(copy));
 }
 
 void MemoryStore::erase(const MatchId& match) {

@@ -24,6 +24,8 @@ class MemoryStore : public Store {
   void set_time(std::int64_t now_s) { calendar_s_ = now_s; }
   /// Loses one copy, as a failed checksum would. The next outcome says so.
   void corrupt(const MatchId& match);
+  /// In place of the copy that it has.
+  void hold(const store::Copy& copy);
 
   [[nodiscard]] const std::map<MatchId, store::Copy>& copies() const { return copies_; }
   [[nodiscard]] const std::set<MatchId>& unfinished() const { return unfinished_; }
@@ -56,7 +58,7 @@ class MemoryStore : public Store {
 
   std::map<MatchId, store::Copy> copies_;
   std::map<Slot, store::SlotDigest> digests_;          ///< Of the slots that are not empty.
-  std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< Those not emptied, the open ones first.
+  std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< The open ones, then those not emptied.
   std::set<MatchId> unfinished_;
   std::map<recording::Label, Bytes> tails_;
   MemoryEndings endings_;

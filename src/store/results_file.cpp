@@ -124,11 +124,17 @@ void ResultsFile::insert(store::Copy copy, std::int64_t stored_at_s) {
   copy.stored_at_s = stored_at_s;
   database_.run("INSERT INTO results VALUES(?, ?, ?, ?, ?)", ByteView(copy.match.bytes), flags_of(copy),
                 checksum_of(copy), ByteView(copy.result), stored_at_s);
-  if (copy.expired()) return;
+  if (copy.expired() && !store::is_open(copy)) return;
   const std::int64_t date_s = store::is_open(copy) ? store::kUndated : stored_at_s;
   std::int64_t& oldest =
       blocks_written_.try_emplace(database_.last_rowid() / kRowsPerBlock, date_s).first->second;
   oldest = std::min(oldest, date_s);
+}
+
+/// An UPDATE would leave an emptied copy's pages in place, nearly empty. A DELETE gives them back.
+void ResultsFile::replace(const store::Copy& copy) {
+  database_.run("DELETE FROM results WHERE id = ?", ByteView(copy.match.bytes));
+  insert(copy, copy.stored_at_s);
 }
 
 void ResultsFile::rewrite(const store::Copy& copy) {
@@ -139,7 +145,8 @@ void ResultsFile::rewrite(const store::Copy& copy) {
 void ResultsFile::keep(const store::Copy& copy, std::int64_t now_s) {
   if (const std::optional<store::Copy> held = read(copy.match)) {
     if (copy.settled) perform(store::Settle{copy.match});
-    store::learn_date(*held, copy, [this](const auto& task) { perform(task); });
+    if (const std::optional<store::Copy> learned = store::learned_from(copy, *held))
+      held->expired() || learned->expired() ? replace(*learned) : rewrite(*learned);
     return;
   }
   insert(copy, store::date_for(copy, now_s));

@@ -73,6 +73,7 @@ class ResultsFile : public Refuge {
   std::optional<store::Copy> read(const MatchId& match);
   void keep(const store::Copy& copy, std::int64_t now_s);
   void insert(store::Copy copy, std::int64_t stored_at_s);
+  void replace(const store::Copy& copy);
   void rewrite(const store::Copy& copy);
   void cleanse(Slot slot);
   void read_tallies();

@@ -13,7 +13,8 @@ std::vector<bool> ResultsFile::take_in(std::span<const LooseRow> rows) {
     if (!copy) continue;
     jobs.push_back({0, store::Put{*copy}});
     // A page that was freed may still hold the result as it was before.
-    if (copy->expired()) jobs.push_back({0, store::Expire{copy->match}});
+    if (copy->expired() && !store::is_open(*copy))
+      jobs.push_back({0, store::Expire{copy->match, copy->date_fixed}});
   }
   execute(jobs, std::nullopt);
   checkpoint();

@@ -113,13 +113,15 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
   std::vector<store::Copy> to_rewrite;
   std::optional<std::int64_t> oldest;
   bool any_open = false;
-  for (sqlite::Rows rows = database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
-                                           "WHERE rowid BETWEEN ? AND ? AND length(result) > 0",
-                                           block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
+  for (sqlite::Rows rows =
+           database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
+                           "WHERE rowid BETWEEN ? AND ? AND (length(result) > 0 OR stored_at != 0)",
+                           block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
        rows.next();) {
     std::optional<store::Copy> copy = copy_in(rows);
     if (!copy) continue;  // The scrub will find it.
     const bool open = store::is_open(*copy);
+    if (copy->expired() && !open) continue;
     any_open |= open;
     if (open || copy->stored_at_s <= horizon_s) {
       due.push_back(copy->match);
@@ -140,17 +142,15 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
 }
 
 store::Answer ResultsFile::perform(const store::Expire& expire) {
-  if (const std::optional<store::Copy> copy = read(expire.match); !copy || copy->expired())
-    return store::Done{};
-  // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
-  database_.run("DELETE FROM results WHERE id = ?", ByteView(expire.match.bytes));
-  insert({expire.match, {}, true, store::kUndated, expire.date_fixed}, store::kUndated);
+  if (const std::optional<store::Copy> copy = read(expire.match);
+      copy && (!copy->expired() || store::is_open(*copy)))
+    replace({expire.match, {}, true, store::kUndated, expire.date_fixed});
   return store::Done{};
 }
 
 store::Answer ResultsFile::perform(const store::Redate& redate) {
   std::optional<store::Copy> copy = read(redate.match);
-  if (copy && store::is_open(*copy)) {
+  if (copy && store::dating_of(*copy) == store::Dating::kOpen) {
     copy->stored_at_s = redate.stored_at_s;
     copy->date_fixed = redate.date_fixed;
     rewrite(*copy);

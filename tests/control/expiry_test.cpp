@@ -627,6 +627,104 @@ TEST(Expiry, AFormerHomeHandsItsMarksOnBeforeItDropsThem) {
     EXPECT_TRUE(is<reply::Expired>(world.ask(london, request::ReadResult{match})));
 }
 
+constexpr RelayId kFirst{1};
+constexpr RelayId kSecond{2};
+constexpr RelayId kThird{3};
+
+/// Three sites that have just been upgraded. Their results are young, but were emptied on the marked disks.
+class Marked : public Aging {
+ public:
+  static constexpr std::ptrdiff_t kResults = 20;
+
+  explicit Marked(const std::set<RelayId>& marked) : Aging(cities(0, 3)) {
+    shards().dates_results = false;
+    save(kResults);
+    run_for(5s);
+    for (const RelayId id : running()) {
+      MemoryStore disk;
+      disk.lineage = machine(id).disk.lineage;
+      for (const auto& [match, copy] : machine(id).disk.copies()) {
+        disk.execute({{0, store::Put{{match, copy.result, true, copy.stored_at_s}}}});
+        if (marked.contains(id)) disk.execute({{0, store::Expire{match, false}}});
+      }
+      restart(id, disk);
+    }
+  }
+
+  template <class Answer>
+  std::ptrdiff_t answered() {
+    return std::ranges::count_if(shards().saved(), [&](const MatchId& match) {
+      return is<Answer>(ask(any(), request::ReadResult{match}));
+    });
+  }
+
+  /// Over all disks.
+  std::ptrdiff_t copies_that_are(store::Dating dating) {
+    std::ptrdiff_t count = 0;
+    for (const RelayId id : running()) {
+      for (const auto& [match, copy] : machine(id).disk.copies()) count += dating_of(copy) == dating ? 1 : 0;
+    }
+    return count;
+  }
+};
+
+TEST(OldMarks, AWrongOneCostsNoResultWhenADiskIsRefilledOrTheMeshGrows) {
+  for (const RelayId wrong : {kFirst, kSecond, kThird}) {
+    for (const std::size_t sites : {3, 4, 12}) {
+      SCOPED_TRACE(testing::Message() << "relay " << static_cast<int>(wrong) << ", " << sites << " sites");
+      Marked world({wrong});
+      if (sites == 3) world.restart(wrong == kFirst ? kSecond : kFirst, {});
+      ASSERT_EQ(world.roll_out(cities(0, sites)), 0);
+      for (int look = 0; look < 5; ++look, world.run_for(200ms))
+        EXPECT_EQ(world.answered<reply::Expired>(), 0);
+      ASSERT_TRUE(world.all_catch_up());
+      world.run_for(10s);
+      EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+      EXPECT_EQ(world.copies_that_are(store::Dating::kEmptied), 0);
+    }
+  }
+}
+
+TEST(OldMarks, ANewHomeThatFirstMeetsAWrongOneGetsTheResultLater) {
+  Marked world({kFirst});
+  for (const RelayId id : {kSecond, kThird}) world.kill(id);
+  ASSERT_EQ(world.roll_out(cities(0, 5)), 0);
+  world.run_for(10s);
+  ASSERT_EQ(std::ssize(world.machine(RelayId{5}).disk.copies()), Marked::kResults);
+  EXPECT_TRUE(
+      is<reply::Unavailable>(world.ask(RelayId{5}, request::ReadResult{*world.shards().saved().begin()})));
+  for (const RelayId id : {kSecond, kThird}) world.start(id);
+  world.run_for(20s);
+  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 4 * Marked::kResults);
+}
+
+TEST(OldMarks, SoDoesAHomeThatWasCaughtUp) {
+  Marked world({kFirst});
+  ASSERT_TRUE(world.all_catch_up());
+  MemoryStore disk;
+  disk.lineage = world.machine(kSecond).disk.lineage;
+  for (const auto& [match, mark] : world.machine(kFirst).disk.copies())
+    disk.execute({{0, store::Put{store::as_fetched_from(kFirst, mark)}}});
+  world.restart(kSecond, disk);
+  world.run_for(20s);
+  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 2 * Marked::kResults);
+}
+
+TEST(OldMarks, RightOnesOutweighABackupThoughEveryDiskWasReplacedSince) {
+  Marked world({kFirst, kSecond});
+  const MemoryStore backup = world.back_up(kThird);
+  world.restart(kThird, {});
+  for (const RelayId id : {kSecond, kFirst}) {
+    world.run_for(10s);
+    world.restart(id, {});
+  }
+  world.run_for(10s);
+  EXPECT_EQ(world.copies_that_are(store::Dating::kCopiedMark), 0);
+  world.restart(kThird, backup);
+  world.run_for(5s);
+  EXPECT_EQ(world.answered<reply::Expired>(), Marked::kResults);
+}
+
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
   Aging world;
   const MatchId match = world.play();

@@ -236,6 +236,26 @@ TEST_F(SqliteStore, AnOpenCopyTakesAFixedDateOrItsMarkAndKeepsThat) {
   EXPECT_FALSE(damaged);
 }
 
+TEST_F(SqliteStore, ACopiedMarkIsListedUntilItMeetsADatedCopyOrASecondWitness) {
+  const auto mark = [&](std::uint64_t number, RelayId witness) {
+    return store::as_fetched_from(witness, {.match = real_copy(number).match, .settled = true});
+  };
+  run(store::PutAll{{mark(0, RelayId{7}), mark(1, RelayId{7}), mark(2, RelayId{7})}});
+  reopen();
+  store::Copy dated = real_copy(0);
+  dated.stored_at_s = now_s;
+  dated.date_fixed = true;
+  const store::Copy undated = real_copy(2);
+  run(store::PutAll{{dated, mark(1, RelayId{8}), mark(2, RelayId{7}), undated}});
+  EXPECT_EQ(held(dated.match).result, dated.result);
+  EXPECT_EQ(dating_of(held(real_copy(1).match)), store::Dating::kEmptied);
+  for (int turn = 0; turn < 2; ++turn)
+    EXPECT_EQ(std::get<store::Tidied>(run(store::Tidy{})).due, std::vector{undated.match});
+  run(store::Expire{undated.match});
+  EXPECT_TRUE(std::get<store::Tidied>(run(store::Tidy{})).due.empty());
+  EXPECT_FALSE(damaged);
+}
+
 TEST_F(SqliteStore, ListsEveryCopyOfTheThirdFormatInTurnThoughAllStayOpen) {
   store::PutAll put;
   while (put.copies.size() < 1500) put.copies.emplace_back(real_copy(put.copies.size())).stored_at_s = now_s;

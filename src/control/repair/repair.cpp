@@ -252,7 +252,13 @@ void Repair::release_claims(Pass& pass) {
 /// Digests cover only ids, and Tidying asks only homes. So our open copies are fetched again from a relay
 /// that is about to drop the slot, and from all if they may be a backup's.
 bool Repair::needs_dates_from(RelayId peer, Slot slot) const {
-  return context_.custody.is_refilling() || !context_.homes.includes(slot, peer);
+  return context_.custody.is_refilling() || !context_.homes.includes(slot, peer) ||
+         wanted_.contains({peer, slot});
+}
+
+void Repair::fetch_open_again(RelayId peer, Slot slot) {
+  wanted_.emplace(peer, slot);
+  hurry(peer);
 }
 
 /// Begins on the next slot that differs, unless there is enough to do. Returns whether it did.
@@ -291,6 +297,7 @@ bool Repair::open_slot(RelayId peer, Pass& pass) {
                        same->second.chores.push_back({claim, IdRange{claim->slot}, std::move(held->ids)});
                      advance(peer);
                    });
+  wanted_.erase({peer, claim->slot});
   return true;
 }
 
@@ -366,7 +373,7 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
     const Slot slot = slot_of(copy.match);
     copy.settled |= context_.homes.includes(slot, from) && context_.homes.includes(slot, context_.self);
     batch_.bytes += copy.result.size() + kBytesPerCopy;
-    batch_.copies.push_back(std::move(copy));
+    batch_.copies.push_back(store::as_fetched_from(from, std::move(copy)));
   }
   batch_.claims.push_back(std::move(claim));
   batch_.due_at = std::min(batch_.due_at, context_.now + (is_refilling() ? kBatchWaitInBulk : kBatchWait));

@@ -35,6 +35,8 @@ class Repair {
   void forget_removed();
   /// The peer was away, and either of us may have missed something.
   void hurry(RelayId peer);
+  /// The peer has a result of which we took only a mark.
+  void fetch_open_again(RelayId peer, Slot slot);
 
   void on(RelayId from, Surveyed surveyed, Instant arrival);
   void on(RelayId from, const Compared& compared, Instant arrival);
@@ -146,7 +148,8 @@ class Repair {
   std::map<RelayId, Taken> takes_;  ///< How far we are with each peer's last Take.
   std::map<Question, Errand> errands_;
   std::set<Slot> claimed_;
-  std::size_t listing_ = 0;  ///< Slots whose ids our disk is reading.
+  std::set<std::pair<RelayId, Slot>> wanted_;  ///< By fetch_open_again().
+  std::size_t listing_ = 0;                    ///< Slots whose ids our disk is reading.
   Batch batch_;
   bool writing_ = false;
   Instant scheduled_at_ = kLongAgo;

@@ -88,14 +88,17 @@ Evidence::Summary Evidence::weigh() const {
 
 void Evidence::weigh_copies(Summary& summary) const {
   std::map<std::uint64_t, std::size_t> on_homes;  // By Custody::party_of().
+  std::set<RelayId> witnesses;
   for (const auto& [relay, tell] : told_) {
     if (tell.disk != Tell::Disk::kHeld) continue;
     const bool is_home = context_.homes.includes(slot_, relay);
     if (tell.copy.expired() || tell.due || context_.calendar.has_expired(tell.copy, context_.now)) {
-      summary.emptied += tell.copy.expired() ? 1 : 0;
+      if (tell.copy.expired())
+        witnesses.insert(store::witness_of(store::dating_of(tell.copy), tell.copy.stored_at_s, relay));
       summary.due += tell.due && tell.copy.date_fixed ? 1 : 0;
       summary.aged_homes += is_home ? 1 : 0;
-      summary.due_through_s = std::max(summary.due_through_s, tell.copy.stored_at_s);
+      if (!tell.copy.expired())
+        summary.due_through_s = std::max(summary.due_through_s, tell.copy.stored_at_s);
       summary.aged = true;
       continue;
     }
@@ -106,6 +109,7 @@ void Evidence::weigh_copies(Summary& summary) const {
     summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=
                                                           context_.homes.copies_needed());
   }
+  summary.emptied = witnesses.size();
   summary.saved |= summary.copy != nullptr && summary.aged;
 }
 

@@ -19,7 +19,7 @@ class Evidence {
     Duration silent_for = Duration::max();     ///< The least.
     std::size_t read = 0;                 ///< Homes that go by our mesh file, and could read their disks.
     std::size_t read_in_their_place = 0;  ///< Stand-ins that do, and could.
-    std::size_t emptied = 0;              ///< Copies that have been.
+    std::size_t emptied = 0;              ///< Marks, of which copies do not count again.
     std::size_t due = 0;                  ///< Fixed ones that are yet to be, as their holders say.
     bool aged = false;                    ///< Some copy is emptied or due, if only as we say.
     std::size_t aged_homes = 0;           ///< Homes that have such a one.

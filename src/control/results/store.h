@@ -44,27 +44,45 @@ struct Copy {
 
 /// What a copy shows of when its result expires. See control/results/tidying.h.
 enum class Dating : std::uint8_t {
-  kOpen,     ///< Other copies may have other dates, or be emptied.
-  kFixed,    ///< Every copy has this date, or will take it.
-  kEmptied,  ///< By such a date.
-  kOldMark,  ///< Emptied by 0.5 or earlier, on the word of one disk's date.
-  kLast = kOldMark
+  kOpen,        ///< Other copies may have other dates, or be emptied.
+  kFixed,       ///< Every copy has this date, or will take it.
+  kEmptied,     ///< By such a date.
+  kOldMark,     ///< Emptied by 0.5 or earlier, on the word of one disk's date.
+  kCopiedMark,  ///< Another disk's old mark. In place of a date it has the id of that disk's relay.
+  kLast = kCopiedMark
 };
+
+/// The highest id of a relay with a disk. No date is as small.
+inline constexpr std::int64_t kWitnessMax = UINT16_MAX;
 
 /// Rows that are no results need not expire together, so any date will do for them.
 inline Dating dating_of(const Copy& copy) {
-  if (copy.expired()) return copy.date_fixed ? Dating::kEmptied : Dating::kOldMark;
-  if (copy.date_fixed) return Dating::kFixed;
+  if (copy.date_fixed) return copy.expired() ? Dating::kEmptied : Dating::kFixed;
+  if (copy.expired())
+    return copy.stored_at_s > 0 && copy.stored_at_s <= kWitnessMax ? Dating::kCopiedMark : Dating::kOldMark;
   return copy.stored_at_s == kUndated || lacks_agreed_date(copy.result) ? Dating::kOpen : Dating::kFixed;
 }
 
+/// It has yet to learn from the other copies.
 inline bool is_open(const Copy& copy) {
-  return dating_of(copy) == Dating::kOpen;
+  const Dating dating = dating_of(copy);
+  return dating == Dating::kOpen || dating == Dating::kCopiedMark;
+}
+
+/// On whose word a mark stands. An old one may be wrong, so its copies must not count as more.
+inline RelayId witness_of(Dating dating, std::int64_t stored_at_s, RelayId holder) {
+  return dating == Dating::kCopiedMark ? static_cast<RelayId>(stored_at_s) : holder;
+}
+
+inline Copy as_fetched_from(RelayId holder, Copy copy) {
+  if (copy.expired() && dating_of(copy) == Dating::kOldMark)
+    copy.stored_at_s = static_cast<std::int64_t>(holder);
+  return copy;
 }
 
 /// The date that a store gives a new copy.
 inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
-  if (copy.expired()) return kUndated;
+  if (copy.expired()) return is_open(copy) ? copy.stored_at_s : kUndated;
   if (const MatchDate ended = end_date_of(copy.result); ended.agreed) return ended.date_s;
   return copy.stored_at_s != kUndated ? copy.stored_at_s : now_s;
 }
@@ -148,7 +166,7 @@ struct ReadEndings {
   std::vector<RelayId> others;  ///< For `covered`.
 };
 
-/// Done, whether or not there is a copy. Empties it.
+/// Done, whether or not there is a copy. Empties it, or makes a copied mark its own.
 struct Expire {
   MatchId match;
   bool date_fixed = true;
@@ -161,14 +179,19 @@ struct Redate {
   bool date_fixed = false;
 };
 
-/// Has a store `perform` what a copy that it holds learns from another of the same result.
-void learn_date(const Copy& held, const Copy& other, const auto& perform) {
-  if (!is_open(held)) return;
-  if (dating_of(other) == Dating::kFixed) {
-    perform(Redate{held.match, date_for(other, kUndated), true});
-  } else if (other.expired() && (other.date_fixed || held.stored_at_s == kUndated)) {
-    perform(Expire{held.match, other.date_fixed});
-  }
+/// What a copy becomes on meeting another of the same result, if it changes.
+inline std::optional<Copy> learned_from(const Copy& other, const Copy& held) {
+  if (!is_open(held)) return std::nullopt;
+  const Dating dating = dating_of(other);
+  const std::int64_t date_s = date_for(other, kUndated);
+  const bool two_witnesses = held.expired() && dating == Dating::kCopiedMark && date_s != held.stored_at_s;
+  if (dating == Dating::kEmptied || two_witnesses) return Copy{held.match, {}, true, kUndated, true};
+  // One old mark outweighs only a copy with no date.
+  const bool yields = other.expired() ? held.stored_at_s == kUndated
+                                      : dating == Dating::kFixed || (held.expired() && date_s != kUndated);
+  if (!yields) return std::nullopt;
+  return Copy{held.match, held.expired() || other.expired() ? other.result : held.result,
+              held.settled || other.settled, date_s, other.date_fixed};
 }
 
 /// Tidied. Does a little of the work that can wait: lists the copies that are older than the period, and in

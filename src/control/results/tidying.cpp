@@ -15,6 +15,15 @@ std::size_t Tidying::Due::count(Dating dating) const {
   return std::ranges::count_if(copies, [&](const auto& copy) { return copy.second.dating == dating; });
 }
 
+std::size_t Tidying::Due::marks() const {
+  std::set<RelayId> witnesses;
+  for (const auto& [holder, its] : copies) {
+    if (its.dating != Dating::kOpen && its.dating != Dating::kFixed)
+      witnesses.insert(store::witness_of(its.dating, its.stored_at_s, holder));
+  }
+  return witnesses.size();
+}
+
 void Tidying::beat() {
   if (context_.now < tidy_at_) return;
   end_round();
@@ -104,6 +113,13 @@ bool Tidying::have_all_answered_that_can(const MatchId& match, const Due& due) c
                              [&](RelayId home) { return due.answered.contains(home) || is_silent(home); });
 }
 
+bool Tidying::have_all_shown_theirs(const MatchId& match, const Due& due) const {
+  return layout_ == context_.homes.layout() && context_.homes.includes(slot_of(match), context_.self) &&
+         std::ranges::all_of(context_.homes.of(match), [&](RelayId home) {
+           return due.sure.contains(home) && due.copies.contains(home);
+         });
+}
+
 /// Every home must have the date. Once it is long due, most need only have answered, and not even that if
 /// some have drained and may stay away for long.
 bool Tidying::may_empty(const Dates::Held& ours, const Due& due) const {
@@ -139,15 +155,14 @@ std::int64_t Tidying::proposal_for(const Dates::Held& ours, std::vector<std::int
 /// It takes every home to show that no date has been fixed. And two homes cannot fix different ones, since
 /// each holds its date from before it asks the other.
 std::optional<store::Task> Tidying::vote(const Dates::Held& ours, const Due& due) const {
-  if (layout_ != context_.homes.layout() || !context_.homes.includes(slot_of(ours.match), context_.self))
-    return std::nullopt;
-  std::vector<std::int64_t> dates_s;  // An old mark counts as the earliest.
+  if (!have_all_shown_theirs(ours.match, due)) return std::nullopt;
+  std::vector<std::int64_t> dates_s(due.marks(), store::kUndated);  // An old mark counts as the earliest.
   std::set<std::int64_t> shown_s;
   for (const RelayId home : context_.homes.of(ours.match)) {
-    if (!due.sure.contains(home) || !due.copies.contains(home)) return std::nullopt;
     const Dates::Held& its = due.copies.at(home);
-    if (its.dating == Dating::kOpen) shown_s.insert(its.stored_at_s);
-    if (its.dating != Dating::kOpen || its.stored_at_s != store::kUndated) dates_s.push_back(its.stored_at_s);
+    if (its.dating != Dating::kOpen) continue;
+    shown_s.insert(its.stored_at_s);
+    if (its.stored_at_s != store::kUndated) dates_s.push_back(its.stored_at_s);
   }
   if (!dates_s.empty() && std::ranges::max(dates_s) == store::kUndated) return store::Expire{ours.match};
   const std::int64_t date_s = proposal_for(ours, std::move(dates_s));
@@ -156,7 +171,22 @@ std::optional<store::Task> Tidying::vote(const Dates::Held& ours, const Due& due
   return store::Redate{ours.match, date_s, unanimous};
 }
 
-std::optional<store::Task> Tidying::decide(const Dates::Held& ours, const Due& due) const {
+/// It stands once another bears it out, or no relay has anything else.
+std::optional<store::Task> Tidying::weigh_copied_mark(const MatchId& match, const Due& due) {
+  if (due.marks() >= context_.homes.copies_needed() || due.count(Dating::kEmptied) > 0)
+    return store::Expire{match};
+  bool unopposed = have_all_shown_theirs(match, due);
+  for (const auto& [relay, its] : due.copies) {
+    if (its.dating != Dating::kOpen && its.dating != Dating::kFixed) continue;
+    unopposed = false;
+    if (its.stored_at_s != store::kUndated) repair_.fetch_open_again(relay, slot_of(match));
+  }
+  return unopposed && repair_.is_caught_up() ? std::optional<store::Task>(store::Expire{match})
+                                             : std::nullopt;
+}
+
+std::optional<store::Task> Tidying::decide(const Dates::Held& ours, const Due& due) {
+  if (ours.dating == Dating::kCopiedMark) return weigh_copied_mark(ours.match, due);
   if (ours.dating != Dating::kOpen && ours.dating != Dating::kFixed) return std::nullopt;
   if (may_empty(ours, due)) return store::Expire{ours.match};
   if (ours.dating == Dating::kFixed) return std::nullopt;
@@ -176,7 +206,7 @@ void Tidying::end_round() {
     if (!change) continue;
     context_.on_disk(*std::move(change), [](const store::Answer&) {});
     // Open copies are gone through at full speed only while that gets somewhere.
-    if (ours->second.dating == Dating::kOpen && context_.store_trouble().empty()) tidy_at_ = context_.now;
+    if (ours->second.dating != Dating::kFixed && context_.store_trouble().empty()) tidy_at_ = context_.now;
   }
 }
 

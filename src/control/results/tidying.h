@@ -15,7 +15,7 @@ namespace tw::control {
 
 class Tidying {
  public:
-  Tidying(Context& context, const Watch& watch, const Repair& repair, const Upkeep& upkeep)
+  Tidying(Context& context, const Watch& watch, Repair& repair, const Upkeep& upkeep)
       : context_(context), watch_(watch), repair_(repair), upkeep_(upkeep) {}
 
   void on(RelayId from, const AskDates& ask);
@@ -29,25 +29,26 @@ class Tidying {
     std::map<RelayId, Dates::Held> copies{};
 
     [[nodiscard]] std::size_t count(store::Dating dating) const;
-    [[nodiscard]] std::size_t marks() const {
-      return count(store::Dating::kEmptied) + count(store::Dating::kOldMark);
-    }
+    /// A mark and its copies count as one.
+    [[nodiscard]] std::size_t marks() const;
   };
 
   void tidy();
   [[nodiscard]] bool is_silent(RelayId relay) const;
   void begin_round(const std::vector<MatchId>& due);
   [[nodiscard]] bool have_all_answered_that_can(const MatchId& match, const Due& due) const;
+  [[nodiscard]] bool have_all_shown_theirs(const MatchId& match, const Due& due) const;
   [[nodiscard]] std::optional<std::uint64_t> sure_under() const;
   [[nodiscard]] bool may_empty(const Dates::Held& ours, const Due& due) const;
   [[nodiscard]] std::int64_t proposal_for(const Dates::Held& ours, std::vector<std::int64_t> dates_s) const;
   [[nodiscard]] std::optional<store::Task> vote(const Dates::Held& ours, const Due& due) const;
-  [[nodiscard]] std::optional<store::Task> decide(const Dates::Held& ours, const Due& due) const;
+  std::optional<store::Task> weigh_copied_mark(const MatchId& match, const Due& due);
+  std::optional<store::Task> decide(const Dates::Held& ours, const Due& due);
   void end_round();
 
   Context& context_;
   const Watch& watch_;
-  const Repair& repair_;
+  Repair& repair_;
   const Upkeep& upkeep_;
   std::map<MatchId, Due> due_;                ///< By our own dates, or open.
   std::int64_t horizon_s_ = store::kUndated;  ///< By which they are.
