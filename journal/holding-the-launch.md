@@ -16,3 +16,10 @@ Then frames that linger were found to be most of the late ones here, and shards 
 Those machines turned out to be slower ones, which admitted half the load. They answered for the bots' class, and left **whether the region holds with the checker in that class too** to a third set.
 
 **Does `crossing.toml` still hold**, with every player on a real network at an MTU of 1,500, now that beacons, probes and real time have changed? Its ten small machines.
+
+That set showed that shards on wires lose their real time for nothing. **Does the region hold with it kept, and with ordinary bots?** 20 machines once more, since that build is to be the launch's.
+
+## The question for 256
+
+**Do 120,000 played matches hold on 48 sites, and are seven regions spared the death of the eighth's largest site?** The mock mesh admits them, but has no players, tunnels or hosts, and those caused every collapse so far.
+A machine holds about 480 with their bots, so no fewer than 250 can answer. 256 leave Frankfurt's neighbours the reserve that admission asks for.

@@ -186,7 +186,7 @@ void BotThread::prepare() {
   pthread_setname_np(pthread_self(), "lab-bots");
   net::use_precise_timers();
   fault_in_heap(share_.heap_bytes);
-  if (share_.crowded) give_way();
+  if (share_.crowded && setting_.gives_way) give_way();
   alarms_ = DelayLine<HostNumber>(net::now());
   up_ = DelayLine<Up>(alarms_.next_release());
   ready_.count_down();

@@ -25,6 +25,9 @@ class Swarm {
     const Weather& weather;
     const tw_game& game;
     BotSockets::Opener open_sockets;
+    /// Whether a crowd of bots runs in the idle class. Real-time shards do not need that, and it lets any
+    /// other thread starve them.
+    bool gives_way = true;
   };
 
   struct Join {

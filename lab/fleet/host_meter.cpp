@@ -49,9 +49,15 @@ void HostMeter::read(HostRecord& record) {
       {"packets_dropped", card[3] + card[11]},
       {"busy_ms", tick_ms * (cores[0] + cores[1] + cores[2] + cores[5] + cores[6])},
       {"stolen_ms", tick_ms * cores[7]}};
-  record.cores = sysconf(_SC_NPROCESSORS_ONLN);
   for (const auto& [name, before] : last_) record.seconds[name].push_back(totals[name] - before);
   last_ = std::move(totals);
+}
+
+void HostMeter::read_stolen(std::int64_t unix_s, HostRecord& record) {
+  const std::int64_t stolen_ms =
+      1000 * columns_after("/proc/stat", "cpu")[7] / sysconf(_SC_CLK_TCK) / sysconf(_SC_NPROCESSORS_ONLN);
+  if (const std::optional<std::int64_t> before = std::exchange(stolen_ms_, stolen_ms))
+    record.stolen_ms[unix_s - 1] += std::min<std::int64_t>(stolen_ms - *before, 1000);
 }
 
 void read_complaints(const std::filesystem::path& log, HostRecord& record) {

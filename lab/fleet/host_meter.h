@@ -13,8 +13,11 @@ class HostMeter {
 
   /// Takes a reading, and adds the rises since the one before to the record.
   void read(HostRecord& record);
+  /// As that second begins.
+  void read_stolen(std::int64_t unix_s, HostRecord& record);
 
  private:
+  std::optional<std::int64_t> stolen_ms_;
   std::string interface_;
   std::map<std::string, std::int64_t> last_;
 };

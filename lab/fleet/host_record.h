@@ -25,7 +25,8 @@ struct HostRecord {
   std::string name;
   std::vector<CausedFault> faults;
   Intervals stalls;  ///< Those that were long enough to cost a frame.
-  std::int64_t cores = 1;
+  /// What its host took from the mean core in each second, from the warm-up to the end.
+  std::map<std::int64_t, std::int64_t> stolen_ms;
   /// For each of the HostMeter's figures, its rise in each second of the timed part.
   std::map<std::string, std::vector<std::int64_t>> seconds;
   std::map<std::string, Complaint> complaints;

@@ -78,7 +78,7 @@ class Part {
         feeds_(scenario_, mesh_, options.share),
         ways_(mesh_, beside_ ? &mesh_.relays[*beside_] : nullptr),
         swarm_({scenario_, mesh_, weather_, game_.game->table(),
-                std::bind_front(&LocalWays::open_sockets, &ways_)},
+                std::bind_front(&LocalWays::open_sockets, &ways_), !options.share.own_relays},
                scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, mesh_, options, tally_),

@@ -74,7 +74,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms, of_a_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayersDatagrams, on_machine, over_network, unsent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Complaint, count, first)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, faults, stalls, cores, seconds, complaints)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, faults, stalls, stolen_ms, seconds, complaints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
                                    course, stalls_by_second, worst_stalls, players_datagrams, hosts)
 
@@ -84,7 +84,7 @@ constexpr int kFormatVersion = 6;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
-  if (worst.size() > Tally::kListedMax) worst.pop_back();
+  if (worst.size() > Tally::kListedMax && worst.back().ms < in_ms(kResumeMax)) worst.pop_back();
 }
 
 void operator+=(StallSum& sum, const StallSum& other) {
@@ -197,6 +197,7 @@ void cut_short(Tally& tally, std::size_t count) {
   cut(tally.course.standstills);
   cut(tally.course.dealings);
   cut(tally.course.service);
+  cut(tally.worst_stalls);
   cut(tally.violations);
 }
 

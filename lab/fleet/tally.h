@@ -62,7 +62,7 @@ struct Tally {
   check::Counts unchecked;
   std::map<std::int64_t, StallSum> stalls_by_second;
   std::map<std::int64_t, Pulse> pulses;  ///< By second of Unix time, as are the stalls.
-  std::vector<Stall> worst_stalls;       ///< The longest first.
+  std::vector<Stall> worst_stalls;       ///< The longest first, and all of a second or more.
   std::vector<Unsaved> unsaved;
   PlayersDatagrams players_datagrams;
   std::map<std::size_t, HostRecord> hosts;  ///< By part.

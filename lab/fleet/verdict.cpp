@@ -15,15 +15,13 @@ Duration long_stalls_in(const HostRecord& host, const Interval& interval) {
 }
 
 /// From the mean core, by the kernel's count, which also has the slices that are too short to list.
-Duration stolen_in(const HostRecord& host, const Interval& interval, Instant timed_from) {
-  const auto seconds = host.seconds.find("stolen_ms");
-  if (seconds == host.seconds.end()) return {};
+Duration stolen_in(const HostRecord& host, const Interval& interval) {
   double sum_ms = 0;
-  for (Instant from = timed_from; const std::int64_t stolen_ms : seconds->second) {
+  for (const auto& [second, stolen_ms] : host.stolen_ms) {
+    const Instant from{second * 1s};
     sum_ms += static_cast<double>(stolen_ms) * to_seconds(interval.within({from, from + 1s}).length());
-    from += 1s;
   }
-  return from_ms(sum_ms / static_cast<double>(host.cores));
+  return from_ms(sum_ms);
 }
 
 /// The longest that one machine stood still during the wait: the players' own, or that of one of the first
@@ -34,7 +32,7 @@ Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally
   Duration longest{};
   for (const auto& [part, host] : all.hosts) {
     if (part != players_part && std::ranges::count(stall.first_seats, host.name) == 0) continue;
-    longest = std::max({longest, long_stalls_in(host, wait), stolen_in(host, wait, all.course.timed.from)});
+    longest = std::max({longest, long_stalls_in(host, wait), stolen_in(host, wait)});
   }
   return longest;
 }
@@ -83,7 +81,7 @@ bool follows_host_stall(const std::string& relay, Instant at, bool handoff, cons
     if (host.name != relay) continue;
     const Duration stood = long_stalls_in(host, before);
     if (!handoff) return stood >= 60ms;
-    return std::max(stood, stolen_in(host, before, all.course.timed.from)) >= before.length() / 10;
+    return std::max(stood, stolen_in(host, before)) >= before.length() / 10;
   }
   return false;
 }

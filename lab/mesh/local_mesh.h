@@ -40,6 +40,9 @@ class LocalMesh {
   /// With the joined relays too, which the one on disk lacks.
   [[nodiscard]] const MeshFile& file() const { return file_; }
   [[nodiscard]] std::filesystem::path log_of(RelayNumber relay) const;
+  [[nodiscard]] bool has_process(RelayNumber relay) const {
+    return relays_[relay].process && !relays_[relay].process->ending();
+  }
   [[nodiscard]] pid_t pid_of(RelayNumber relay) const { return relays_[relay].process->pid(); }
 
   void start_all();

@@ -28,10 +28,13 @@ double sleep_needed(double deafness) {
   return std::max(0.0, std::lerp(-1.0 / 6, 0.5, deafness));
 }
 
-/// With 0 it is an ordinary thread again, as nice as before.
-bool set_priority(pthread_t thread, int priority) {
+/// With 0 it is an ordinary thread again, as nice as before. One that the operator has raised further is left
+/// so.
+bool set_priority(int priority) {
+  if (sched_param given{}; sched_getparam(0, &given) == 0 && given.sched_priority > kShardPriority)
+    return priority > 0;
   const sched_param settings{priority};
-  return pthread_setschedparam(thread, priority > 0 ? SCHED_FIFO : SCHED_OTHER, &settings) == 0;
+  return pthread_setschedparam(pthread_self(), priority > 0 ? SCHED_FIFO : SCHED_OTHER, &settings) == 0;
 }
 
 }  // namespace
@@ -50,14 +53,14 @@ Duration Precedence::review(Instant now) {
   const bool is_clear = owed_to_kernel_ == Duration{} && !deafness_.is_total();
   if (now > renewed_.load(std::memory_order_relaxed) + kUnservedMax) {
     if (held_) next_try_ = now + kRetryAfter;
-    held_ = held_ && !set_priority(pthread_self(), 0);
+    held_ = held_ && !set_priority(0);
   } else if (held_ && (overdrawn || deafness_.is_total())) {
-    held_ = !set_priority(pthread_self(), 0);
+    held_ = !set_priority(0);
     next_look_ = now + kRetryAfter;
   } else if (!held_ && now >= next_try_ && (is_clear || (now >= next_look_ && slept > 2 * kPause))) {
     if (!is_clear) deafness_ = {};
     deafness_.slept(now, now, false);
-    held_ = set_priority(pthread_self(), kShardPriority);
+    held_ = set_priority(kShardPriority);
     if (!held_) next_try_ = now + kRetryAfter;
   }
   if (!held_) return rest_owed_ = {};

@@ -163,11 +163,12 @@ TEST_F(Launch, AHostsStallExcusesOnlyAsMuchOfAWaitAsItCovers) {
 }
 
 TEST_F(Launch, SoDoesTimeThatItTookInSmallSlices) {
-  tally.add(Stall{.ms = 1500, .unix_s = 1'800'000'001});
-  tally.hosts[0].cores = 8;
-  tally.hosts[0].seconds["stolen_ms"] = {8000, 2000, 3600, 8000};
-  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 1"));
-  tally.hosts[0].seconds["stolen_ms"] = {0, 2400, 3600, 0};
+  constexpr std::int64_t kInWarmUp = 1'799'999'990;
+  for (int count = 0; count < 300; ++count) tally.add(Stall{.ms = 1500, .unix_s = kInWarmUp});
+  tally.hosts[0].stolen_ms = {
+      {kInWarmUp - 1, 1000}, {kInWarmUp, 250}, {kInWarmUp + 1, 450}, {kInWarmUp + 2, 1000}};
+  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 300"));
+  tally.hosts[0].stolen_ms[kInWarmUp] = 300;
   EXPECT_THAT(missed(), IsEmpty());
 }
 
