@@ -77,6 +77,17 @@ TEST_F(PrecedenceTest, ItStepsBackForAWhileWhenTheControlThreadStarves) {
   });
 }
 
+TEST_F(PrecedenceTest, OneThatTheOperatorHasRaisedIsLeftSo) {
+  as_a_shard([&] {
+    const sched_param raised{3};
+    if (sched_setscheduler(0, SCHED_FIFO, &raised) != 0) GTEST_SKIP() << "needs the right to that priority";
+    tenths_waiting_ = 10;
+    run_for(12s, true, 200us);
+    EXPECT_TRUE(precedence_.is_held());
+    EXPECT_EQ(sched_getscheduler(0), SCHED_FIFO);
+  });
+}
+
 TEST_F(PrecedenceTest, ItRestsOnlyIfItDoesNotSleep) {
   as_a_shard([&] {
     run_for(10ms, true);
