@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "mesh/cover.h"
 #include "net/clock.h"
 
 #ifdef TW_JEMALLOC
@@ -101,6 +102,11 @@ extent_hooks_t* stocked_hooks() {
 
 }  // namespace
 
+std::size_t ShardHeap::stock_for(std::size_t taken, double busy) {
+  const double growth = busy > 0 ? std::clamp(kBusyLimitInRealTime / busy - 1, 0.125, 0.5) : 0.5;
+  return std::min(2 + static_cast<std::size_t>(growth * static_cast<double>(taken)), kChunksMax);
+}
+
 ShardHeap::ShardHeap()
     : node_(this_node()), thread_([this](const std::stop_token& stop) { restock(stop); }) {}
 
@@ -127,7 +133,7 @@ void ShardHeap::adopt() {
 }
 
 void ShardHeap::note_load(double busy) {
-  busy_ = busy > kBusyForHugePages;
+  busy_ = busy;
 }
 
 void* ShardHeap::take() {
@@ -143,8 +149,8 @@ void ShardHeap::restock(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-memory");
   while (!stop.stop_requested()) {
     const std::size_t taken = taken_;
-    const bool is_short = made_ - taken < std::min(2 + taken / 2, stock_.size());
-    if (void* const chunk = is_short ? fault_in_chunk(node_, !busy_) : nullptr) {
+    const bool is_short = made_ - taken < stock_for(taken, busy_);
+    if (void* const chunk = is_short ? fault_in_chunk(node_, busy_ <= kBusyForHugePages) : nullptr) {
       stock_[made_ % stock_.size()] = chunk;
       ++made_;
     } else {

@@ -13,7 +13,7 @@ namespace tw {
 ///
 /// The heap is on huge pages, and the first touch of one stops a thread while it is cleared. In a virtual
 /// machine, whose host has to find the memory too, that takes longer than a frame may be late. So
-/// the stock is half as large as the heap, up to 128 MiB, for the matches that a failure brings. And
+/// the stock is up to half as large as the heap, and 128 MiB, for the matches that a failure brings. And
 /// once the shard is busy it is topped up with small pages, since the two threads may share a core.
 class ShardHeap {
  public:
@@ -24,6 +24,9 @@ class ShardHeap {
   static constexpr std::size_t stock_within(std::size_t bytes) {
     return std::min(bytes / 3, kChunksMax * kChunkBytes);
   }
+
+  /// In chunks. A shard that is nearly full of work has room for few more matches.
+  static std::size_t stock_for(std::size_t taken, double busy);
 
   ShardHeap();
   ShardHeap(const ShardHeap&) = delete;
@@ -46,7 +49,7 @@ class ShardHeap {
   std::array<void*, kChunksMax> stock_{};  ///< A ring, from taken_ up to made_.
   std::atomic<std::size_t> taken_ = 0;
   std::atomic<std::size_t> made_ = 0;
-  std::atomic<bool> busy_ = false;
+  std::atomic<double> busy_ = 0;
   std::atomic<unsigned> node_;  ///< The NUMA node on which the last chunk was taken.
   net::Doorbell wanted_;
   std::jthread thread_;

@@ -21,6 +21,12 @@ void* wait_for_chunk(ShardHeap& heap) {
   return nullptr;
 }
 
+TEST(ShardHeap, AFullShardKeepsLessInStock) {
+  EXPECT_EQ(ShardHeap::stock_for(40, 0), 22U);
+  EXPECT_EQ(ShardHeap::stock_for(40, 0.5), 22U);
+  EXPECT_EQ(ShardHeap::stock_for(40, 0.8), 7U);
+}
+
 TEST(ShardHeap, KeepsMakingChunksThatAreAlignedAndResident) {
   ShardHeap heap;
   for (int count = 0; count < 5; ++count) {
