@@ -1,3 +1,4 @@
+#include "base/loopback.h"
 #include "lab/fleet/fleet.h"
 #include "lab/mesh/local_mesh.h"
 #include "lab/scenario/csv_file.h"

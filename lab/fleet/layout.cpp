@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/loopback.h"
 #include "crypto/keys.h"
 #include "lab/fleet/fleet.h"
 #include "lab/mesh/local_mesh.h"

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include "base/loopback.h"
 #include "lab/mesh/confinement.h"
 #include "lab/mesh/rig.h"
 #include "lab/scenario/cities.h"

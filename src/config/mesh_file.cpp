@@ -12,11 +12,6 @@ std::string_view to_string(Scope scope) {
   return kNames.at(static_cast<std::size_t>(scope));
 }
 
-bool is_loopback(const Address& address) {
-  constexpr decltype(Address::ip) kLoopbackV6{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-  return address.is_v4() ? address.ip[12] == 127 : address.ip == kLoopbackV6;
-}
-
 std::string address_text(const Address& address, const std::string& name) {
   return name.empty() ? address.to_string() : name + ":" + std::to_string(address.port);
 }

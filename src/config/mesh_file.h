@@ -151,8 +151,6 @@ void write_mesh_file(const MeshFile& file, const std::filesystem::path& path, If
 std::optional<std::string_view> key_needing_restart(const MeshFile& running, const MeshFile& next,
                                                     std::string_view name);
 
-bool is_loopback(const Address& address);
-
 /// As the mesh file spells it: with `name`, if that is not empty.
 std::string address_text(const Address& address, const std::string& name);
 

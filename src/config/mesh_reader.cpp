@@ -7,6 +7,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/loopback.h"
 #include "config/address_reader.h"
 #include "config/discretion.h"
 #include "config/join_options.h"

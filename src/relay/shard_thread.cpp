@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include "base/loopback.h"
 #include "base/recent_peak.h"
 #include "net/clock.h"
 #include "net/progress.h"
@@ -83,7 +84,10 @@ bool ShardThread::obey_some(Shard& shard) {
 }
 
 void ShardThread::receive(Shard& shard, std::span<const Received> batch) {
-  for (const Received& datagram : batch) precedence_.hear(datagram.arrival);
+  for (const Received& datagram : batch) {
+    // Those are stamped as they are sent, so it is only their senders who wait.
+    if (!is_loopback(datagram.from)) precedence_.hear(datagram.arrival);
+  }
   auto from = batch.begin();
   for (auto each = from; prover_ && each != batch.end(); ++each) {
     if (prover_->take(*each)) shard.receive({std::exchange(from, each + 1), each});
