@@ -1,0 +1,23 @@
+# F435: an epoch that never served
+
+**Problem.** `launch-relay.toml` on sockets, overloaded, reported eight violations. The one that was read said that an input had reached the authority of epoch 3 inside its window, and lost its tick.
+A third of that load on 12 busy cores gave one such in three runs, and its record was kept.
+
+| Ms after the tick was due in epoch 1 | |
+|---|---|
+| -80 | Epoch 1's authority is dead |
+| 56 | The tick is due by epoch 3's clock |
+| 197 | The lab has delivered the input, 141 ms late by that clock |
+| 241 | The player hears that it was too late. The next input, of the same datagram, is applied |
+
+I first suspected a late stamp ([F343](F343-a-shard-starves-its-receiver.md)), then frames so late that the checker misjudged the clock, and then a slip. But the next input's verdict shows a timely stamp, and
+frames and later verdicts agree on the 56 ms.
+
+**Cause.** A successor's clock is that late when its last records came with a vote, since those carry no time. Over the three runs, 2,512 direct successors had clocks 8 to 35 ms late (median 14), and 38 that
+came after a skipped epoch 16 to 69 (median 50). So epoch 2 was elected, closed the tick on time, and was replaced before it served. That is inferred: such an epoch is in no feed.
+Promise 2 excepts a tick that the inherited log has sealed, and the checker took that log to have ended with epoch 1. The input was 47 ms past its true window.
+
+| Option | Judgement |
+|---|---|
+| Let the log end at the takeover, if an epoch was skipped | Sound, but it would excuse inputs that were in time by any clock |
+| Judge by the last serving authority's clock alone, if an epoch was skipped | **Kept.** It can still convict wrongly, if a timely input reached only the later of the two |
