@@ -71,8 +71,8 @@ same beats, so this should also show when a card spreads packets over their core
 - A deaf shard at first kept real time for bursts of 4 ms. But it can step back only between turns, and a takeover's are longer. On one core, relays in real time also starved those that had stepped back,
   probably: play resumed after up to 1.9 s.
 
-**What remains.** A deaf shard looks again every 5 s, for a dozen turns, and one that falls deaf takes some tens of milliseconds to know. The longest waits are no better than the watcher's, and
-the machine was too busy to say whose they were. Neither `ksoftirqd` nor a container was run.
+**What remains.** A deaf shard looks again every 5 s, for a dozen turns, and one that falls deaf takes some tens of milliseconds to know. On a quiet machine three more runs
+had no violation, and longest waits of 6.5, 8.6 and 3.9 ms, where the lab allows 5. Senders that share the shards' cores make them seem deaf, so loopback does not count. Neither `ksoftirqd` nor a container was run.
 
 ## Is `SCHED_FIFO` 50 a fair model in the lab?
 
