@@ -17,7 +17,7 @@ constexpr std::size_t kSocketDatagramsMax = 512;
 /// So many bytes cost a starved shard as much as one more datagram.
 constexpr std::int64_t kBytesPerDatagramOfWork = 200;
 /// As in the real threads.
-constexpr Duration kSleepMax = 50ms;
+constexpr Duration kControlSleepMax = 50ms;
 constexpr std::size_t kWillsMax = 32;
 constexpr int kNoticeRounds = 4;
 constexpr Duration kWakeLatencyMin = 20us;
@@ -54,7 +54,7 @@ class Machine::Thread {
   }
 
   void wake_after(Duration span, Duration busy = {}) {
-    const Instant when = timeline_.now() + busy + machine_.clock.true_span(std::clamp(span, 0ns, kSleepMax)) +
+    const Instant when = timeline_.now() + busy + machine_.clock.true_span(std::max(span, 0ns)) +
                          machine_.dice_.between(kWakeLatencyMin, kWakeLatencyMax);
     if (when < next_turn_) turn_at(when);
   }
@@ -160,7 +160,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
     });
     for (const auto& errand : std::exchange(errands_, {})) errand(plane_, now);
     const Instant next = plane_.run(now);
-    if (!plane_.drained()) return wake_after(next - now);
+    if (!plane_.drained()) return wake_after(std::min(next - now, kControlSleepMax));
     if (!process_.draining) {
       timeline_.note("{} has been dismissed, and exits", machine_.relay().name);
       return machine_.crash();
@@ -260,7 +260,13 @@ class Machine::ShardThread : public Thread, public ShardHost {
              return use == nullptr || use->view->mesh->listed().size() == relays_known_;
            });
   }
-  void post(Order order) { orders_.push_back(std::move(order)); }
+  void post(Order order) {
+    if (!std::holds_alternative<order::UseView>(order)) rouse();
+    orders_.push_back(std::move(order));
+  }
+  void rouse() {
+    if (shard_.is_idle()) wake_after({}, std::max(free_at_ - timeline_.now(), 0ns));
+  }
   void set_trap(const Trap& trap) { trap_ = trap; }
 
   /// As the watcher does, once the process has ended.
@@ -310,10 +316,11 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const Instant next = shard_.run(heard_until, slept);
     finished_ = clock_after_work();
     if (!process_.ended) machine_.around_.observer.turned(machine_, shard_, began, finished_);
-    meant_to_sleep_ = std::clamp(next - finished_, 0ns, kSleepMax);
+    meant_to_sleep_ = std::max(next - finished_, 0ns);
     const Duration wait = machine_.starvation.wait_for_core;
     const Duration busy = worked_ + (wait > 0ns ? machine_.dice_.exponential(wait) : 0ns);
     process_.any_thread_stopped_until = std::max(process_.any_thread_stopped_until, timeline_.now() + busy);
+    free_at_ = timeline_.now() + busy;
     wake_after(meant_to_sleep_, busy);
   }
 
@@ -377,6 +384,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
                           make_witness_globals};
   Shard shard_;
   std::size_t relays_known_;
+  Instant free_at_ = timeline_.now();
 };
 
 void Machine::ControlThread::order(PortIndex shard, Order order) {
@@ -503,8 +511,9 @@ void Machine::arrive(Datagram datagram) {
   } else if (port > process_->threads) {
     // Only a shard that an edit of `threads` has taken away may still be written to.
     TW_CHECK(std::ranges::any_of(processes_, [&](const auto& earlier) { return port <= earlier->threads; }));
-  } else if (process_->shards[port - 1]->queue(datagram) && !datagram.bytes.empty()) {
-    around_.observer.queued(*this, datagram);
+  } else if (ShardThread& shard = *process_->shards[port - 1]; shard.queue(datagram)) {
+    shard.rouse();
+    if (!datagram.bytes.empty()) around_.observer.queued(*this, datagram);
   }
 }
 

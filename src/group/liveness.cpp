@@ -14,9 +14,18 @@ Duration faded(Duration value, Duration elapsed, Duration half_life) {
 
 }  // namespace
 
+void Liveness::fade(Duration gap) {
+  const bool is_long = timing::kMarginPerStall * stall_ > timing::kMarginMax;
+  stall_ = faded(stall_, gap, is_long ? timing::kLongStallHalfLife : timing::kStallHalfLife);
+  turn_ = faded(turn_, gap, timing::kStarvationHalfLife);
+}
+
+void Liveness::note_rest(Instant now) {
+  fade(std::max(now - std::exchange(reviewed_at_, now), Duration{}));
+}
+
 /// A thread on a crowded core takes a few quick turns whenever it gets that core.
 void Liveness::weigh_starvation(Duration gap) {
-  turn_ = faded(turn_, gap, timing::kStarvationHalfLife);
   smooth_for_ = gap > timing::kStarvedTurn ? Duration{} : smooth_for_ + gap;
   if (smooth_for_ > timing::kStarvedTurn) gaps_ = {};
   if (smooth_for_ > timing::kStarvationOverAfter) turn_ = {};
@@ -27,9 +36,7 @@ void Liveness::weigh_starvation(Duration gap) {
 
 bool Liveness::review(const Moment& moment) {
   const Duration gap = std::max(moment.now - std::exchange(reviewed_at_, moment.now), Duration{});
-  const bool is_long = timing::kMarginPerStall * stall_ > timing::kMarginMax;
-  const Duration half_life = is_long ? timing::kLongStallHalfLife : timing::kStallHalfLife;
-  stall_ = faded(stall_, gap, half_life);
+  fade(gap);
   weigh_starvation(gap);
   const Duration forbearance = std::min(timing::kForbearancePerTurn * starvation(), timing::kForbearanceMax);
   // No margin would have ridden out a longer one.

@@ -24,6 +24,8 @@ class Liveness {
     return *pairs_.emplace_back(&by_peer_.try_emplace(peer.key(), peer, run_, distance).first->second);
   }
 
+  /// The thread has slept by choice since the last review, which is no stall.
+  void note_rest(Instant now);
   /// At the start of each turn, once its datagrams are read. Says whether any pair's seats should look again.
   [[nodiscard]] bool review(const Moment& moment);
 
@@ -49,6 +51,7 @@ class Liveness {
   [[nodiscard]] Duration starvation() const { return turn_ > timing::kStarvedTurn ? turn_ : Duration{}; }
 
  private:
+  void fade(Duration gap);
   void weigh_starvation(Duration gap);
 
   std::uint32_t run_;

@@ -16,10 +16,12 @@ void Doorbell::ring() {
   eventfd_write(event_.get(), 1);
 }
 
-void Doorbell::wait(Instant deadline, int also) {
-  std::array<pollfd, 2> watched{{{.fd = event_.get(), .events = POLLIN}, {.fd = also, .events = POLLIN}}};
+void Doorbell::wait(Instant deadline, std::span<const int> also) {
+  std::array<pollfd, 4> watched{{{.fd = event_.get(), .events = POLLIN}}};
+  std::size_t count = 1;
+  for (const int descriptor : also) watched.at(count++) = {.fd = descriptor, .events = POLLIN};
   const timespec patience = to_timespec(std::max(deadline - now(), Duration::zero()));
-  if (ppoll(watched.data(), watched.size(), &patience, nullptr) <= 0 || watched[0].revents == 0) return;
+  if (ppoll(watched.data(), count, &patience, nullptr) <= 0 || watched[0].revents == 0) return;
   eventfd_t rings = 0;
   eventfd_read(event_.get(), &rings);
 }

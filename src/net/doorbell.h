@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/time.h"
 #include "net/descriptor.h"
 
@@ -12,7 +14,9 @@ class Doorbell {
 
   void ring();
   /// Returns on a ring, at `deadline`, or once the descriptor `also` is readable.
-  void wait(Instant deadline, int also = -1);
+  void wait(Instant deadline, int also = -1) { wait(deadline, std::span(&also, 1)); }
+  /// Likewise for up to three descriptors.
+  void wait(Instant deadline, std::span<const int> also);
 
  private:
   Descriptor event_;

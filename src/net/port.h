@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/outlet.h"
 #include "base/received.h"
@@ -98,6 +99,9 @@ class Port : public Outlet {
   [[nodiscard]] virtual Address address() const = 0;
   /// Readable while datagrams wait, for a thread that prefers poll() to a timer.
   [[nodiscard]] virtual int descriptor() const = 0;
+  /// For a thread that does so only now and then. Adds what to poll, which holds until unwatch().
+  virtual void watch(std::vector<int>& descriptors) { descriptors.push_back(descriptor()); }
+  virtual void unwatch() {}
   [[nodiscard]] virtual PortCounters counters() const = 0;
 
   /// Hands `take` the waiting datagrams a batch at a time, and stops early once it has had about `budget`.

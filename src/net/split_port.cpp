@@ -48,8 +48,18 @@ class SplitPort final : public Port {
   void thin(const Sieve& sieve) override { outer_->thin(sieve); }
   FastPath* fast_path() override { return outer_->fast_path(); }
   [[nodiscard]] Address address() const override { return outer_->address(); }
-  /// Only the outer port's: a shard keeps to a timer.
+  /// Only the outer port's.
   [[nodiscard]] int descriptor() const override { return outer_->descriptor(); }
+
+  void watch(std::vector<int>& descriptors) override {
+    outer_->watch(descriptors);
+    inner_->watch(descriptors);
+  }
+
+  void unwatch() override {
+    outer_->unwatch();
+    inner_->unwatch();
+  }
 
   [[nodiscard]] PortCounters counters() const override {
     PortCounters counters = outer_->counters();

@@ -254,7 +254,7 @@ void ControlThread::order(PortIndex shard, Order order) {
     const std::scoped_lock lock(mutex_);
     games_ = hosted->games;
   }
-  shards_.at(shard - 1U)->orders().send(std::move(order));
+  shards_.at(shard - 1U)->order(std::move(order));
 }
 
 void ControlThread::store(store::Job job) {

@@ -16,8 +16,6 @@ namespace {
 constexpr std::size_t kOrdersPerTurn = 32;
 /// And no further one after this long, since a game's `init` may take 50 ms.
 constexpr Duration kOrdersTimeMax = 3ms;
-/// Bounds how long an order, or the end of the process, waits for a shard with nothing to do.
-constexpr Duration kShardSleepMax = 50ms;
 constexpr Duration kCountersPeriod = 1s;
 /// Datagrams received: forty matches' worth. With fewer, a millisecond matters more than the work it saves.
 constexpr std::uint64_t kThrongedPerPeriod = 24'000;
@@ -100,6 +98,7 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   // Frames that wait through a sleep have under a millisecond to spare, which a shared host often takes.
   RecentPeak overslept;
   take_waiting_share();
+  const std::stop_callback rouse(stop, [this] { doorbell_.ring(); });
   while (!stop.stop_requested()) {
     net::note_progress();
     const bool more_orders = obey_some(shard);
@@ -111,9 +110,10 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     const Instant finished = net::now();
     pass_news(finished);
 
-    const Instant wake =
-        turn.more || more_orders ? finished : std::clamp(next, finished, finished + kShardSleepMax);
-    const Instant rested = std::max(wake, finished + precedence_.review(finished));
+    Instant wake = turn.more || more_orders ? finished : std::max(next, finished);
+    const Instant yielded = finished + precedence_.review(finished);
+    if (wake > finished && shard.is_idle()) wake = doze_until(wake);
+    const Instant rested = std::max(wake, yielded);
     if (rested == finished) continue;
     net::sleep_until(rested);
     precedence_.slept(finished, rested);
@@ -125,6 +125,20 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     // Nor is what the kernel took meanwhile.
     slept -= std::chrono::duration_cast<Duration>(slept * sleep_taken_.load(std::memory_order_relaxed));
   }
+}
+
+Instant ShardThread::doze_until(Instant deadline) {
+  watched_.clear();
+  port_->watch(watched_);
+  doorbell_.wait(deadline, watched_);
+  port_->unwatch();
+  return std::min(deadline, net::now());
+}
+
+void ShardThread::order(Order order) {
+  const bool is_view = std::holds_alternative<order::UseView>(order);
+  orders_.send(std::move(order));
+  if (!is_view) doorbell_.ring();
 }
 
 void ShardThread::pass_news(Instant now) {

@@ -18,7 +18,8 @@
 
 namespace tw {
 
-/// Runs one shard on a timer. It waits only between turns, and for the processes that run its games.
+/// Runs one shard on a timer, unless it is idle. It waits only between turns, and for the processes that run
+/// its games.
 class ShardThread final : private ShardHost {
  public:
   using News = std::variant<Report, net::PortCounters>;
@@ -37,6 +38,7 @@ class ShardThread final : private ShardHost {
 
   Precedence& precedence() { return precedence_; }
 
+  void order(Order order);
   /// The control plane's ends of the two channels.
   Channel<Order>& orders() { return orders_; }
   Channel<News>& news() { return news_; }
@@ -58,11 +60,15 @@ class ShardThread final : private ShardHost {
   bool obey_some(Shard& shard);
   void receive(Shard& shard, std::span<const Received> batch);
   void run(Shard& shard, const std::stop_token& stop);
+  /// Or until a datagram or an order comes. Returns when that was.
+  Instant doze_until(Instant deadline);
   void pass_news(Instant now);
 
   std::unique_ptr<net::Port> port_;
   std::optional<PathProver> prover_;
   net::Doorbell& control_;
+  net::Doorbell doorbell_;
+  std::vector<int> watched_;
   StandIn stand_in_;
   ProcessHost games_{[this] { stand_in_.speak(); }};
   Channel<Order> orders_;

@@ -92,6 +92,7 @@ class Shard::Parts {
   Instant run(Instant heard_until, Duration slept);
   Seat* seat_of(const MatchId& match);
   [[nodiscard]] const ShardContext& context() const { return context_; }
+  [[nodiscard]] bool is_idle() const { return idle_; }
 
  private:
   /// One message in a trunk's datagram.
@@ -140,6 +141,8 @@ class Shard::Parts {
   std::vector<Letter> letters_;
   std::list<Birth> births_;
   Instant turn_ended_ = kNever;
+  Instant in_use_at_ = moment_.now;
+  bool idle_ = false;
 };
 
 void Shard::Parts::obey(Order order) {
@@ -234,6 +237,7 @@ void Shard::Parts::finish(Birth& birth) {
 void Shard::Parts::receive(std::span<const Received> batch) {
   ingress_.expect(batch);
   governor_.note_read(batch.size());
+  if (!batch.empty()) in_use_at_ = std::max(moment_.now, batch.back().arrival);
   for (const Received& datagram : batch) {
     if (ShardSpectators::is_for_spectators(datagram.bytes)) [[unlikely]] {
       spectators_.service.receive(datagram.bytes, datagram.from, datagram.arrival);
@@ -427,6 +431,7 @@ void Shard::Parts::update_company() {
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
+  if (idle_) context_.transport.liveness.note_rest(moment_.now);
   review_peers(heard_until);
   update_company();
   births_.remove_if([this](Birth& birth) {
@@ -447,7 +452,12 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   context_.replay_budget.account(slept + spare.time, context_.counters.late_ticks, moment_.now);
   turn_ended_ = moment_.now;
 
+  if (!matches_.empty() || !births_.empty() || !company_.peers.empty() || !spectators_.service.idle() ||
+      context_.draining)
+    in_use_at_ = moment_.now;
+  idle_ = moment_.now - in_use_at_ > timing::kPairIdleAfter;
   if (scheduler_.has_backlog() || spare.more) return moment_.now;
+  if (idle_) return governor_.review_by();
   const Instant beat = on_the_beat(moment_.now + (matches_.empty() ? 2ms : 1ns));
   const Instant glance = moment_.now < context_.alert_until ? moment_.now + kGlancePeriod : kNever;
   return std::min({beat, glance, scheduler_.next_due()});
@@ -474,6 +484,10 @@ Instant Shard::run(Instant heard_until, Duration slept) {
 std::optional<Address> Shard::unreached_player(Instant since) const {
   const ShardContext& context = parts_->context();
   return context.ignores_probes() ? std::nullopt : context.egress.links.unreached(since);
+}
+
+bool Shard::is_idle() const {
+  return parts_->is_idle();
 }
 
 std::optional<Shard::Timekeeping> Shard::timekeeping(const MatchId& match) const {

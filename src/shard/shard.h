@@ -41,6 +41,9 @@ class Shard {
   /// Every datagram that arrived before `heard_until` has been received; no window closes past it.
   /// `slept` is how long the host was idle since the last call.
   Instant run(Instant heard_until, Duration slept);
+  /// As of the last run(), it has had nothing to do for a while. The host must then come back at once for a
+  /// datagram, or for any order but a view.
+  [[nodiscard]] bool is_idle() const;
 
   struct Timekeeping {
     MatchClock clock;

@@ -1,6 +1,7 @@
 #include "relay/shard_thread.h"
 
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 
 #include "game_host/build.h"
 #include "net/clock.h"
@@ -10,7 +11,7 @@ namespace tw {
 namespace {
 
 /// Hears nothing, and takes about half of an empty shard's time to do so.
-class SlowPort final : public net::Port {
+class SlowPort : public net::Port {
  public:
   explicit SlowPort(std::function<void()> on_reading = [] {}) : on_reading_(std::move(on_reading)) {}
 
@@ -58,16 +59,48 @@ TEST(ShardThread, ReadsItsPortBetweenSlowBirths) {
   order::Found found;
   found.spec.game = game->version();
   found.spec.setup.players.resize(1);
-  for (int birth = 0; birth < kBirths; ++birth) shard.orders().send(found);
+  for (int birth = 0; birth < kBirths; ++birth) shard.order(found);
   for (const Instant give_up = net::now() + 30s; births < kBirths && net::now() < give_up;)
     net::sleep_until(net::now() + 10ms);
   EXPECT_EQ(births_after_a_reading, kBirths);
+}
+
+/// Hears nothing, whatever its descriptor says.
+class WatchedPort final : public SlowPort {
+ public:
+  Batch receive() override { return {{}, net::now()}; }
+  [[nodiscard]] int descriptor() const override { return event.get(); }
+  void unwatch() override { ++dozes; }
+
+  net::Descriptor event{eventfd(0, EFD_CLOEXEC)};
+  std::atomic<int> dozes = 0;
+};
+
+TEST(ShardThread, DozesWhileItIsIdleAndIsRousedByOrdersAndDatagrams) {
+  net::Doorbell control;
+  auto owned = std::make_unique<WatchedPort>();
+  WatchedPort& port = *owned;
+  ShardThread shard({.port = 1}, lone_relay(), {}, std::move(owned), control, nullptr,
+                    Address::from_v4({127, 0, 0, 1}, 0));
+  const auto dozes = [&](int more, const auto& meanwhile) {
+    const int wanted = port.dozes + more;
+    for (const Instant give_up = net::now() + 30s; port.dozes < wanted && net::now() < give_up;) {
+      meanwhile();
+      net::sleep_until(net::now() + 1ms);
+    }
+    return port.dozes >= wanted;
+  };
+  ASSERT_TRUE(dozes(1, [] {}));
+  // Its timer alone would take a minute over so many.
+  EXPECT_TRUE(dozes(300, [&] { shard.order(order::End{}); }));
+  EXPECT_TRUE(dozes(300, [&] { eventfd_write(port.event.get(), 1); }));
 }
 
 TEST(ShardThread, IsFullWhenItsCoreIsNeverIdleThoughItSleeps) {
   net::Doorbell control;
   ShardThread shard({.port = 1}, lone_relay(), {}, std::make_unique<SlowPort>(), control, nullptr,
                     Address::from_v4({127, 0, 0, 1}, 0));
+  shard.order(order::Drain{});  // It is then never idle.
 
   double busiest = 0;
   for (const Instant give_up = net::now() + 30s; busiest < 0.9 && net::now() < give_up;) {

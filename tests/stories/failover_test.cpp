@@ -111,6 +111,18 @@ TEST(Silence, CostsNoMoreInTheFirstSecondOfAMatch) {
   }
 }
 
+TEST(Silence, CostsNoMoreAmongThreadsThatHadBeenIdle) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    story.run_for(3s);
+    Fixture& match = story.host(wired(3));
+    story.run_for(700ms);
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(1s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 150ms) << "seed " << seed;
+  }
+}
+
 TEST(Silence, WithASeatAcrossAnOceanCostsThreeOfItsRoundTripsAndTheMargin) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Story story({.sites = {{{0, 0}}, {{13, 16}}, {{157, 0}}}, .backbone = {.jitter = 1ms}}, seed);

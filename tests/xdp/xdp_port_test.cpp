@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+
+#include <thread>
+
 #include <sys/wait.h>
+#include "net/doorbell.h"
 
 #include <csignal>
 
@@ -65,6 +69,19 @@ TEST_F(Xdp, ADatagramThatWaitedKeepsItsArrivalTime) {
   ASSERT_EQ(poll(&waiting, 1, static_cast<int>(to_ms(kPatience))), 1);
   const Instant queued = net::now();
   EXPECT_LE(receive(*ports[0], 1)[0].arrival, queued);
+}
+
+TEST_F(Xdp, ADatagramWakesAThreadThatWatchesThePort) {
+  const auto ports = open();
+  std::vector<int> watched;
+  ports[0]->watch(watched);
+  const Instant give_up = net::now() + kPatience;
+  const std::jthread sender([&] {
+    net::sleep_until(net::now() + 20ms);
+    send_now(*player, shard(0), pattern(10));
+  });
+  net::Doorbell().wait(give_up, watched);
+  EXPECT_LT(net::now(), give_up);
 }
 
 TEST_F(Xdp, ADatagramPastItsDeadlineStays) {

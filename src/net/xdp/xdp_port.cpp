@@ -137,10 +137,18 @@ class XdpPort final : public Port, private FastPath {
 
   [[nodiscard]] Address address() const override { return kernel_->address(); }
 
+  /// Every record wakes, or one that came just before would keep those after it from doing so.
+  void watch(std::vector<int>& descriptors) override {
+    set_ring_flags(BPF_RB_FORCE_WAKEUP);
+    descriptors.insert(descriptors.end(), {ring_.descriptor(), kernel_->descriptor()});
+  }
+
+  void unwatch() override { set_ring_flags(either_.get() >= 0 ? 0 : int{BPF_RB_NO_WAKEUP}); }
+
   /// Made on demand: a watched ring costs the kernel a wake-up call for each batch.
   [[nodiscard]] int descriptor() const override {
     if (either_.get() >= 0) return either_.get();
-    attachment_->diverter.frame_exchange(shard_).ring_flags = 0;
+    set_ring_flags(0);
     either_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
     for (const int socket : {ring_.descriptor(), kernel_->descriptor()}) {
       epoll_event readable{.events = EPOLLIN};
@@ -160,6 +168,10 @@ class XdpPort final : public Port, private FastPath {
               .sent_by_exchange = frame_exchange_.sent(),
               .bypassed = bypassing_ >= kBypassingMin};
     return total;
+  }
+
+  void set_ring_flags(std::uint64_t flags) const {
+    __atomic_store_n(&attachment_->diverter.frame_exchange(shard_).ring_flags, flags, __ATOMIC_SEQ_CST);
   }
 
   [[nodiscard]] bool zero_copy() const { return queue_ && queue_->zero_copy(); }

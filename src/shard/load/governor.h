@@ -27,6 +27,8 @@ class Governor {
   };
   /// Reviews the load and reports it, once each report::kLoadPeriod.
   void account(const Turn& turn, Instant now);
+  /// An idle shard may skip every other report. After a longer period it would seem to have been stopped.
+  [[nodiscard]] Instant review_by() const { return period_start_ + 2 * report::kLoadPeriod; }
 
   void note_read(std::size_t datagrams) {
     read_ += datagrams;
