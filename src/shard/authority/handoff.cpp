@@ -166,6 +166,12 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
   // may also stall each path by itself, and then one trunk will do, with a longer wait than a radio causes.
   const Duration harm = line_ == Line::kGood ? timing::kAnswerMax : timing::kHarmAfter;
+  // Frames may still get through, but no verdict is made while nothing commits. A mere queue is left to
+  // thinning.
+  const Log& log = group_.log();
+  if (losing_ && log.committed() < log.last() &&
+      log.written_at(log.committed() + 1) < now_ - harm)
+    return true;
   return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm);
 }
 
