@@ -169,8 +169,7 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   // Frames may still get through, but no verdict is made while nothing commits. A mere queue is left to
   // thinning.
   const Log& log = group_.log();
-  if (losing_ && log.committed() < log.last() &&
-      log.written_at(log.committed() + 1) < now_ - harm)
+  if (losing_ && log.committed() < log.last() && log.written_at(log.committed() + 1) < now_ - harm)
     return true;
   return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm);
 }
