@@ -36,3 +36,10 @@ Letting four dates outvote the fifth was dropped on paper: a new home may fetch 
 By the code, a real match cannot be founded there unless that relay knows of it. The sweep now says which kind a match is, and still fails that seed.
 
 **Tests.** `Expiry.ComesOnlyWithTheYoungestCopy`, `Expiry.NoCopyThatIsDated...`, `Expiry.WaitsForADeadHome...`, `WrongDates.ABackupWithoutDates...` and `Churn.*`.
+
+## F510: a result with no date
+
+Seed 5100521 of `sim --world` saved a result with no `ended`. A relay learned its calendar from its store's answers, and its shards with the next view, up to
+250 ms later. That seed's relay restarted, took a match over and concluded it within about half a second. A disk that hangs from the start keeps the gap open, so
+publishing the first reading at once would not have closed it. The host now gives the control plane its calendar at the start. That dates matches, as not
+agreed, until the store answers, and is no vote.

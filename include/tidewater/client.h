@@ -387,7 +387,8 @@ typedef struct tw_world {
   tw_screen screen;
   const void* state; /* At `screen.to_tick`. NULL unless the world is predicted. */
   /* Both NULL, unless the last call's `to_view` has proved wrong: that view, and what it should have been.
-   * Add the difference to an offset for each body, draw with the offsets, and let them fade. */
+   * Add the difference to an offset for each body, draw with the offsets, and let them fade. Where
+   * prediction starts or stops, the second is the new `to_view`, of another tick, so that jump fades too. */
   const void* mistaken_view;
   const void* corrected_view;
   uint32_t status;          /* tw_world_status */

@@ -129,7 +129,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
  public:
   ControlThread(Machine& machine, Process& process)
       : Thread(machine, process, kControlPort),
-        plane_({machine.relay().id, draw_secret(machine.dice_), machine.disk.lineage},
+        plane_({machine.relay().id, draw_secret(machine.dice_), machine.disk.lineage, wall_clock()},
                joining::first_mesh_of(machine.relay().id, machine.file_), machine.around_.games, *this,
                machine.now()) {}
 
@@ -213,6 +213,11 @@ class Machine::ControlThread : public Thread, public ControlHost {
 
   void set_calendar_offset(std::optional<std::int64_t> offset_us) override {
     machine_.recording_store.time.calendar_offset_us = offset_us;
+  }
+
+  [[nodiscard]] WallClock wall_clock() const {
+    const std::optional<Duration> offset = machine_.calendar_offset;
+    return offset ? WallClock{to_ms(*offset + (timeline_.now() - machine_.now()))} : WallClock{};
   }
 
   std::vector<store::Outcome> execute() {

@@ -64,6 +64,8 @@ class ControlPlane {
     RelayId self{};   ///< In the mesh.
     Secret seed{};    ///< Fresh for each run of the process.
     Lineage lineage;  ///< As last remembered. Check it with objection_to() first.
+    /// The machine's calendar at the start. It dates matches until the store has answered with a newer one.
+    WallClock wall_clock{};
   };
 
   /// Makes no call to the host.

@@ -80,7 +80,8 @@ void Parts::beat() {
 void Parts::publish() {
   published_at_ = context.now;
   watch.publish(capacity_.shedding());
-  order_all(order::UseView{watch.view(), context.calendar.wall_clock()});
+  const WallClock wall_clock = context.calendar.wall_clock();
+  order_all(order::UseView{watch.view(), wall_clock.offset_ms ? wall_clock : first_wall_clock_});
 }
 
 void Parts::set_memory(const Memory& memory) {

@@ -31,7 +31,10 @@ class Parts {
  public:
   Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
         ControlHost& host, Instant now)
-      : context(settings, std::move(mesh), std::move(games), host, now), started_at_(now), beat_at_(now) {
+      : context(settings, std::move(mesh), std::move(games), host, now),
+        first_wall_clock_(settings.wall_clock),
+        started_at_(now),
+        beat_at_(now) {
     watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys());
   }
 
@@ -103,6 +106,7 @@ class Parts {
   ActivityLog feed_;
   Inspections inspections_{context, watch, leads_, feed_};
 
+  WallClock first_wall_clock_;
   Instant started_at_;
   Instant beat_at_;
   Instant published_at_ = kLongAgo;

@@ -28,11 +28,16 @@ Reply unavailable(const char* why) {
   return reply::Unavailable{why, 1s};
 }
 
+WallClock read_wall_clock() {
+  return {to_ms(std::chrono::system_clock::now().time_since_epoch() - net::now().time_since_epoch())};
+}
+
 }  // namespace
 
 ControlThread::ControlThread(Setup setup)
     : port_(std::move(setup.control_port)),
-      plane_({setup.self, fresh_secret(), setup.lineage}, setup.mesh, setup.games, *this, net::now()),
+      plane_({setup.self, fresh_secret(), setup.lineage, read_wall_clock()}, setup.mesh, setup.games, *this,
+             net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
       recording_store_(setup.recording_store
                            ? std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)

@@ -27,6 +27,22 @@ TEST(Tracing, AResultSaysWhenItsMatchBeganThoughItStoodStillAndChangedHands) {
   story.conclude();
 }
 
+TEST(Tracing, AResultHasItsDatesThoughItsAuthoritysDiskHasYetToAnswer) {
+  constexpr std::int64_t kDateS = 1'800'000'000;
+  Story story;
+  for (const auto& machine : story.machines) machine->calendar_offset = kDateS * 1s;
+  fault::crash(story, 0, 100ms);
+  fault::slow_disk(story, 0, 1000h, 1s);
+  story.run_for(1s);
+  Fixture& match = story.play(wired(1));
+  ASSERT_EQ(match.authority(), 0U);
+  match.end();
+  ASSERT_TRUE(story.run_until([&] { return match.result().has_value(); }, 5s));
+  EXPECT_NEAR(static_cast<double>(match.result().value().begun.date_s - kDateS), 2, 1);
+  EXPECT_NEAR(static_cast<double>(match.result().value().ended.date_s - kDateS), 4, 1);
+  story.conclude();
+}
+
 /// verify_recording() requires the fault to recur, at the tick that the result names.
 TEST(Tracing, ARecordingBreaksTheGameAgainAsItBrokeUnderASuccessor) {
   const Quirks poisoned{.poison = {{1, 300}}};
