@@ -87,3 +87,16 @@ so a match away from home must be dearer. Its players come by an entry relay on 
 
 Telephone networks cure this by keeping the last circuits for direct calls. The branch `fleet-far-overflow` sends a request to another region only while that has a fifth to spare. It narrows the promise that a mesh with room takes a match,
 and its own test still fails, so it is not merged.
+
+### In the mock mesh
+
+The mock had filled once, with no turnover and one price. The branch `fleet-mock-spiral` adds turnover, and charges a guessed 60% more for a match away from home, at an eighth of the matches. Figures are scaled back, at the peak and 9 s later.
+
+| Fleet, and matches asked for | 288 matches a thread | 264 |
+|---|---|---|
+| The first try's, 122,000 | 118,200, 116,500, and a fifth spill | 111,400, 107,000 |
+| 109 machines beside Frankfurt and 3 at far sites, 122,000 | 121,100, 121,100 | 115,000, 111,300 |
+| That fleet, 107,520 | 107,300, 107,300 | 107,000, 107,100 |
+
+The real peak lies between the columns, and Frankfurt had yet to die. So 120,000 would be a toss even for the better fleet, which is now `launch.toml`'s.
+**Does that fleet hold 107,520 through all the faults, and spare the other regions?** It takes the 256 again, with the build of set 4.
