@@ -20,4 +20,7 @@ Promise 2 excepts a tick that the inherited log has sealed, and the checker took
 | Option | Judgement |
 |---|---|
 | Let the log end at the takeover, if an epoch was skipped | Sound, but it would excuse inputs that were in time by any clock |
-| Judge by the last serving authority's clock alone, if an epoch was skipped | **Kept.** It can still convict wrongly, if a timely input reached only the later of the two |
+| Judge by the last serving authority's clock alone, if an epoch was skipped | Built, and taken out on review. A failed election skips an epoch too, and seals nothing, so it could excuse a real violation |
+
+So the checker is unchanged, and can raise this false alarm. It may excuse such an input only on evidence that the skipped epoch wrote a record.
+This run has some: another input was applied 8 ticks late, which fits its arrival at epoch 2's relay and not at epoch 3's.

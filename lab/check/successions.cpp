@@ -56,9 +56,7 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
                                stamp + facts.window() <= clocks.newest_head(succession.previous_epoch);
     // A successor whose clock ran ahead of its predecessor's would have cut the window short.
     const Instant is_due = clocks.earliest_due(succession.epoch, stamp).value_or(*was_due);
-    // An epoch in between may have closed the tick on time, and never served (F435).
-    const bool is_direct = succession.epoch == succession.previous_epoch + 1;
-    const Duration lateness = *arrival - (is_direct ? std::max(*was_due, is_due) : *was_due);
+    const Duration lateness = *arrival - std::max(*was_due, is_due);
     if (may_be_closed || lateness >= kRewindWindow) continue;
     ++notebook.counts(true).window_losses;
     notebook.broken(

@@ -431,21 +431,6 @@ TEST_F(TakenOver, WindowCatchesTheRefusalOfAnInputThatTheSuccessorHadInTime) {
   expect_broken(Promise::kWindow, "seq 96 reached the authority of epoch 2 95 ms after tick 98 was due");
 }
 
-TEST_F(TakenOver, WindowGoesByASuccessorsLaterClockOnlyIfNoEpochCameBetween) {
-  for (const Epoch epoch : {Epoch{2}, Epoch{3}}) {
-    for (std::vector<Line>& lines : lines_) {
-      for (auto& [at, written] : lines) {
-        if (at < due(104)) continue;
-        if (epoch == Epoch{2}) at += 56ms;
-        if (auto* frame = std::get_if<Provisional>(&written)) frame->epoch = epoch;
-      }
-    }
-    match_.successions[0].epoch = epoch;
-    EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
-    EXPECT_EQ(losses_if_handed(kSuccessor, 190ms), epoch == Epoch{2} ? 1 : 0);
-  }
-}
-
 TEST_F(TakenOver, WindowCountsOnlyTheInputsThatADatagramHeld) {
   lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false, 9});
   EXPECT_EQ(check().checked.window_losses, 0);
