@@ -39,6 +39,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [game-check.md](game-check.md) | Finding nondeterminism without a mesh |
 | [skyline-brawl.md](skyline-brawl.md) | Keeping the measured game lean without making it small |
 | [second-game.md](second-game.md) | What writing a second game from the docs showed |
+| [simd-in-the-sdk.md](simd-in-the-sdk.md) | Vectors in games with a heap |
 
 ## Clients and the wire
 
@@ -56,6 +57,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [cipher.md](cipher.md) | Which cipher, from which library |
 | [secret-rotation.md](secret-rotation.md) | Changing the mesh secret while matches run |
 | [spectators.md](spectators.md) | Serving spectators from the log, at no cost to players |
+| [whole-world.md](whole-world.md) | A client that predicts the whole world |
 
 ## The mesh and its data
 
@@ -79,6 +81,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [recordings.md](recordings.md) | Who writes a recording, and where it is kept |
 | [http-server.md](http-server.md) | The API's HTTP server |
 | [console.md](console.md) | The console and the playable demo |
+| [short-downloads.md](short-downloads.md) | A short recording's round trips |
+| [beacons-wait-for-the-beat.md](beacons-wait-for-the-beat.md) | What an idle joined relay costs |
 
 ## Matches per core
 
@@ -104,6 +108,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [huge-pages.md](huge-pages.md) | The heap on huge pages |
 | [warm-standbys.md](warm-standbys.md) | Standbys that give up replay for checkpoints when time is short |
 | [engines-with-a-heap.md](engines-with-a-heap.md) | How a game with a heap, or a large state, is held |
+| [once-for-a-match.md](once-for-a-match.md) | Doing a tick's work once for a match |
+| [where-a-paid-core-goes.md](where-a-paid-core-goes.md) | From a busy core to a paid one |
 
 ## Checking and measuring
 
@@ -128,3 +134,4 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [scale-runs.md](scale-runs.md) | Runs across machines with releases 0.1 and 0.2 |
 | [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
 | [figures-of-0.3.0.md](figures-of-0.3.0.md) | What release 0.3.0 measured, beside 0.2.1 and the baseline |
+| [holding-the-launch.md](holding-the-launch.md) | A region and the launch, on real machines |

@@ -24,7 +24,8 @@ inline void marked_flag(Reader& io, std::uint8_t tag, bool& set) {
 
 /// A reader ignores `present`.
 template <class Io, class Value>
-void marked_part(Io& io, std::uint8_t tag, bool present, Value& value, const std::type_identity_t<Value>& if_absent = {}) {
+void marked_part(Io& io, std::uint8_t tag, bool present, Value& value,
+                 const std::type_identity_t<Value>& if_absent = {}) {
   marked_flag(io, tag, present);
   if (present) {
     io(value);
