@@ -41,12 +41,13 @@ Words and not pages, because a counter that every step raises often shares a pag
 goes with the state into snapshots, spectators' keys and, if the standby lacks it, checkpoints. A new process plays it first. A game that keeps the rules has none, and pays three bytes in a snapshot.
 If a process dies in a primer, the primer is dropped and nobody is blamed.
 
-**Two holes (F501, F502)** showed in trials of 20 matches, of which a quarter crashed and so had their neighbours restored. 0.5.0 restores nobody after a crash.
+**Three holes (F501, F502, F504)** showed in trials of 20 matches, of which a quarter crashed and so had their neighbours restored. 0.5.0 restores nobody after a crash.
 
 | The game | Before | Mend | After |
 |---|---|---|---|
 | `view` fills the table before any step would | 21 of 31 sound matches diverged, and 2 saved a wrong outcome | A passage repeats its job's views, and its asking whether the match is over | 0 of 47 |
 | 256 bytes of global scratch spend the 16 passages before the table is filled | 29 of 48 diverged | A match whose primer is full has its own process | 0 of 46 |
+| The table is thread-local | 25 of 48 saved a wrong outcome | Thread-local words count too, and games with a heap clear theirs after each call | 0 of 47 |
 
-**Left.** A game that uses its globals as scratch memory keeps changing new words, so there are limits: 16 passages, three states' worth or 1 MiB, and 32 pages. A table that is first filled after those are spent is missed, and so is one in
-thread-local data. 0.5.0 missed every table on a relay where no match had yet filled it.
+**Left.** A game that uses its globals as scratch memory keeps changing new words, so there are limits: 16 passages, three states' worth or 1 MiB, and 32 pages. A table that is first filled after those are spent is missed, and so is a
+thread-local one in a module that starts threads as it loads. That can give a wrong outcome with no crash: amid 813 killed children, 4 of 60 matches with a full primer saved one, marked as diverged. 0.5.0 missed every table on a relay where no match had yet filled it.

@@ -54,6 +54,10 @@ static void leave(struct caller* caller) {
   }
   memory = caller->outer_registers[0];
   marks = caller->outer_registers[1];
+  /* A relay would keep the history of any thread-local data that stayed changed. */
+  __builtin_memset(&caller->instance, 0, sizeof caller->instance);
+  __builtin_memset(caller->outer_registers, 0, sizeof caller->outer_registers);
+  __builtin_memset(caller->marks, 0, sizeof caller->marks);
 }
 
 _Noreturn static void fail(const char* cause) {

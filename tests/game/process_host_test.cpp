@@ -365,6 +365,19 @@ TEST(ProcessHost, ATableThatItsPrimerHadNoRoomForOutlastsANeighboursFault) {
   EXPECT_EQ(match.fault, std::nullopt);
 }
 
+TEST(ProcessHost, ATableThatIsThreadLocalOrFilledAfterScratchIsThereInItsNextChild) {
+  const auto game = load_build(VANDAL_MODULE, "1032").game;
+  ProcessHost host;
+  Batch batch(host);
+  for (const char* const setup : {"local-table 40", "lazy-scratch 40"}) batch.add(*game, 1, setup);
+  batch.play_until(300);  // Past a checkpoint.
+  for (const Batch::Match& match : batch.matches) ASSERT_EQ(match.fault, std::nullopt);
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  batch.play_until(310);
+  EXPECT_EQ(batch.matches[0].fault, std::nullopt);
+  KNOWN_BUG("F355") EXPECT_EQ(batch.matches[1].fault, std::nullopt);
+}
+
 TEST(ProcessHost, AMatchIsNotBlamedForItsPrimer) {
   const auto game = load_build(VANDAL_MODULE, "1011").game;
   ProcessHost host;

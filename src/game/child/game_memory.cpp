@@ -202,6 +202,27 @@ void GameMemory::leave(Bytes& locals) const {
   for (const ByteSpan local : locals_) locals.insert(locals.end(), local.begin(), local.end());
 }
 
+std::uint32_t GameMemory::mark_changed_locals(std::vector<bool>& marks) const {
+  constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  std::uint32_t count = 0;
+  for (std::size_t start = 0; const ByteSpan local : locals_) {
+    const std::size_t watched = std::min(local.size(), kLocalBytesMax);
+    const auto differs = [&](std::size_t at, std::size_t bytes) {
+      return std::memcmp(&local[at], &fresh_locals_[start + at], std::min(bytes, watched - at)) != 0;
+    };
+    if (watched > 0 && differs(0, watched)) {
+      marks.resize(fresh_locals_.size());
+      for (std::size_t at = 0; at < watched; at += kWordBytes) {
+        if (marks[start + at] || !differs(at, kWordBytes)) continue;
+        marks[start + at] = true;
+        ++count;
+      }
+    }
+    start += local.size();
+  }
+  return count;
+}
+
 void GameMemory::enter(ByteView locals) const {
   if (locals.empty()) locals = fresh_locals_;
   for (const ByteSpan local : locals_) {

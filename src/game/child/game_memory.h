@@ -44,6 +44,8 @@ class GameMemory {
   /// Wipes the stack, and brings back what leave() took. At first that is empty.
   void enter(ByteView locals) const;
   void leave(Bytes& locals) const;
+  /// Marks each word of thread-local data that is not as it began, and counts the new marks.
+  [[nodiscard]] std::uint32_t mark_changed_locals(std::vector<bool>& marks) const;
 
  private:
   void protect(int access) const;

@@ -36,6 +36,7 @@ Worker::Worker(const Game& game, GameMemory& memory, bool seals, spawning::Tenan
                const spawning::ChildFiles& files)
     : game_(game),
       memory_(seals ? &memory : nullptr),
+      with_locals_(globals_, memory),
       is_shared_(tenancy == spawning::Tenancy::kShared),
       keeps_memory_(!seals),
       files_(files),
@@ -89,8 +90,9 @@ void Worker::run_job(const mailbox::Parcel& job) {
   const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
-  Executor::Globals* globals = &globals_;
-  if (is_shared_) globals = &slot.globals;
+  Executor::Globals* globals = &with_locals_;
+  if (is_shared_)
+    globals = slot.with_locals ? &*slot.with_locals : &slot.with_locals.emplace(slot.globals, *memory_);
   const Executor::Result result =
       slot.executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, globals});
   if (is_shared_ && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {

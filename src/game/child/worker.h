@@ -24,12 +24,29 @@ class Worker final : private Supervisor {
   [[noreturn]] void serve();
 
  private:
+  /// Thread-local data counts among the globals, since a new process lacks that too.
+  class WithLocals final : public Executor::Globals {
+   public:
+    WithLocals(Executor::Globals& globals, const GameMemory& memory) : globals_(globals), memory_(memory) {}
+
+    void enter() override { globals_.enter(); }
+    std::uint32_t count_first_changes() override {
+      return globals_.count_first_changes() + memory_.mark_changed_locals(marks_);
+    }
+
+   private:
+    Executor::Globals& globals_;
+    const GameMemory& memory_;
+    std::vector<bool> marks_;
+  };
+
   struct Slot {
     Slot(const Game& game, const WatchedGlobals& shared) : executor(game), globals(shared) {}
 
     Executor executor;
     OwnGlobals globals;
     Bytes thread_locals;
+    std::optional<WithLocals> with_locals;  ///< In a shared process.
   };
 
   std::uintptr_t begin_call() override;
@@ -50,6 +67,7 @@ class Worker final : private Supervisor {
   const Game& game_;
   GameMemory* memory_;  ///< If it was sealed.
   WatchedGlobals globals_;
+  WithLocals with_locals_;
   const bool is_shared_;
   bool keeps_memory_;
   const spawning::ChildFiles files_;

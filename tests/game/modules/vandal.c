@@ -135,6 +135,8 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
       tick->number == state->at)
     lazy_table = 1;
   if (strncmp(state->deed, "lazy", 4) == 0 && !lazy_table) abort();
+  if (is(state, "local-table") && tick->number == state->at) thread_number = 1;
+  if (is(state, "local-table") && thread_number == 0) abort();
   if (is(state, "pid")) state->words[2] += (uint64_t)getpid();
   if (is(state, "clock")) state->words[2] += __builtin_ia32_rdtsc();
   if (is(state, "unmarked")) state->words[2] += ++((uint8_t*)state)[table.state_bytes - 1];
