@@ -31,16 +31,16 @@ No run broke a promise or lost a result. The one that held also had by far the q
 On each machine with long waits, the longest was about as long as its bots were late: 1,179 against 1,090 ms, and 1,849 against 1,800. A bot that does not run sends no input, and gets no verdict.
 A machine needs 5.5 cores, and its host was taking 3 to 4.5. Idle-class bots bore all of that, and yielded even to the checker. A player on wires also has no second way in, so it cannot leave a stalled machine.
 
-- **Ordinary bots** were 9 to 39 ms late at p99, on machines that lost under 0.6 of a core. Idle ones in the same run were 25 to 105.
+- **Ordinary bots** were 9 to 39 ms late at p99, on machines that lost under 0.6 of a core. Idle ones in the same run were 13 to 105.
 - The verdict now counts the kernel's stolen time, since these hosts take theirs in short slices. It subtracts only the mean core's. The 510 above were judged before that covered the warm-up, and with room to list only 200 a machine.
-- Every needless takeover that the verdict examined followed a measured stall of its relay's host, of 60 ms or more. That is failover doing its job.
+- In these runs, every needless takeover that the verdict examined followed a measured stall of its relay's host, of 60 ms or more. That is failover doing its job.
 - **F423** is the one wait of set 1 that was the product's. Half a second after Frankfurt died, Paris replaced some 800 seats at once. Its tunnel dropped 226 packets, its matches stood for 370 ms, and it handed some off.
   Two of those waited 1.12 s. 490 simulated runs of one match behind such a stall all stayed under 750 ms, so it probably needs the crowd.
 
 ## Late ticks
 
 **Lingering frames.** A frame that waits for an [exchange](frames-by-exchange.md) through a sleep has under a millisecond to spare. On one machine, switching every 2 s, 0.090% of ticks were late as it was, and 0.003% if none waited through a sleep.
-A thread now takes its recent oversleeping off that wait. On the shared hosts the gain is within the noise, and it costs up to 4 points of a thread.
+A thread now takes its recent oversleeping off that wait. On the shared hosts the gain is within the noise. It costs up to 4 points of a real-time thread, and made one that had lost real time worse.
 
 **Lost real time** was the larger cause. Set 3 switched every 3 s. Each pair is the even and the odd machines.
 
@@ -100,3 +100,29 @@ The mock had filled once, with no turnover and one price. The branch `fleet-mock
 
 The real peak lies between the columns, and Frankfurt had yet to die. So 120,000 would be a toss even for the better fleet, which is now `launch.toml`'s.
 **Does that fleet hold 107,520 through all the faults, and spare the other regions?** It takes the 256 again, with the build of set 4.
+
+### The second try did not hold either
+
+| Second | Event | Live |
+|---|---|---|
+| 0 to 60 | | 107,500 |
+| 70 | After the surge | 109,400 |
+| 135 | After the pause | 107,800 |
+| 160 | Frankfurt has been dead for 20 s | 103,200 |
+| 210 | It returns | 88,500 |
+| 295 | | 72,600 |
+
+All 216,849 results were read back, and 438 were saved a second. The checker found no fault in any history. None of the players' 43.7 billion datagrams crossed the network. Everything else missed:
+
+- **The other regions were not spared.** Without Frankfurt, Europe was full, and F422 began. The decline went on at the same rate after the site's return, so it feeds itself. I had not killed Frankfurt in the mock, and so missed that
+  a site's death fills a region whatever its shape. Relays led 6,000 more matches than were live, on average. Those may be births whose requests had timed out, which I have not checked.
+- **16 takeovers broke the promise of a second.** Fifteen summaries were too long and were marked as cut, so that and the counts of moves may be low.
+- **63,900 waits passed a second**, and hosts explain 21,861. The longest was 25 s. 37,797 came before Frankfurt's death, so not even the first two minutes met the terms. 9,201 came as all matches ended together.
+  Six machines whose hosts took 2.3 to 3.2 cores throughout had 39,618, but every machine had some.
+- 439 takeovers were outside the struck cells, 437 of them after a host's stall. So were 50,658 handoffs, 13,828 after one. Partners went from 8 to 15, and `own_late_pct` was 0.29.
+
+At 167 s I saw 93% of the load, and let it finish, since a machine sums up only at the end. I could not see the waits until then. A part should show them as it goes.
+
+A region's verdict counts a spilled match that goes home as a move outside the cells. We had agreed to go on despite those and late ticks, since the question was whether cells hold. Set 4 then needed neither allowance.
+
+Next is F422, in the mock and with the site's death: limit far overflow, and make a match away from home cheaper. Then a way for bots to leave a starved machine. All these runs took 841 core-hours.
