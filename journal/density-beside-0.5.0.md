@@ -1,6 +1,7 @@
 # Density beside 0.5.0
 
 **Problem.** The manual's densities were those of 0.4.0, with advice to take a quarter off for games' processes. Nothing had shown that one factor fits every case. It does not.
+The manual now has the figures of [the second measurement](#again-at-76b2e775).
 
 **Method.** Release 0.5.0 (dfc599d) and b6083c5e took three turns each, 0.5.0 first, on an otherwise idle 32-core virtual EPYC (Zen 3). A turn was three
 [full houses](full-house.md), all with seed 1, and two benchmarks. No run was dropped, and none of the full houses reported a violation.
@@ -55,5 +56,69 @@ Bold runs missed the service level.
 - Crates is worse in every way: fewer matches, a miss in each run, and longer gaps, in the quiet turns too.
 - 0.5.0 never held what it admitted on AF_XDP, so part of that fall is [meant](full-house-on-xdp.md). But it held 160 a server in two benchmarks of three, which b6083c5e always
   refused in part, and a busy core now does 0.74 as much. Lower loads batch less, so these runs cannot tell cost from admission.
-- The manual plans for the least that was admitted on sockets, 80 and 25, and for 110 on AF_XDP, just under the quiet turns. **No run asked for just those loads**, so they are ceilings.
+- The manual then planned for the least that was admitted on sockets, 80 and 25, and for 110 on AF_XDP, just under the quiet turns. **No run asked for just those loads**, so they are ceilings.
 - ENet and the floor were not run, so the ratios to them remain those of 0.4.0.
+
+## Again, at 76b2e775
+
+The method and the kind of machine were the same, with Crates on AF_XDP and `heavy_brawl` added. Each turn waited under 1 s for the host. No run was dropped. Cells give turns 1, 2 and 3.
+
+| Full house | Build | A paid core | A busy core | On time, % | Gap p99, ms |
+|---|---|---|---|---|---|
+| Skyline Brawl, 960 | 0.5.0 | 96.2, 97.8, 94.8 | 164.5, 170.8, 165.8 | 99.96, **99.85**, 99.97 | 166, 178, 162 |
+| | 76b2e775 | 84.8, 87.0, 89.3 | 154.0, 159.0, 168.7 | 99.92, 99.99, 99.99 | 186, 176, 197 |
+| On AF_XDP, 1,400 | 0.5.0 | 223.3, 222.7, 224.8 | 323.7, 325.3, 322.7 | **54.26, 51.28, 50.36** | 433, 2,078, 2,680 |
+| | 76b2e775 | 131.2, 144.1, 139.0 | 237.3, 264.6, 252.3 | 99.96, 99.96, 99.98 | 246, 222, 229 |
+| Crates, 400 | 0.5.0 | 34.9, 33.2, 36.2 | 63.2, 59.0, 64.9 | 100.00 in each | 190, 203, 181 |
+| | 76b2e775 | 28.9, 30.9, 29.5 | 53.3, 55.8, 53.2 | **99.79, 99.71, 99.87** | 366, 352, 302 |
+| On AF_XDP, 400 | 0.5.0 | 54.8, 53.2, 54.0 | 89.9, 89.3, 85.5 | **99.77**, 99.99, **91.76** | 250, 306, 395 |
+| | 76b2e775 | 29.9, 28.6, 29.3 | 55.8, 56.0, 55.4 | **99.63, 99.74, 99.58** | 507, 378, 407 |
+
+With Skyline Brawl on AF_XDP, 0.5.0 had 149, 50 and 292 violations. The three of each run that we read were pauses of over a second. No other run had any, and 76b2e775 missed only by frames on time.
+
+| Benchmark | Build | A busy core | Refused | Other misses |
+|---|---|---|---|---|
+| Loopback, 80 | 0.5.0 | 195, 192, 174 | 0 | |
+| | 76b2e775 | **162, 184**, 171 | 66, 48, 0 | |
+| veth, 160 | 0.5.0 | 343, **344**, 392 | 0, 49, 0 | |
+| | 76b2e775 | **296, 267, 304** | 640, 910, 259 | 421, 410 and 446 of 480 live; regret 11.4 ms in the first |
+| `heavy_brawl` of 150 KB, loopback, 40 | 0.5.0 | 106, 116, 115 | 0 | |
+| | 76b2e775 | 122, 128, 133 | 0 | |
+
+### Scenarios
+
+These took turns on a second such machine. `burst` and `elastic` ran alone. `failover` and then the idle relay had 22 cores, while the narrow links had the other ten.
+The turns waited 30, 1 and 2 s for the host under 0.5.0, and 4, 2 and **394 s** under 76b2e775.
+
+| Scenario | Figure | 0.5.0 | 76b2e775 |
+|---|---|---|---|
+| `burst.toml` | Refused | **798, 678, 655** | **889, 872, 864** |
+| | Start p99, s | 6.9, 6.6, 8.7 | 6.9, 8.9, 4.7 |
+| | On time, % | **98.944**, 99.992, 100.000 | 99.931, **99.869, 99.896** |
+| | Violations | **1 in each**, of the window | 0 |
+| `failover.toml` | On time, % | 99.998, 100.000, 100.000 | 99.996, 99.999, 100.000 |
+| | Frames' gap p99, ms | 137, 128, 130 | 148, 143, 134 |
+| | Verdicts' gap p99 | 148, 164, 153 | 155, 149, 152 |
+| | Gap p99 | 197, 212, 208 | 180, 169, 193 |
+| | Longest gap | 254, 259, 309 | 274, 245, 262 |
+| `elastic.toml`, which 0.5.0 lacks | On time, % | | 99.996, 99.996, **53.204** |
+| | Refused | | 0, 0, **6,107** |
+| | Gap p99, ms | | 170, 169, 754 |
+| Narrow links | Last stall shared by three matches, s after the fault (at most 3) | **25**, 0, 0 | 0, **25**, 0 |
+| | Moves a match (0.75) | 0.57, 0.57, 0.53 | 0.73, **0.78**, 0.60 |
+| | Frames a second missing (4) | 2.78, 2.83, 2.78 | **4.03, 4.34**, 3.45 |
+| | Longest stall, ms (999) | 331, 318, 361 | 281, 338, 349 |
+| | Later traffic over steady (1.2) | 1.15, 1.14, 1.13 | 1.17, 1.15, 1.17 |
+| An idle relay of 64 threads | Cores, with its children, over 10 s | 1.007, 1.011, 0.984 | 0.035, 0.034, 0.033 |
+| | Its own resident MiB | 889, 883, 879 | 827, 825, 827 |
+
+For the narrow links, four relays play 160 matches, the kernel limits each link to 1.25 times the busiest's traffic, and one relay is paused for 2 s. 76b2e775 had no violation in any run.
+
+### What follows now
+
+- By medians, a paid core holds 0.90 of 0.5.0's Skyline Brawl on sockets (goal 1.2), and 0.85 of its Crates (goal 1.5).
+- On AF_XDP it holds 1.44 times the Skyline Brawl of 0.5.0's sockets (goal 3), and now keeps the service level. All of that gain is the change of I/O.
+- AF_XDP gains Crates nothing, where it gained 0.5.0 a half. We have not looked for the cause.
+- A burst is refused more than in 0.5.0, and narrow links cost more frames and moves in every turn.
+- The third `elastic` probably met the host's stall. But the wait is known only for the whole turn, so that is not shown, and it was not run again.
+- The manual plans for 80, 130 and 25. No run asked for just those loads, so **25 of Crates is not shown to hold**. ENet and the floor were again not run.
