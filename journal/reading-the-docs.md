@@ -49,3 +49,9 @@ reference for the API, the mesh file and the protocol hardly shrank, and is now 
 - A relay whose link is full sends `Hold`, because a client whose frames stop would look for another way in, and send twice as much.
 - An AF_XDP port has the kernel run its program on a packet for each thread before it attaches it, so that a fast path that cannot work falls
   back to sockets at the start. It also reports players' datagrams that keep arriving by another interface.
+
+## The third reading, for 0.6
+
+**Problem.** Since 0.4, each mended bug had added its rule to the manual, and the length had been held by shortening sentences. Pages opened with exceptions, used
+*seat*, *home*, *mark*, *show* and *spool* before defining them, and had tables whose cells were halves of sentences. The three limits that every studio meets (5 s, 60 s and 24 h) stood at the foot of
+the page on architecture, below a map of the source.

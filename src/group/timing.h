@@ -1,4 +1,4 @@
-// Every duration that failover depends on. docs/failover.md gives the reason for each.
+// Every duration that failover depends on, with its reason. docs/failover.md explains the mechanism.
 #pragma once
 
 #include "base/time.h"
