@@ -74,3 +74,20 @@ While the homes change:
 - A relay that hears from new relays which its file lacks logs `unknown_relay`. If they could create matches without its mesh, it denies none until it has reloaded, or they have been silent for two minutes.
 - A new relay that has never heard from some site seals the ids that it draws, with three bytes that are a hash of the rest. An older mesh that could be the silent part never denies such an id, even beyond a partition.
 - An authority tells the new homes where its match is, and also former ones that have yet to reload.
+
+## Recordings
+
+A copy is as old as its source, and no step of a calendar changes an age. The recordings of 0.4.0 and earlier have no dates, and are aged by how much the relay wrote after them.
+
+A relay that drains has the others verify their copies' checksums. It lets a recording go only if a full home with a like budget has evicted it and keeps next to nothing as old, and no relay has room to spare.
+Unless it is full itself, every other relay must also be up, staying, and full on a like budget.
+
+## Load, games and spectators
+
+- A starved thread ignores clients' probes of their paths.
+- A thread never sends over 10,000 part-filled trunk datagrams a second. In trouble it sends at most a fifth more than in health, or 1,800.
+- Admission books a lost site's entry load wherever its players keep their other links.
+- Inputs, commands, events, the result and a spectator's scenes all use smaller datagrams when larger ones go unanswered.
+- Once a match has diverged, relays ignore the marks of its `marking_step`.
+- A spectator's relay counts as cut off when it hears no other site, or has lost half of the sites and all the match's seats.
+- A relay that begins to show a match gets its last 10 s of events if the seats have been keeping them for another relay. Up to 256 KiB of them come with the state, at 12 bytes more than each holds. For the rest the relay replays those seconds.
