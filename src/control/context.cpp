@@ -8,7 +8,6 @@ namespace tw::control {
 namespace {
 
 constexpr std::uint8_t kResultVersion = 1;
-constexpr Duration kTroubleLogPeriod = 10s;
 
 }  // namespace
 
@@ -70,7 +69,7 @@ void Context::time_disk() {
 void Context::note_write(const store::Answer& answer) {
   const auto* const failed = std::get_if<store::Failed>(&answer);
   store_trouble_ = failed != nullptr ? failed->why : "";
-  if (failed == nullptr || now < trouble_logged_at_ + kTroubleLogPeriod) return;
+  if (failed == nullptr || now < trouble_logged_at_ + store::kTroubleLogPeriod) return;
   trouble_logged_at_ = now;
   host.log(ControlHost::Severity::kWarning, fmt::format("store_failed why=\"{}\"", failed->why));
 }

@@ -17,6 +17,10 @@ namespace tw::control {
 /// How often each part looks at its timers.
 inline constexpr Duration kBeat = 25ms;
 
+/// How long we remember a relay whose datagrams the trunks refuse. It is longer than the turn between two
+/// probes from one relay in the largest mesh.
+inline constexpr Duration kRefusedPeerLife = 2min;
+
 /// Of each part's repeats, each of which goes to every home of a match. On a network that is losing them,
 /// more would only keep it so.
 inline constexpr Rate kRepeatRate{150, 500};

@@ -16,7 +16,6 @@ constexpr Duration kGatherTime = 100ms;
 /// A turn that takes longer than this was waiting for the disk.
 constexpr Duration kSlowTurn = 50ms;
 constexpr Duration kRestMax = 5s;
-constexpr Duration kTroubleLogPeriod = 10s;
 
 }  // namespace
 
@@ -66,7 +65,7 @@ void RecordingThread::run(DiskWorker<State>::Shared& state, const std::stop_toke
     if (state.abandoned) break;
     if (!done.usage.trouble.empty() && !tasks.empty() && start >= quiet_until) {
       spdlog::warn("recordings_failed why=\"{}\"", done.usage.trouble);
-      quiet_until = start + kTroubleLogPeriod;
+      quiet_until = start + store::kTroubleLogPeriod;
     }
     std::ranges::move(done.answers, std::back_inserter(state.task_done.answers));
     state.task_done.usage = std::move(done.usage);

@@ -7,8 +7,6 @@
 namespace tw::control {
 namespace {
 
-/// Longer than the turn between two probes from one relay in the largest mesh.
-constexpr Duration kRemembered = 2min;
 constexpr Duration kLogPeriod = 1min;
 
 }  // namespace
@@ -48,7 +46,7 @@ std::string ForeignVersions::mismatch_of(const Relay& relay) const {
     return "a second process runs under its name, away from its address in the mesh file; stop that one";
   if (watch_.view()->of(relay).up) return "";
   const auto found = foreign_versions_.find(relay.id);
-  return found != foreign_versions_.end() && context_.now < found->second.heard_at + kRemembered
+  return found != foreign_versions_.end() && context_.now < found->second.heard_at + kRefusedPeerLife
              ? found->second.why
              : "";
 }

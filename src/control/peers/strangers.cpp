@@ -5,8 +5,6 @@
 namespace tw::control {
 namespace {
 
-/// Longer than the turn between two probes from one relay in the largest mesh.
-constexpr Duration kRemembered = 2min;
 constexpr std::size_t kHomesOfAMatchMin = 2;
 
 }  // namespace
@@ -19,7 +17,7 @@ void Strangers::examine(ByteSpan datagram) {
     const auto* const probe = message ? std::get_if<Probe>(&*message) : nullptr;
     if (probe == nullptr || !probe->beacon.standing.newcomer) continue;
     Instant& heard_at = heard_at_.try_emplace(delivery->from.relay, kLongAgo).first->second;
-    if (context_.now < std::exchange(heard_at, context_.now) + kRemembered) continue;
+    if (context_.now < std::exchange(heard_at, context_.now) + kRefusedPeerLife) continue;
     context_.host.log(ControlHost::Severity::kWarning,
                       fmt::format("unknown_relay id={} advice=\"reload with the mesh file that has it\"",
                                   static_cast<unsigned>(delivery->from.relay)));
@@ -28,7 +26,7 @@ void Strangers::examine(ByteSpan datagram) {
 
 bool Strangers::may_have_matches() const {
   const auto count = static_cast<std::size_t>(std::ranges::count_if(heard_at_, [&](const auto& entry) {
-    return context_.now < entry.second + kRemembered && context_.mesh->find(entry.first) == nullptr;
+    return context_.now < entry.second + kRefusedPeerLife && context_.mesh->find(entry.first) == nullptr;
   }));
   return count >= kHomesOfAMatchMin && context_.custody.may_be_overlooked_by(count);
 }

@@ -265,6 +265,8 @@ inline bool grows(const Task& task) {
 
 /// A disk that has answered nothing for this long counts as failing.
 inline constexpr Duration kHungAfter = 10s;
+/// A disk that keeps failing is logged no more often.
+inline constexpr Duration kTroubleLogPeriod = 10s;
 
 struct Job {
   std::uint64_t number = 0;
