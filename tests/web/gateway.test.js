@@ -231,7 +231,11 @@ test("a hidden tab stays in its match, and a frozen one comes back", async () =>
   await sleep(500);
   const tools = await frozen.page.context().newCDPSession(frozen.page);
   await tools.send("Debugger.enable");
-  await tools.send("Debugger.pause");
+  let paused = false;
+  tools.once("Debugger.paused", () => {
+    paused = true;
+  });
+  await until("the browser has frozen it", () => tools.send("Debugger.pause").then(() => paused));
   await until("the frozen tab times out", async () => !(await mesh.api(path)).players[1].present);
   assert((await mesh.api(path)).players[0].present);
   await tools.send("Debugger.resume");
