@@ -89,7 +89,7 @@ typedef Office {
   bool released;     /* The authority, or the watcher of its dead process, has said that nobody need wait. */
   byte published;    /* The head that a release names. */
 #if DRAINS
-  byte answered;     /* The seats that have accepted a record of this epoch. */
+  byte answered;     /* The seats that hold a record of this epoch which seats them. */
   byte let_go;       /* Those that have been sent a dismissal, which may reach them at any later time. */
 #endif
   bool over

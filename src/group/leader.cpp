@@ -350,6 +350,11 @@ bool Leader::keeps_up(const Standby& standby) const {
              last_append_;
 }
 
+bool Leader::knows_its_seat(const Standby& standby) const {
+  return standby.is_member() && standby.held >= std::max(log_.base(), log_.seating().revision) &&
+         log_.epoch_at(standby.held) == group_.epoch();
+}
+
 bool Leader::is_stuck(const Standby& standby) const {
   return last_append_ > std::max(standby.level_at, standby.seeding_at) + timing::kCatchUpMax;
 }

@@ -92,6 +92,9 @@ class Leader {
   [[nodiscard]] bool is_caught_up(const Standby& standby) const;
   /// The same, but it may be mending a loss. A successor could commit with it after a few round trips.
   [[nodiscard]] bool keeps_up(const Standby& standby) const;
+  /// It holds the present seating, and a record of this epoch. So it will obey no dismissal that was sent
+  /// before it was seated, or by an earlier authority.
+  [[nodiscard]] bool knows_its_seat(const Standby& standby) const;
   /// It answers, but for kCatchUpMax it has neither kept up nor got on with a snapshot.
   [[nodiscard]] bool is_stuck(const Standby& standby) const;
   /// Some member's state has been wrong in this epoch.

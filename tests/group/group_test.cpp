@@ -247,6 +247,45 @@ TEST(Seats, AMemberIgnoresADismissalFromAnEarlierEpochOrLongUnread) {
   EXPECT_TRUE(table[3].follower().dismissed());
 }
 
+TEST(Seats, OneThatWouldObeyADismissalFromBeforeItWasSeatedDoesNotKnowItsSeat) {
+  for (const bool told : {false, true}) {
+    Table table(3);
+    const SeatId newcomer = table.recruit(1, 4);
+    Leader& leader = *table[1].leader();
+    const seat::Dismiss old{table[1].log().committed()};
+    if (!told) table.cut(1, 4);
+    for (int step = 0; step < 2; ++step) {
+      leader.change_seats({Table::id(1), Table::id(2), newcomer}, table.now);
+      table.run(15ms);
+    }
+    ASSERT_TRUE(leader.may_change_seats());
+    ASSERT_TRUE(leader.is_caught_up(*leader.find(newcomer)));
+    EXPECT_EQ(leader.knows_its_seat(*leader.find(newcomer)), told);
+    table[4].receive(RelayId{1}, old, table.now);
+    EXPECT_EQ(table[4].follower().dismissed(), !told);
+  }
+}
+
+TEST(Seats, NorDoesOneThatHasAnsweredASuccessorOnlyWithEarlierRecords) {
+  Table table(3);
+  const LogIndex inherited = table[3].log().last();
+  table.isolate(3);
+  table[1].resign(Table::id(2));
+  table.run(50ms);
+  Leader& leader = *table[2].leader();
+  const Leader::Standby& standby = *leader.find(Table::id(3));
+  seat::Ack ack;
+  ack.epoch = table[2].group.epoch();
+  ack.tag = standby.tag;
+  ack.condition.fit = true;
+  for (const LogIndex held : {inherited, table[2].log().last()}) {
+    ack.index = held;
+    leader.receive(RelayId{3}, ack, table.now);
+    ASSERT_EQ(standby.held, held);
+    EXPECT_EQ(leader.knows_its_seat(standby), held != inherited);
+  }
+}
+
 TEST(Seats, AChangeTellsOfASlipThatNoTicksRecordHasYet) {
   Table table(3);
   Leader& leader = *table[1].leader();

@@ -242,8 +242,8 @@ void Membership::release_leavers(Instant now) {
       // seems caught up though it could hardly commit. So does one that has just died, while support is long.
       return other == nullptr ||
              (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other) &&
-              !context_.egress.couriers.carries(other->peer->peer()) && !other->peer->is_queued() &&
-              heard_until_ - other->peer->heard_at() < timing::kMarginMin);
+              leader_.knows_its_seat(*other) && !context_.egress.couriers.carries(other->peer->peer()) &&
+              !other->peer->is_queued() && heard_until_ - other->peer->heard_at() < timing::kMarginMin);
     };
     const auto is_afar = [&](SeatId seat) { return !shares_site(seat.relay, group_.self().relay); };
     const auto stays_afar = [&](SeatId seat) { return is_afar(seat) && stays(seat); };
