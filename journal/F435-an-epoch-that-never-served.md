@@ -14,13 +14,18 @@ I first suspected a late stamp ([F343](F343-a-shard-starves-its-receiver.md)), t
 frames and later verdicts agree on the 56 ms.
 
 **Cause.** A successor's clock is that late when its last records came with a vote, since those carry no time. Over the three runs, 2,512 direct successors had clocks 8 to 35 ms late (median 14), and 38 that
-came after a skipped epoch 16 to 69 (median 50). So epoch 2 was elected, closed the tick on time, and was replaced before it served. That is inferred: such an epoch is in no feed.
+came after a skipped epoch 16 to 69 (median 50). So epoch 2 was elected, closed the tick on time, and was replaced before it served. That was inferred.
 Promise 2 excepts a tick that the inherited log has sealed, and the checker took that log to have ended with epoch 1. The input was 47 ms past its true window.
 
 | Option | Judgement |
 |---|---|
 | Let the log end at the takeover, if an epoch was skipped | Sound, but it would excuse inputs that were in time by any clock |
 | Judge by the last serving authority's clock alone, if an epoch was skipped | Built, and taken out on review. A failed election skips an epoch too, and seals nothing, so it could excuse a real violation |
+| **Go by that epoch's own authority** | Built |
 
-So the checker is unchanged, and can raise this false alarm. It may excuse such an input only on evidence that the skipped epoch wrote a record.
-This run has some: another input was applied 8 ticks late, which fits its arrival at epoch 2's relay and not at epoch 3's.
+**A wrong guess.** I had written that such an epoch is in no feed. It has no `took_over`, but it does report `stepped_down`, with its epoch. The kept run's logs show four matches stepping down in epoch 2.
+
+**Fix.** The lab lists each authority that stepped down unserved as a succession of its own. A tick is then excused only if its window ended before that authority stepped down, and the lab had not handed it the input by then.
+A skipped epoch with no such report excuses nothing. If that relay's socket overflowed, or a fault struck it, what it was handed is not known, and only the time counts.
+
+**Not shown.** The kept run's history lacks the feed, and its logs name only the first of the four matches. So that one conviction cannot be judged again.

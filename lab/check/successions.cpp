@@ -34,6 +34,19 @@ std::optional<Instant> arrival_of(const Facts& facts, std::size_t player, InputS
   }
 }
 
+/// Whether an earlier authority can have closed the input's tick without it, as its window ended. One that
+/// never served cannot if it had been handed the input by then.
+bool may_have_missed(const Facts& facts, const history::Succession& succession, std::size_t player,
+                     InputSeq seq, Instant window_end) {
+  bool writer_had_it = false;
+  for (const history::Succession& step : facts.history.successions) {
+    if (step.previous_epoch != succession.previous_epoch || step.epoch > succession.epoch) continue;
+    if (window_end <= step.log_ended_by && !writer_had_it) return true;
+    writer_had_it = arrival_of(facts, player, seq, step.relay).value_or(kNever) < window_end;
+  }
+  return false;
+}
+
 void check_player(const Facts& facts, const MatchClocks& clocks, const history::Succession& succession,
                   std::size_t player, Notebook& notebook) {
   for (InputSeq seq; seq.value < facts.inputs[player].size(); ++seq) {
@@ -52,7 +65,7 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     ++notebook.counts(known).inherited_inputs;
     if (!known || !lost) continue;
 
-    const bool may_be_closed = *was_due + kRewindWindow <= succession.log_ended_by ||
+    const bool may_be_closed = may_have_missed(facts, succession, player, seq, *was_due + kRewindWindow) ||
                                stamp + facts.window() <= clocks.newest_head(succession.previous_epoch);
     // A successor whose clock ran ahead of its predecessor's would have cut the window short.
     const Instant is_due = clocks.earliest_due(succession.epoch, stamp).value_or(*was_due);

@@ -61,9 +61,10 @@ struct Trouble {
   }
 };
 
-/// A change of authority, to a relay that took in all that the lab handed it.
+/// A change of authority, to a relay that took in all that the lab handed it. It may have stepped down before
+/// it served.
 struct Succession {
-  Epoch previous_epoch;
+  Epoch previous_epoch;  ///< The last that served.
   Epoch epoch;
   RelayId relay{};
   Instant log_ended_by;  ///< No record that the successor inherited was written later.

@@ -272,6 +272,27 @@ bool Story::may_have_missed_inputs(RelayNumber relay, const Interval& interval) 
   return std::ranges::any_of(around_.strikes, struck) || std::ranges::any_of(around_.overflows, overflowed);
 }
 
+/// An authority that never served shows only by stepping down. A skipped epoch alone may be a failed
+/// election.
+std::vector<history::Succession> Story::steps_between(const Activity& previous, const Activity& next,
+                                                      Instant log_ended_by) const {
+  std::vector<Activity> elected;
+  std::ranges::copy_if(events_, std::back_inserter(elected), [&](const Activity& event) {
+    return event.kind == Kind::kSteppedDown && previous.epoch < event.epoch && event.epoch < next.epoch;
+  });
+  std::ranges::sort(elected, {}, &Activity::epoch);
+  elected.push_back(next);
+
+  std::vector<history::Succession> steps;
+  const Interval at_stake{log_ended_by - kRewindWindow, next.at + kRewindWindow};
+  for (const Activity& event : elected) {
+    steps.push_back({previous.epoch, event.epoch, id_of(event.relay), log_ended_by});
+    if (may_have_missed_inputs(event.relay, at_stake)) steps.clear();
+    log_ended_by = std::clamp(event.at, log_ended_by, next.at);
+  }
+  return steps;
+}
+
 std::vector<history::Succession> Story::successions() const {
   std::vector<history::Succession> successions;
   const Activity* previous = nullptr;
@@ -291,8 +312,7 @@ std::vector<history::Succession> Story::successions() const {
         if ((mute || stopped) && strike.until >= event.at)
           log_ended_by = std::min(log_ended_by, strike.from + kStrikeLands);
       }
-      if (!may_have_missed_inputs(event.relay, {log_ended_by - kRewindWindow, event.at + kRewindWindow}))
-        successions.push_back({previous->epoch, event.epoch, id_of(event.relay), log_ended_by});
+      std::ranges::copy(steps_between(*previous, event, log_ended_by), std::back_inserter(successions));
     }
     previous = &event;
     log_ended_by = kNever;

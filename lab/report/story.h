@@ -61,6 +61,8 @@ class Story {
   Seating& reseat(Instant at);
   [[nodiscard]] std::optional<Instant> provocation(const Activity& takeover) const;
   [[nodiscard]] bool concerns(const Strike& strike, const Interval& interval) const;
+  [[nodiscard]] std::vector<history::Succession> steps_between(const Activity& previous, const Activity& next,
+                                                               Instant log_ended_by) const;
   [[nodiscard]] bool may_have_missed_inputs(RelayNumber relay, const Interval& interval) const;
   [[nodiscard]] bool must_resume(const Strike& strike) const;
 

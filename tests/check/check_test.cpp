@@ -450,6 +450,40 @@ TEST_F(TakenOver, WindowForgivesATickThatTheInheritedLogMayHaveClosed) {
   EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 0);
 }
 
+/// Epoch 3 follows epoch 1. The window of tick 98 ends between the two.
+class TakenOverAtTheSecondTry : public TakenOver {
+ protected:
+  static constexpr RelayId kInterim{3};
+
+  TakenOverAtTheSecondTry() {
+    for (std::vector<Line>& lines : lines_) {
+      for (auto& [at, written] : lines) {
+        if (auto* frame = std::get_if<Provisional>(&written); frame != nullptr && at >= due(104))
+          frame->epoch = {3};
+      }
+    }
+    match_.successions = {{{1}, {2}, kInterim, due(101)}, {{1}, {3}, kSuccessor, due(98) + kRewindWindow}};
+  }
+};
+
+TEST_F(TakenOverAtTheSecondTry, AFailedElectionClosesNoTick) {
+  match_.successions = {{{1}, {3}, kSuccessor, due(101)}};
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
+}
+
+TEST_F(TakenOverAtTheSecondTry, AnAuthorityThatNeverServedClosesOnlyWindowsThatEndInItsTime) {
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 0);
+  match_.successions[1].log_ended_by = due(98) + 140ms;
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
+}
+
+TEST_F(TakenOverAtTheSecondTry, ItOwesTheTickToAnInputThatItHadInTime) {
+  lines_[0].emplace_back(due(98) + 150ms, Delivered{{100}, kInterim, false, 5});
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 0);
+  lines_[0].back().first = due(98) + 130ms;
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
+}
+
 TEST_F(Checker, OneHistoryCatchesTwoStatesForOneTick) {
   entry(1, &Confirmed::tick, 100).view ^= 1;
   expect_broken(Promise::kOneHistory, "tick 100 was confirmed as both");

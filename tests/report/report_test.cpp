@@ -272,6 +272,28 @@ TEST_F(ReportTest, TheCheckerIsToldOfALapseAndStillJudgesTheFailoverThatMetIt) {
   EXPECT_EQ(lapse->until, kStart + 6s);
 }
 
+TEST_F(ReportTest, TheCheckerIsToldOfASkippedEpochOnlyIfItsAuthoritySteppedDown) {
+  strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
+  record.activity = {
+      {.relay = kLondon, .kind = Kind::kBorn, .at = kStart, .epoch = {1}},
+      {.relay = kParis, .kind = Kind::kTookOver, .at = kStart + 5400ms, .epoch = {3}, .other = kLondon}};
+  const auto successions = [&] { return Story(record, around).successions(); };
+  ASSERT_EQ(successions().size(), 1);
+  const Instant died = successions()[0].log_ended_by;
+  EXPECT_LT(died, kStart + 5100ms);
+
+  const Instant stepped_down = kStart + 5300ms;
+  record.activity.push_back(
+      {.relay = kAmsterdam, .kind = Kind::kSteppedDown, .at = stepped_down, .epoch = {2}});
+  const auto inherits = [](Epoch epoch, Instant log_ended_by) {
+    return testing::FieldsAre(Epoch{1}, epoch, testing::_, log_ended_by);
+  };
+  EXPECT_THAT(successions(), ElementsAre(inherits({2}, died), inherits({3}, stepped_down)));
+
+  around.overflows.push_back({kAmsterdam, {kStart + 5100ms, kStart + 5200ms}});
+  EXPECT_THAT(successions(), ElementsAre(inherits({3}, stepped_down)));
+}
+
 TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
   record.readings[0].seats = {kParis, kAmsterdam, kMilan};
   EXPECT_NEAR(figure("/placement/regret_with_room_ms/max"), 11.4, 0.2);
