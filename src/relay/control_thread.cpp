@@ -152,6 +152,7 @@ void ControlThread::turn() {
   });
   hear_shards(net::now());
   meter_sleep(net::now());
+  meter_receivers(net::now());
   count_resources(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
   if (auto task_done = recording_store_ ? recording_store_->take_task_done() : std::nullopt)
@@ -208,6 +209,15 @@ void ControlThread::meter_sleep(Instant now) {
     if (const auto core = cores.find(cpus_[index]); core != cores.end())
       shards_[index]->meter_sleep(core->second, net::now());
   }
+}
+
+void ControlThread::meter_receivers(Instant now) {
+  if (now < next_receivers_) return;
+  next_receivers_ = now + kSleepMax;
+  const double cores =
+      receivers_.take_work(cpus_.empty() ? allowed_cpus() : cpus_, now).value_or(Deafness::kUnknownWork);
+  for (const auto& shard : shards_)
+    shard->precedence().note_kernel_work(cores / static_cast<double>(shards_.size()));
 }
 
 void ControlThread::count_resources(Instant now) {

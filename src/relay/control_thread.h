@@ -7,6 +7,7 @@
 
 #include "control/control_plane.h"
 #include "relay/disk_thread.h"
+#include "relay/kernel_receivers.h"
 #include "relay/layout_record.h"
 #include "relay/recording_thread.h"
 #include "relay/relay_log.h"
@@ -75,6 +76,7 @@ class ControlThread final : private ControlHost {
   void turn();
   void hear_shards(Instant now);
   void meter_sleep(Instant now);
+  void meter_receivers(Instant now);
   void count_resources(Instant now);
   void run_tasks(bool running);
   void finish();
@@ -91,6 +93,8 @@ class ControlThread final : private ControlHost {
   bool on_xdp_;
   std::vector<int> shared_cpus_;  ///< Those of shards that are not pinned, when last metered.
   Instant next_count_ = kLongAgo;
+  KernelReceivers receivers_;
+  Instant next_receivers_ = kLongAgo;
   Instant next_metering_ = kLongAgo;
   std::unordered_map<RequestId, std::function<void(Reply)>> open_requests_;
   RequestId next_request_ = 1;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 
 #include "base/time.h"
 
@@ -11,8 +12,16 @@ namespace tw {
 /// Players' datagrams come evenly, so the start of a turn has its share of their stamps, unless the shard
 /// keeps the kernel from making them. Only the start is judged: all of a machine's shards wake on the same
 /// beats, so it also shows a card that spreads packets over their cores.
+///
+/// But senders that share its core, or keep to beats of their own, leave the same gaps. So it is held to be
+/// no deafer than the work of the kernel's ordinary threads could explain.
 class Deafness {
  public:
+  static constexpr double kUnknownWork = std::numeric_limits<double>::infinity();
+
+  /// In cores, for each shard: see KernelReceivers.
+  void note_kernel_work(double cores) { kernel_work_ = cores; }
+
   void hear(Instant arrival) {
     ++heard_;
     heard_early_ += start_.contains(arrival) || last_start_.contains(arrival) ? 1 : 0;
@@ -37,7 +46,9 @@ class Deafness {
   /// From 0 to 1.
   [[nodiscard]] double share() const {
     const double due = all_.datagrams * early_.seconds;
-    return due > 0 ? std::max(0.0, 1 - early_.datagrams * all_.seconds / due) : 0;
+    if (due <= 0 || all_.seconds <= 0) return 0;
+    const double could_have_waited = kernel_work_ * kDatagramsPerCoreMax * all_.seconds / all_.datagrams;
+    return std::clamp(1 - early_.datagrams * all_.seconds / due, 0.0, could_have_waited);
   }
   /// Beyond doubt.
   [[nodiscard]] bool is_total() const {
@@ -48,6 +59,8 @@ class Deafness {
  private:
   static constexpr Duration kStart = 750us;
   static constexpr double kSleepsRemembered = 48;
+  /// A second. A veth manages a fifth of that.
+  static constexpr double kDatagramsPerCoreMax = 3e6;
 
   struct Sums {
     double datagrams = 0;
@@ -61,6 +74,7 @@ class Deafness {
     [[nodiscard]] bool contains(Instant instant) const { return from <= instant && instant < until; }
   };
 
+  double kernel_work_ = kUnknownWork;
   Span start_;
   Span last_start_;  ///< Most of what arrived in it is read in the present turn.
   int heard_ = 0;

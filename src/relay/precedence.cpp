@@ -10,9 +10,6 @@
 namespace tw {
 namespace {
 
-/// Low, so that the kernel's own real-time threads go first. The shard's games have the one below.
-constexpr int kShardPriority = 2;
-
 /// It rests for one part in so many, in pauses that make no frame late.
 constexpr int kRestPart = 16;
 constexpr Duration kPause = 250us;
@@ -31,7 +28,7 @@ double sleep_needed(double deafness) {
 /// With 0 it is an ordinary thread again, as nice as before. One that the operator has raised further is left
 /// so.
 bool set_priority(int priority) {
-  if (sched_param given{}; sched_getparam(0, &given) == 0 && given.sched_priority > kShardPriority)
+  if (sched_param given{}; sched_getparam(0, &given) == 0 && given.sched_priority > Precedence::kPriority)
     return priority > 0;
   const sched_param settings{priority};
   return pthread_setschedparam(pthread_self(), priority > 0 ? SCHED_FIFO : SCHED_OTHER, &settings) == 0;
@@ -47,6 +44,7 @@ void Precedence::slept(Instant from, Instant until) {
 Duration Precedence::review(Instant now) {
   const Duration elapsed = now - std::exchange(reviewed_, now);
   const Duration slept = std::exchange(slept_, {});
+  deafness_.note_kernel_work(kernel_work_.load(std::memory_order_relaxed));
   const auto kernels_part = std::chrono::duration_cast<Duration>(elapsed * sleep_needed(deafness_.share()));
   owed_to_kernel_ = std::clamp(owed_to_kernel_ + kernels_part - slept, Duration{}, kPausesOwedMax * kPause);
   const bool overdrawn = kernels_part > slept && owed_to_kernel_ == kPausesOwedMax * kPause;
@@ -60,7 +58,7 @@ Duration Precedence::review(Instant now) {
   } else if (!held_ && now >= next_try_ && (is_clear || (now >= next_look_ && slept > 2 * kPause))) {
     if (!is_clear) deafness_ = {};
     deafness_.slept(now, now, false);
-    held_ = set_priority(kShardPriority);
+    held_ = set_priority(kPriority);
     if (!held_) next_try_ = now + kRetryAfter;
   }
   if (!held_) return rest_owed_ = {};

@@ -16,11 +16,15 @@ namespace tw {
 /// packets wait, the shard stays out of real time. If some do, it steps back whenever it sleeps too little.
 class Precedence {
  public:
+  /// Low, so that the kernel's own real-time threads go first. The shard's games have the one below.
+  static constexpr int kPriority = 2;
   /// Out of real time. It leaves an ordinary thread a third of the core.
   static constexpr int kNice = -3;
 
   /// From the control thread, on each of its turns.
   void renew(Instant now) { renewed_.store(now, std::memory_order_relaxed); }
+  /// From the control thread too: see Deafness.
+  void note_kernel_work(double cores) { kernel_work_.store(cores, std::memory_order_relaxed); }
 
   // The rest is for the shard's thread.
 
@@ -33,6 +37,7 @@ class Precedence {
 
  private:
   std::atomic<Instant> renewed_ = kLongAgo;
+  std::atomic<double> kernel_work_ = Deafness::kUnknownWork;
   Deafness deafness_;
   bool held_ = false;
   Instant next_try_ = kLongAgo;

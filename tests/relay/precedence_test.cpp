@@ -112,6 +112,22 @@ TEST_F(PrecedenceTest, ItKeepsOutOfRealTimeForAsLongAsNothingIsStampedInItsTurns
   });
 }
 
+TEST_F(PrecedenceTest, BunchedArrivalsCostItNothingUntilTheKernelsThreadsCouldBeTheCause) {
+  as_a_shard([&] {
+    tenths_waiting_ = 10;
+    precedence_.note_kernel_work(0.001);
+    run_for(10ms, true, 200us);
+    run_for(1s, true, 200us);
+    EXPECT_EQ(in_real_time_, 800ms);
+    precedence_.note_kernel_work(0.02);
+    run_for(1s, true, 200us);
+    EXPECT_LE(in_real_time_, 1ms);
+    precedence_.note_kernel_work(0);
+    run_for(1s, true, 200us);
+    EXPECT_GT(in_real_time_, 780ms);
+  });
+}
+
 TEST_F(PrecedenceTest, IfSomeDatagramsWaitItStepsBackWhileItSleepsTooLittle) {
   as_a_shard([&] {
     tenths_waiting_ = 6;
