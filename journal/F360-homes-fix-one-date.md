@@ -37,6 +37,7 @@ In each case the disks are, byte for byte, those of a mesh in which the result i
 
 **Reviewed.** Cases 1 and 2 stand. Case 3 is a choice and no proof: the disks are alike, but a restored relay has restarted, and one that took the result in its present run knows how old it is.
 Undated copies from before a restart could wait for all their homes. That would hide an outage's results on every relay that restarted in it, and was not built.
+It was [removed in another way](F487-a-date-that-has-passed.md).
 The list also missed that repair copies marks as it does dates ([F485](F485-a-copied-mark-is-no-witness.md)).
 
 ## Costs

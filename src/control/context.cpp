@@ -26,6 +26,7 @@ Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const M
       next_question_(random() >> 8) {
   TW_CHECK(mesh->find(self) != nullptr);
   calendar.set_own({mesh->retention_s, mesh->expired_through_s}, now);
+  calendar.recall(settings.lineage.expiry.noted_on_s(), now);
 }
 
 void Context::send(RelayId to, const Message& message) {

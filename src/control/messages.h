@@ -279,7 +279,7 @@ struct Dates {
     MatchId match;
     std::int64_t stored_at_s = store::kUndated;
     store::Dating dating = store::Dating::kOpen;
-    std::int64_t ended_s = 0;  ///< Of an open copy: when its result says that it ended.
+    std::int64_t ended_s = 0;  ///< Of an open copy: when its match ended, as far as that is believed.
 
     void fields(auto& io) { io(match, stored_at_s, dating, ended_s); }
   };

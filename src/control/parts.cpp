@@ -80,8 +80,9 @@ void Parts::beat() {
 void Parts::publish() {
   published_at_ = context.now;
   watch.publish(capacity_.shedding());
-  const WallClock wall_clock = context.calendar.wall_clock();
-  order_all(order::UseView{watch.view(), wall_clock.offset_ms ? wall_clock : first_wall_clock_});
+  WallClock wall_clock = context.calendar.wall_clock(context.now);
+  if (!wall_clock.offset_ms) wall_clock.offset_ms = first_wall_clock_.offset_ms;
+  order_all(order::UseView{watch.view(), wall_clock});
 }
 
 void Parts::set_memory(const Memory& memory) {

@@ -1,6 +1,7 @@
 // When something happened in a match. Its log fixes the date, so every copy of its result has the same one.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -11,18 +12,26 @@ namespace tw {
 struct MatchDate {
   std::int64_t date_s = 0;  ///< Since 1970. 0 if there is none, as in results of 0.5 and earlier.
   bool agreed = false;      ///< Most sites stood behind it. If not, it is one relay's and may be far out.
+  /// If it is not agreed: a date, no later, that had passed by most sites' word. 0 if the relay knew of none.
+  std::int64_t passed_s = 0;
 
   bool operator==(const MatchDate&) const = default;
-  void fields(auto& io) { io(date_s, agreed); }
+  void fields(auto& io) {
+    io(date_s, agreed);
+    if (date_s != 0 && !agreed) io(passed_s);
+  }
 };
 
 /// The best calendar that a relay has.
 struct WallClock {
   std::optional<std::int64_t> offset_ms;  ///< From its monotonic clock.
   bool agreed = false;
+  std::int64_t passed_s = 0;  ///< As in MatchDate.
 
   [[nodiscard]] MatchDate date_at(Instant when) const {
-    return offset_ms ? MatchDate{(*offset_ms + to_ms(when.time_since_epoch())) / 1000, agreed} : MatchDate{};
+    if (!offset_ms) return {};
+    const std::int64_t date_s = (*offset_ms + to_ms(when.time_since_epoch())) / 1000;
+    return {date_s, agreed, agreed ? 0 : std::min(passed_s, date_s)};
   }
 };
 

@@ -438,6 +438,76 @@ TEST(Expiry, OneHomeAloneGivesAYoungResultThatHasADate) {
   }
 }
 
+/// A mesh with a retention of 16 hours, of which only a match's first two homes are up.
+class Outage : public Aging {
+ public:
+  Outage() {
+    age(24h);
+    set_retention(16h);
+    for (const RelayId home : others) kill(home);
+    run_for(5s);
+  }
+
+  void end_match() {
+    run_for(3s);
+    const MatchDate ended = shards().date_at(homes[0]);
+    ASSERT_FALSE(ended.agreed);
+    report(homes[0], 1, report::Finished{lab::MockShards::result_of(match, ended)});
+    ASSERT_TRUE(is_saved_within(match, 2s));
+    run_for(1s);
+  }
+
+  const MatchId match = numbered_match(1);
+  const std::vector<RelayId> homes = homes_of(match);
+  const std::span<const RelayId> survivors = std::span(homes).first(2);
+  const std::span<const RelayId> others = std::span(homes).subspan(2);
+};
+
+TEST(Expiry, AResultOfAnOutageIsGivenInItThoughItsRelaysRestart) {
+  Outage world;
+  for (const RelayId home : world.survivors) world.restart(home, world.machine(home).disk);
+  world.end_match();
+  EXPECT_EQ(world.relays_that_give(world.match), 2U);
+  for (const RelayId home : world.survivors) world.restart(home, world.machine(home).disk);
+  world.run_for(3s);
+  EXPECT_EQ(world.relays_that_give(world.match), 2U);
+}
+
+TEST(Expiry, F487ItStaysGoneThoughTheCalendarThatDatedItWasAhead) {
+  // A copy is dated late if a read completes its save, or a seat offers it again.
+  for (const bool dated_late : {false, true}) {
+    Outage world;
+    for (const RelayId home : world.survivors) world.machine(home).calendar_error += 12h;
+    world.end_match();
+    MemoryStore snapshot = world.machine(world.homes[1]).disk;
+    for (const RelayId home : world.survivors) world.machine(home).calendar_error -= 12h;
+    for (const RelayId home : world.others) world.start(home);
+    world.run_for(10s);
+    world.age(18h);
+    ASSERT_TRUE(is<reply::Expired>(world.ask(world.homes[1], request::ReadResult{world.match})));
+    if (dated_late)
+      snapshot.execute({{0, store::Redate{world.match, world.shards().date_at(world.homes[1]).date_s}}});
+    for (const RelayId home : world.homes) world.kill(home);
+    world.restart(world.homes[1], snapshot);
+    world.run_for(5s);
+    EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.homes[1], request::ReadResult{world.match})))
+        << dated_late;
+  }
+}
+
+TEST(Expiry, AHomeThatIsCutOffBringsNoResultBackThoughItsCalendarIsBehind) {
+  Aging world;
+  world.age(24h);
+  world.set_retention(10s);
+  const MatchId match = world.play();
+  const RelayId behind = world.homes_of(match)[0];
+  world.machine(behind).calendar_error -= 12h;
+  world.machine(behind).cut_off = true;
+  world.run_for(80s);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(behind, request::ReadResult{match})));
+}
+
 /// A result with no date of its own, whose first two homes dated it later than the other three.
 class DatedApart : public Aging {
  public:

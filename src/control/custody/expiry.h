@@ -13,6 +13,8 @@ struct Expiry {
 
   /// By the agreed calendar and retention. Returns whether anything changed.
   bool advance(std::int64_t date_s, std::uint32_t agreed_retention_s);
+  /// The agreed date when it last advanced, or an earlier one.
+  [[nodiscard]] std::int64_t noted_on_s() const { return through_s + retention_s; }
   /// Why expired results could come back under `next`, if they could.
   [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, std::int64_t date_s) const;
 

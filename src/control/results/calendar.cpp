@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "match/followed_clock.h"
+
 namespace tw::control {
 namespace {
 
@@ -79,6 +81,7 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
     agreed_ = agree(poll(view));
+    if (agreed_) last_agreed_ = {date_s(now), now};
     review_at_ = now + (agreed_ || votes_.empty() ? kReviewPeriod : kReviewPeriod / 10);
   }
   return std::exchange(jumped_, false);
@@ -138,26 +141,29 @@ std::int64_t Calendar::date_s(Instant now) const {
   return agreed_ ? (agreed_->offset_ms + clock_ms(now)) / 1000 : store::kUndated;
 }
 
-WallClock Calendar::wall_clock() const {
+std::int64_t Calendar::passed_s(Instant now) const {
+  if (last_agreed_.date_s == store::kUndated) return store::kUndated;
+  const Duration since = now - last_agreed_.at;
+  return last_agreed_.date_s + (since - drift_in(since)) / 1s;
+}
+
+WallClock Calendar::wall_clock(Instant now) const {
   if (agreed_) return {agreed_->offset_ms, true};
-  return own_ ? WallClock{own_->offset_ms} : WallClock{};
+  return {own_ ? std::optional(own_->offset_ms) : std::nullopt, false, passed_s(now)};
 }
 
 bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
   if (agreed_ && copy.is_due(agreed_->doubted_through_s)) return true;
-  const std::int64_t horizon_s = store::horizon_of(own(now).calendar_ms / 1000, terms_.retention_s);
+  const std::int64_t horizon_s = store::horizon_of(latest_guess_s(now), terms_.retention_s);
   return (!agreed_ || now < doubted_until_) && copy.is_due(std::max(horizon_s, terms_.expired_through_s));
 }
 
 bool Calendar::is_near_expiry(std::int64_t stored_at_s, Instant now) const {
   const Terms& terms = agreed_ ? agreed_->terms : terms_;
+  const std::int64_t today_s = agreed_ ? date_s(now) : latest_guess_s(now);
   const std::int64_t line_s =
-      std::max(store::horizon_of(best_date_s(now), terms.retention_s), terms.expired_through_s);
+      std::max(store::horizon_of(today_s, terms.retention_s), terms.expired_through_s);
   return line_s != store::kUndated && stored_at_s <= line_s + grace_s(terms.retention_s);
-}
-
-bool Calendar::is_to_come(std::int64_t date_s, Instant now) const {
-  return date_s > best_date_s(now) + kGraceMinS;
 }
 
 std::uint32_t Calendar::longest_retention_s() const {

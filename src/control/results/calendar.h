@@ -38,6 +38,8 @@ class Calendar {
   void set_own(const Terms& terms, Instant now);
   [[nodiscard]] Reading own(Instant now) const;
   void hear(RelayId from, const Reading& reading, Instant arrival);
+  /// What an earlier run had agreed.
+  void recall(std::int64_t date_s, Instant now) { last_agreed_ = {date_s, now}; }
   /// Another set of sites votes from now on.
   void mesh_changed() { review_at_ = kLongAgo; }
   /// Returns whether the others are to be asked afresh.
@@ -49,7 +51,7 @@ class Calendar {
   [[nodiscard]] std::optional<std::int64_t> offset_us() const {
     return agreed_ ? std::optional(agreed_->offset_ms * 1000) : std::nullopt;
   }
-  [[nodiscard]] WallClock wall_clock() const;
+  [[nodiscard]] WallClock wall_clock(Instant now) const;
   /// 0 is for ever. Never less than our own.
   [[nodiscard]] std::uint32_t retention_s() const { return agreed_ ? agreed_->terms.retention_s : 0; }
   /// Copies up to this date are to be emptied.
@@ -65,8 +67,6 @@ class Calendar {
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
   /// A copy of about this date may have.
   [[nodiscard]] bool is_near_expiry(std::int64_t stored_at_s, Instant now) const;
-  /// By the best calendar that we have, and by more than calendars differ.
-  [[nodiscard]] bool is_to_come(std::int64_t date_s, Instant now) const;
   /// The retention, and the time for which a home that may have a younger copy is waited for.
   [[nodiscard]] std::uint32_t longest_retention_s() const;
   [[nodiscard]] bool is_long_due(std::int64_t stored_at_s, Instant now) const {
@@ -85,14 +85,22 @@ class Calendar {
     [[nodiscard]] bool is_like(const Vote& other) const;
   };
 
+  struct Moment {
+    std::int64_t date_s = store::kUndated;
+    Instant at{};
+  };
+
   struct Poll {
     std::vector<Vote> votes;
     std::size_t electorate = 1;
   };
 
   [[nodiscard]] static Vote vote_of(const Reading& reading, Instant at);
-  [[nodiscard]] std::int64_t best_date_s(Instant now) const {
-    return agreed_ ? date_s(now) : own(now).calendar_ms / 1000;
+  /// The last agreed date, and the least time that can have gone by since. No one calendar has a part in it.
+  [[nodiscard]] std::int64_t passed_s(Instant now) const;
+  /// For want of an agreement.
+  [[nodiscard]] std::int64_t latest_guess_s(Instant now) const {
+    return std::max(own(now).calendar_ms / 1000, passed_s(now));
   }
   [[nodiscard]] Poll poll(const MeshView& view) const;
   [[nodiscard]] std::optional<Vote> agree(const Poll& poll) const;
@@ -101,6 +109,7 @@ class Calendar {
   std::optional<Vote> own_;
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
+  Moment last_agreed_;
   Instant review_at_ = kLongAgo;
   Instant doubted_until_ = kLongAgo;
   bool jumped_ = false;

@@ -141,17 +141,12 @@ bool Evidence::proves_expiry(const Summary& summary) const {
   return is_majority(summary.read) || !context_.custody.homes_away_from(slot_).empty();
 }
 
-/// The result does not expire by a date that is much earlier. See Tidying::proposal_for().
-std::int64_t Evidence::earliest_date_s(const store::Copy& copy) const {
-  if (fixed_s_) return *fixed_s_;
-  if (copy.stored_at_s != store::kUndated) return std::min(ended_.date_s, copy.stored_at_s);
-  return context_.calendar.is_to_come(ended_.date_s, context_.now) ? store::kUndated : ended_.date_s;
-}
-
 bool Evidence::leaves_expiry_open(const Summary& summary) const {
   // It is read only for a result that has just been.
   if (is_receipt_page(summary.copy->result)) return false;
-  if (summary.aged || context_.calendar.is_near_expiry(earliest_date_s(*summary.copy), context_.now)) {
+  // No date is fixed that is much earlier. See Tidying::proposal_for().
+  const std::int64_t earliest_s = fixed_s_.value_or(ended_.passed_s);
+  if (summary.aged || context_.calendar.is_near_expiry(earliest_s, context_.now)) {
     // Any home that is silent may be the one that knows the date.
     const std::size_t homes = context_.homes.of(slot_).size();
     if (fixed_s_ ? summary.young_homes == 0

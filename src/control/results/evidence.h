@@ -52,7 +52,6 @@ class Evidence {
  private:
   [[nodiscard]] bool is_awaited(RelayId relay) const;
   [[nodiscard]] bool is_majority(std::size_t homes) const;
-  [[nodiscard]] std::int64_t earliest_date_s(const store::Copy& copy) const;
   void weigh_copies(Summary& summary) const;
   void weigh_homes(Summary& summary) const;
   [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;

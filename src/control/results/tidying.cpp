@@ -80,6 +80,12 @@ std::optional<std::uint64_t> Tidying::sure_under() const {
   return repair_.lacks_only_what_homes_hold() ? std::optional(context_.homes.layout()) : std::nullopt;
 }
 
+/// Not a date that is yet to come. But never before the one by which an open copy may answer a read alone.
+std::int64_t Tidying::believed_end_s(const store::Copy& copy) const {
+  const MatchDate ended = end_date_of(copy.result);
+  return std::max(ended.passed_s, std::min(ended.date_s, context_.calendar.date_s(context_.now)));
+}
+
 void Tidying::on(RelayId from, const AskDates& ask) {
   context_.on_disk(store::Get{ask.ids},
                    [this, from, question = ask.question, before = sure_under()](const store::Answer& answer) {
@@ -89,7 +95,7 @@ void Tidying::on(RelayId from, const AskDates& ask) {
                      for (const store::Copy& copy : found->copies) {
                        const Dating dating = store::dating_of(copy);
                        dates.held.push_back({copy.match, copy.stored_at_s, dating,
-                                             dating == Dating::kOpen ? end_date_of(copy.result).date_s : 0});
+                                             dating == Dating::kOpen ? believed_end_s(copy) : 0});
                      }
                      context_.send(from, dates);
                    });
@@ -141,15 +147,13 @@ bool Tidying::may_empty(const Dates::Held& ours, const Due& due) const {
 }
 
 /// That by which most homes' copies are due, or the latest if fewer have one. It is never long before the
-/// result's own date, by which one open copy may answer a read, unless that is yet to come.
+/// match's end.
 std::int64_t Tidying::proposal_for(const Dates::Held& ours, std::vector<std::int64_t> dates_s) const {
-  const std::int64_t today_s = context_.calendar.date_s(context_.now);
-  if (dates_s.empty()) return today_s;
+  if (dates_s.empty()) return context_.calendar.date_s(context_.now);
   std::ranges::sort(dates_s);
   const std::int64_t middle_s =
       dates_s[std::min(context_.homes.of(ours.match).size() / 2, dates_s.size() - 1)];
-  const std::int64_t ended_s = std::clamp(ours.ended_s, store::kUndated, today_s);
-  return middle_s < ended_s - Calendar::kGraceMinS / 2 ? ended_s : middle_s;
+  return middle_s < ours.ended_s - Calendar::kGraceMinS / 2 ? ours.ended_s : middle_s;
 }
 
 /// It takes every home to show that no date has been fixed. And two homes cannot fix different ones, since

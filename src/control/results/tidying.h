@@ -40,6 +40,7 @@ class Tidying {
   [[nodiscard]] bool have_all_shown_theirs(const MatchId& match, const Due& due) const;
   [[nodiscard]] std::optional<std::uint64_t> sure_under() const;
   [[nodiscard]] bool may_empty(const Dates::Held& ours, const Due& due) const;
+  [[nodiscard]] std::int64_t believed_end_s(const store::Copy& copy) const;
   [[nodiscard]] std::int64_t proposal_for(const Dates::Held& ours, std::vector<std::int64_t> dates_s) const;
   [[nodiscard]] std::optional<store::Task> vote(const Dates::Held& ours, const Due& due) const;
   std::optional<store::Task> weigh_copied_mark(const MatchId& match, const Due& due);
