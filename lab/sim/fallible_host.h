@@ -1,6 +1,7 @@
 // A game host that fails as child processes do.
 #pragma once
 
+#include "game/calls.h"
 #include "game/direct_host.h"
 
 namespace tw::sim {
@@ -35,7 +36,7 @@ class FallibleHost final : public GameHost {
   [[nodiscard]] Duration take_hand_over_time() { return std::exchange(handing_over_, {}); }
 
  private:
-  class FallibleSlot final : public Slot {
+  class FallibleSlot final : public Slot, Receiver {
    public:
     FallibleSlot(FallibleHost& host, const Game& game) : host_(host), game_(game) {}
     ~FallibleSlot() override { std::erase(host_.waiting_, this); }
@@ -58,20 +59,48 @@ class FallibleHost final : public GameHost {
 
     void distrust() override {}
 
+    std::uint64_t memory() override {
+      is_memory_known_ = true;
+      replace_if_dead();
+      return memory_;
+    }
+
+    void rehearse(ByteView calls) override {
+      ++rehearsals_;
+      inner_->queue(calls, answer::kOverheadBytes, *this);
+    }
+
     void start() {
       if (std::erase(host_.waiting_, this) == 0) return;
       const GameProcesses& processes = host_.processes_;
       if (processes.cannot_start || processes.are_starting) return receiver_->take({Fate::kLost});
-      if (std::exchange(deaths_, processes.deaths) != processes.deaths || !inner_)
-        inner_ = host_.direct_.open(game_, kOffBeat);
-      inner_->queue(calls_, answer_bytes_max_, *receiver_);
+      if (replace_if_dead() && is_memory_known_) return receiver_->take({Fate::kLost});
+      inner_->queue(calls_, answer_bytes_max_, *this);
     }
 
    private:
+    void take(const Reply& given) override {
+      if (rehearsals_ > 0) return void(--rehearsals_);
+      Reply reply = given;
+      reply.memory = memory_;
+      receiver_->take(reply);
+    }
+
+    bool replace_if_dead() {
+      if (std::exchange(deaths_, host_.processes_.deaths) == host_.processes_.deaths && inner_) return false;
+      inner_ = host_.direct_.open(game_, kOffBeat);
+      memory_ = ++host_.memories_;
+      rehearsals_ = 0;
+      return true;
+    }
+
     FallibleHost& host_;
     const Game& game_;
     std::unique_ptr<Slot> inner_;
     int deaths_ = 0;  ///< When that was opened.
+    std::uint64_t memory_ = 0;
+    bool is_memory_known_ = false;
+    int rehearsals_ = 0;
     Bytes calls_;
     std::size_t answer_bytes_max_ = 0;
     Receiver* receiver_ = nullptr;
@@ -80,6 +109,7 @@ class FallibleHost final : public GameHost {
   GameProcesses& processes_;
   DirectHost direct_;
   Duration handing_over_{};
+  std::uint64_t memories_ = 0;
   std::vector<FallibleSlot*> waiting_;
 };
 

@@ -1,6 +1,11 @@
 #include "game/calls.h"
 
+#include <zstd.h>
+
 #include <cstddef>
+
+#include "base/check.h"
+#include "game/game_host.h"
 
 namespace tw {
 namespace {
@@ -101,6 +106,21 @@ struct WrittenTick {
 
 ByteView write_tick(const tw_tick& tick, Encoder& out) {
   return out(WrittenTick{tick});
+}
+
+Bytes pack_ticks(ByteView ticks) {
+  Bytes room(ZSTD_compressBound(ticks.size()));
+  const std::size_t size = ZSTD_compress(room.data(), room.size(), ticks.data(), ticks.size(), 1);
+  TW_CHECK(ZSTD_isError(size) == 0);
+  return {room.data(), room.data() + size};
+}
+
+std::optional<Bytes> unpack_ticks(ByteView packed) {
+  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());  // Errors are huge numbers.
+  if (size > GameHost::kJobBytesMax) return std::nullopt;
+  Bytes ticks(size);
+  if (ZSTD_decompress(ticks.data(), ticks.size(), packed.data(), packed.size()) != size) return std::nullopt;
+  return ticks;
 }
 
 std::optional<tw_tick> TickReader::read(ByteView bytes) {

@@ -84,7 +84,16 @@ struct Prime {
   void fields(auto& io) { io(words, calls); }
 };
 
-using Any = std::variant<Init, Load, Check, Step, View, IsOver, Outcome, Save, ForgetBefore, Yield, Prime>;
+/// Steps on from that state, in place and with no answers, for what the game leaves in its process.
+struct Rehearse {
+  StateNumber number = 0;
+  bool is_last = false;   ///< The slot's states are then dropped.
+  ByteView packed_ticks;  ///< From pack_ticks().
+  void fields(auto& io) { io(number, is_last, packed_ticks); }
+};
+
+using Any =
+    std::variant<Init, Load, Check, Step, View, IsOver, Outcome, Save, ForgetBefore, Yield, Prime, Rehearse>;
 
 }  // namespace call
 
@@ -100,10 +109,11 @@ struct Priming {
   void fields(auto& /*io*/) {}
 };
 
-/// Ends a job that was the first to change so many words of the globals.
+/// Ends a job that was the first to change so many words of the globals, or whose game `hides_more`.
 struct ChangedGlobals {
   std::uint32_t words = 0;
-  void fields(auto& io) { io(words); }
+  bool hides_more = false;  ///< See Executor::Globals.
+  void fields(auto& io) { io(words, hides_more); }
 };
 
 struct Stepped {
@@ -157,6 +167,10 @@ constexpr std::uint8_t kind_of(const One& /*one*/) {
 
 /// Replaces the contents of `out`.
 ByteView write_tick(const tw_tick& tick, Encoder& out);
+
+/// Compresses ticks, each of which follows its length.
+[[nodiscard]] Bytes pack_ticks(ByteView ticks);
+[[nodiscard]] std::optional<Bytes> unpack_ticks(ByteView packed);
 
 /// Keeps its buffers from call to call.
 class TickReader {

@@ -28,7 +28,7 @@ class Executor::Calls {
 
   Result execute(const Job& job) {
     job_ = &job;
-    answered_ = 0;
+    answered_ = known_words_ = 0;
     yields_at_ = kNever;
     job.answered.store(0, std::memory_order_release);
     if (job.globals != nullptr) job.globals->enter();
@@ -36,7 +36,8 @@ class Executor::Calls {
     if (result != Result::kDone || job.globals == nullptr) return result;
     const std::uint32_t words = job.globals->count_first_changes();
     job.globals->primed_words += words;
-    return words > 0 ? give(answer::ChangedGlobals{words}) : result;
+    const bool hides_more = job.globals->hides_more;
+    return words > 0 || hides_more ? give(answer::ChangedGlobals{words, hides_more}) : result;
   }
 
  private:
@@ -76,6 +77,7 @@ class Executor::Calls {
 
   Result make_if_held(const call::Prime& prime) {
     Globals* const globals = job_->globals;
+    known_words_ = prime.words;
     if (globals == nullptr || globals->primed_words >= prime.words) return Result::kDone;
     if (prime.calls.empty()) return Result::kEmpty;
     if (is_priming_ || give(answer::Priming{}) != Result::kDone) return Result::kDamaged;
@@ -99,6 +101,8 @@ class Executor::Calls {
 
   Result make_if_held(const call::Load& load) {
     if (load.state.size() != game_.table().state_bytes) return Result::kDamaged;
+    // Another copy of the match made those changes, and this one would not see them made again.
+    if (job_->globals != nullptr) job_->globals->hides_more |= job_->globals->primed_words > known_words_;
     run_.reset();
     only_.resize(load.state.size());
     copy_bytes(load.state, only_.data());
@@ -142,6 +146,18 @@ class Executor::Calls {
     const ByteView emitted{reinterpret_cast<const std::uint8_t*>(events.data()),
                            std::span(events).size_bytes()};
     return give(answer::Stepped{step.number, *hash, emitted});
+  }
+
+  Result make(const call::Rehearse& rehearse) {
+    const std::optional<Bytes> plain = unpack_ticks(rehearse.packed_ticks);
+    if (!plain || is_priming_ || run_) return Result::kDamaged;
+    Result result = Result::kDone;
+    is_priming_ = true;
+    for (Reader ticks(*plain); !ticks.empty() && result == Result::kDone;)
+      result = make(call::Step{newest_ + 1, true, ticks.read<ByteView>()});
+    is_priming_ = false;
+    if (rehearse.is_last) only_ = StateBytes();
+    return result;
   }
 
   /// Finding a change costs more than copying over it, unless the game says where to look and nothing else
@@ -209,6 +225,7 @@ class Executor::Calls {
   std::unique_ptr<StateRun> run_;  ///< From the first step that is not in place.
   const Job* job_ = nullptr;
   std::uint32_t answered_ = 0;
+  std::uint32_t known_words_ = 0;   ///< Those that the job's primer changes.
   std::uint32_t checked_hash_ = 0;  ///< Of the state that the job goes on from.
   bool trusts_marks_ = false;
   bool is_priming_ = false;

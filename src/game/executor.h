@@ -29,6 +29,9 @@ class Executor {
     [[nodiscard]] virtual std::uint32_t count_first_changes() = 0;
 
     std::uint32_t primed_words = 0;  ///< As call::Prime counts them.
+    /// Repeating the jobs that made first changes may not make a process like this one: a word has changed
+    /// again, or the game keeps memory that nobody watches.
+    bool hides_more = false;
   };
 
   struct Job {

@@ -46,7 +46,8 @@ class GameHost {
     ByteView answers{};        ///< As the executor wrote them: no other match has changed them.
     std::string_view cause{};  ///< Of a conviction, such as "step divided by zero".
     Duration took{};
-    bool alone = false;  ///< No other match can have touched the slot's states.
+    bool alone = false;        ///< No other match can have touched the slot's states.
+    std::uint64_t memory = 0;  ///< The Slot::memory() that it ran in.
   };
 
   class Receiver {
@@ -67,8 +68,8 @@ class GameHost {
     /// As run(), but it returns only when this slot's job has had its reply. The job is lost if its process
     /// takes more than Patience::kBrief to start.
     virtual void await() = 0;
-    /// Before its first job. Where a process is slow to start, one match's slots then share one, which starts
-    /// now and lasts as long as any of them.
+    /// Before its first job. If the match needs a process of its own, its slots then share one, which lasts
+    /// as long as any of them.
     virtual void join(const MatchId& /*match*/) {}
     /// A job would not have to wait for a process to start. If it would, one is started.
     [[nodiscard]] virtual bool is_ready(Patience /*patience*/) { return true; }
@@ -77,9 +78,14 @@ class GameHost {
     [[nodiscard]] virtual bool may_hang() const { return false; }
     /// Its last answers were wrong, and it was not alone. Its owner goes on as after a loss.
     virtual void distrust() = 0;
-    /// Its globals could not be made again, so no other match may cost it its process. Its next job may be
-    /// lost.
-    virtual void keep_alone() {}
+    /// Its globals would take long to make again, from so many bytes that its owner keeps. Its next job may
+    /// be lost.
+    virtual void keep_alone(std::size_t /*owners_bytes*/) {}
+    /// Names the globals and heap that its next job will find, for as long as they last. Never 0.
+    [[nodiscard]] virtual std::uint64_t memory() { return 1; }
+    /// A job with no reply, made in the background before any other. Until then the slot is not ready. If it
+    /// fails, the memory() is lost and nobody is blamed.
+    virtual void rehearse(ByteView /*calls*/) {}
   };
 
   virtual ~GameHost() = default;

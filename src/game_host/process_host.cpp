@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "base/check.h"
+#include "game/calls.h"
 
 namespace tw {
 namespace {
@@ -37,15 +38,20 @@ struct ProcessHost::Child {
   struct Job {
     std::uint32_t slot;
     std::uint32_t answer_bytes_max;
-    Tenant* tenant;  ///< Null if it has left.
+    Tenant* tenant;  ///< Null if it has left, or for a rehearsal.
+    bool is_rehearsal = false;
   };
 
-  Child(Family& its_family, Spawner& spawner, Tenancy its_tenancy, Group its_group, Duration now)
+  Child(Family& its_family, Spawner& spawner, Tenancy its_tenancy, Group its_group, std::uint64_t its_number,
+        Duration now)
       : family(its_family),
         tenancy(its_tenancy),
         group(its_group),
+        number(its_number),
         idle_since(now),
         process(spawner, its_tenancy) {}
+
+  [[nodiscard]] bool is_ready() const { return process.has_started() && rehearsals == 0; }
 
   [[nodiscard]] Tenant* running() const {
     if (tenancy != Tenancy::kShared) return jobs.empty() ? nullptr : jobs.front().tenant;
@@ -56,6 +62,8 @@ struct ProcessHost::Child {
   Family& family;
   const Tenancy tenancy;
   const Group group;
+  const std::uint64_t number;
+  int rehearsals = 0;    ///< Among its jobs.
   bool is_late = false;  ///< It has jobs from an earlier run().
   bool is_dismissed = false;
   Duration idle_since;  ///< When it was asked for, or last had a tenant.
@@ -73,6 +81,7 @@ struct ProcessHost::Family {
 
   Spawner& spawner;
   std::list<Child> children;
+  std::multimap<MatchId, Tenant*> joined;
   Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
   Duration job_time{};     ///< A moving mean, of authorities' jobs.
   Duration failed_at = -kProbation;
@@ -86,6 +95,7 @@ class ProcessHost::Tenant final : public Slot {
       : host(its_host), family(its_family), group(its_group), id(++host.slots_opened_) {}
   ~Tenant() override {
     host.vacate(*this);
+    if (joined) family.joined.erase(*joined);
     host.tidy();
   }
 
@@ -93,25 +103,35 @@ class ProcessHost::Tenant final : public Slot {
     TW_CHECK(receiver == nullptr && std::max(calls.size(), answer_bytes_max) <= kJobBytesMax);
     host.place(*this);
     receiver = &to;
-    const auto room = static_cast<std::uint32_t>(answer_bytes_max);
+    send({id, static_cast<std::uint32_t>(answer_bytes_max), this}, calls);
+    if (!std::exchange(is_counted, true)) family.spawner.count_slot();
+  }
+
+  void rehearse(ByteView calls) override { send({id, answer::kOverheadBytes, nullptr, true}, calls); }
+
+  void send(const Child::Job& job, ByteView calls) const {
     if (child->jobs.empty()) host.busy_.push_back(child);
-    child->jobs.push_back({id, room, this});
-    child->process.send({.kind = Kind::kJob, .slot = id, .answer_bytes = room}, calls);
+    child->jobs.push_back(job);
+    child->rehearsals += job.is_rehearsal ? 1 : 0;
+    child->process.send({.kind = Kind::kJob, .slot = id, .answer_bytes = job.answer_bytes_max}, calls);
+  }
+
+  std::uint64_t memory() override {
+    if (receiver == nullptr) host.place(*this);
+    return child->number << 32 | (child->tenancy == Tenancy::kShared ? id : 0);
   }
 
   void await() override { host.await(*this); }
 
   void join(const MatchId& its_match) override {
-    if (!family.spawner.starts_slowly) return;  // A fork is quick.
-    match = its_match;
-    host.place(*this);
+    joined = family.joined.emplace(its_match, this);
+    keeps_memory = find_sibling([](const Tenant& other) { return other.keeps_memory; }) != nullptr;
+    if (stays_alone()) host.place(*this);
   }
 
   bool is_ready(Patience patience) override { return host.is_ready(*this, patience); }
 
-  bool may_hang() const override {
-    return is_doubted() || (child != nullptr && !child->process.has_started());
-  }
+  bool may_hang() const override { return is_doubted() || (child != nullptr && !child->is_ready()); }
 
   /// One whose calls are slow, but have returned since, would get no answer in time if nobody waited.
   [[nodiscard]] bool is_doubted() const {
@@ -124,14 +144,30 @@ class ProcessHost::Tenant final : public Slot {
     host.tidy();
   }
 
-  void keep_alone() override {
+  /// An authority stays until its child is lost, since a game that diverges might not bear the move.
+  void keep_alone(std::size_t bytes) override {
+    owners_bytes = bytes;
     note_kept_memory();
-    if (child != nullptr && child->tenancy == Tenancy::kShared) host.vacate(*this);
+    if (child != nullptr && child->tenancy == Tenancy::kShared && group == kOffBeat) host.vacate(*this);
   }
 
   void note_kept_memory() {
-    if (!std::exchange(keeps_memory, true)) family.spawner.count_slot_that_keeps_memory();
+    if (std::exchange(keeps_memory, true)) return;
+    family.spawner.count_slot_that_keeps_memory();
+    while (Tenant* const other = find_sibling([](const Tenant& each) { return !each.keeps_memory; }))
+      other->keeps_memory = true;
   }
+
+  /// Another slot of its match.
+  [[nodiscard]] Tenant* find_sibling(bool (*is_wanted)(const Tenant&)) const {
+    if (!joined) return nullptr;
+    for (auto [each, end] = family.joined.equal_range((*joined)->first); each != end; ++each) {
+      if (each->second != this && is_wanted(*each->second)) return each->second;
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] bool stays_alone() const { return keeps_memory || family.spawner.runs_matches_alone(); }
 
   void suspect() {
     is_suspect = true;
@@ -150,16 +186,18 @@ class ProcessHost::Tenant final : public Slot {
   Family& family;
   const Group group;
   const std::uint32_t id;
-  std::optional<MatchId> match;  ///< If it is alone only with that match's other slots.
+  std::optional<decltype(Family::joined)::iterator> joined;
   Child* child = nullptr;
   Receiver* receiver = nullptr;  ///< While it has a job.
   bool keeps_memory = false;     ///< It then stays alone for good.
+  bool is_counted = false;       ///< By its spawner.
   bool is_suspect = false;
   bool cost_a_child = false;  ///< A shared one, which counts against its build.
   int offences = 0;
   int losses = 0;  ///< In a row, by any game's fault.
   Duration alone_until{};
   Duration slow_at{};
+  std::size_t owners_bytes = 0;
 };
 
 /// While one lives the thread stays on its core, which it lends to its children. Otherwise the kernel would
@@ -197,32 +235,31 @@ std::unique_ptr<GameHost::Slot> ProcessHost::open(const Game& game, Group group)
   auto& spawner = static_cast<Spawner&>(*game.build());
   std::unique_ptr<Family>& family = families_[&spawner];
   if (!family) family = std::make_unique<Family>(Family{spawner});
-  spawner.count_slot();
   now_ = read_clock();
   return std::make_unique<Tenant>(*this, *family, group);
 }
 
 ProcessHost::Child& ProcessHost::start_child(Family& family, Tenancy tenancy, Group group) {
-  ++counters_.started;
-  return family.children.emplace_back(family, family.spawner, tenancy, group, now_ = read_clock());
+  return family.children.emplace_back(family, family.spawner, tenancy, group, ++counters_.started,
+                                      now_ = read_clock());
 }
 
 void ProcessHost::place(Tenant& tenant) {
   if (tenant.child != nullptr && tenant.child->tenancy == Tenancy::kShared) return;
   Family& family = tenant.family;
   const bool is_usual = family.spawner.runs_matches_alone();
-  const bool alone = is_usual || tenant.keeps_memory || now_ < tenant.alone_until || family.is_failing(now_);
+  const bool alone = tenant.stays_alone() || now_ < tenant.alone_until || family.is_failing(now_);
   if (tenant.child != nullptr) {
     // Each return costs a restoration, so they are spread out.
     if (alone || now_ < next_return_) return;
     next_return_ = now_ + 2 * kProbation / kTenantsMax;
     vacate(tenant);
   }
-  if (tenant.match) {
-    const auto own = std::ranges::find_if(family.children, [&](const Child& child) {
-      return !child.tenants.empty() && child.tenants.front()->match == tenant.match;
+  if (tenant.stays_alone()) {
+    const Tenant* const housed = tenant.find_sibling([](const Tenant& other) {
+      return other.child != nullptr && other.child->tenancy != Tenancy::kShared;
     });
-    if (own != family.children.end()) return (tenant.child = &*own)->tenants.push_back(&tenant);
+    if (housed != nullptr) return (tenant.child = housed->child)->tenants.push_back(&tenant);
   }
   tenant.is_suspect &= alone && !family.spawner.starts_slowly;  // Or the spare will do.
   const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
@@ -245,7 +282,11 @@ void ProcessHost::vacate(Tenant& tenant) {
   Child* const child = std::exchange(tenant.child, nullptr);
   if (child == nullptr) return;
   std::erase(child->tenants, &tenant);
-  if (child->tenancy != Tenancy::kShared && child->tenants.empty()) return dismiss(*child);
+  if (child->tenancy != Tenancy::kShared && child->tenants.empty()) {
+    Tenant* const heir = tenant.find_sibling([](const Tenant& other) { return other.child == nullptr; });
+    if (heir == nullptr || !tenant.stays_alone()) return dismiss(*child);
+    (heir->child = child)->tenants.push_back(heir);
+  }
   for (Child::Job& job : child->jobs) {
     if (job.tenant == &tenant) job.tenant = nullptr;
   }
@@ -261,7 +302,10 @@ void ProcessHost::run() {
     // One that is late already has the core no more, and one that delays only itself has less of it.
     const bool is_doubted = (child->tenants.size() == 1 || child->tenancy != Tenancy::kShared) &&
                             child->tenants.front()->is_doubted();
-    const Duration share = child->is_late ? Duration{} : is_doubted ? kHoldMax / 5 : kHoldMax;
+    const Duration share = child->is_late || (child->rehearsals > 0 && child->tenancy != Tenancy::kShared)
+                               ? Duration{}
+                           : is_doubted ? kHoldMax / 5
+                                        : kHoldMax;
     const Duration began = now_;
     attend(*child, began + std::min(share, kHoldMax - child->family.held), core);
     child->family.held += now_ - began;
@@ -282,15 +326,15 @@ bool ProcessHost::is_ready(Tenant& tenant, Patience patience) {
     Child& child = *tenant.child;
     ChildProcess& process = child.process;
     // A job would find that out too, but could then only wait for the module to load again.
-    if (tenant.match && process.has_started() && is_stopped(process.id())) {
+    if (family.spawner.starts_slowly && process.has_started() && is_stopped(process.id())) {
       lose(child, false);
       continue;
     }
-    if (process.has_started() && (!child.jobs.empty() || !process.has_news())) return true;
+    if (child.is_ready() && (!child.jobs.empty() || !process.has_news())) return true;
     process.exchange(std::clamp(deadline - now_, Duration{}, kHoldMax), {}) ? take_answers(child, {})
                                                                             : examine(child);
     now_ = read_clock();
-    if (tenant.child != nullptr && process.has_started()) return true;
+    if (tenant.child != nullptr && child.is_ready()) return true;
     if (now_ >= deadline || (tenant.child == nullptr && ++losses == kLossesMax)) break;
     tell_of_wait(began);
   }
@@ -348,7 +392,9 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
       return blame(child);
     Tenant* const tenant = child.jobs.front().tenant;
     if (tenant != nullptr && label.keeps_memory != 0) tenant->note_kept_memory();
-    if (label.keeps_memory != 0 && label.kind == Kind::kDone) child.family.spawner.weigh(process.id(), now_);
+    if (tenant != nullptr && tenant->keeps_memory && child.tenancy != Tenancy::kShared &&
+        label.kind == Kind::kDone)
+      child.family.spawner.weigh(process.id(), tenant->owners_bytes, now_);
     waited -= Duration{label.took_ns};
     Reply reply{.answers = parcel->content.first(label.answer_bytes),
                 .took = Duration{label.took_ns},
@@ -360,12 +406,17 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     }
     if (label.kind != Kind::kDone && label.kind != Kind::kEmpty)
       return reply.alone ? blame(child) : lose(child, true);
+    const bool was_rehearsal = child.jobs.front().is_rehearsal;
     child.jobs.pop_front();
+    child.rehearsals -= was_rehearsal ? 1 : 0;
+    if (was_rehearsal) continue;
     Duration& mean = child.family.job_time;
     if (child.group != kOffBeat) mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
     // A shared child's hand-over costs no more for one more match.
     if (reply.alone) reply.took += std::max(waited, Duration{});
-    if (tenant != nullptr) tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
+    if (tenant == nullptr) continue;
+    reply.memory = tenant->memory();
+    tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
   }
   if (process.end() == ChildProcess::End::kDied) {
     blame(child, describe_death(process.wait_status()));

@@ -178,9 +178,9 @@ void Spawner::end_if_stopped() {
   if (process_ != 0 && is_stopped(process_)) kill(process_, SIGKILL);
 }
 
-void Spawner::weigh(pid_t child, Duration now) {
+void Spawner::weigh(pid_t child, std::size_t bytes_beside, Duration now) {
   if (now < next_weighing_.load()) return;
-  const std::uint64_t bytes = net::private_memory_of(child);
+  const std::uint64_t bytes = net::private_memory_of(child) + bytes_beside;
   // The kernel walks all the child's pages for that, so it gets a thousandth of the time.
   next_weighing_ = now + 1000 * std::min(read_clock() - now, kGameCallTimeMax / 5);
   kept_bytes_ = std::max(bytes, (3 * kept_bytes_ + bytes) / 4);

@@ -34,7 +34,7 @@ void FirstState::take(const GameHost::Reply& reply) {
     state.assign(first->state.begin(), first->state.end());
     const auto last = answers.read<answer::Any>();
     if (const auto* const changed = std::get_if<answer::ChangedGlobals>(&last))
-      primer.add(calls_, changed->words, state.size());
+      primer.add(calls_, std::max(changed->words, 1U), state.size());
   } else if (++tries_ == GameHost::kLossesMax) {
     refusal = Refusal{"the relay cannot start a process for the game", false};
   } else {

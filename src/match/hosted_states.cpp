@@ -62,6 +62,7 @@ void HostedStates::run_in(const HostedGame& hosted) {
   if (hosted_ == hosted) return;
   if (!hosted_) history_.facts(made_).hash = StateHash::of_whole(*hosted.game, *history_.checkpoint().state);
   await();
+  if (hosted_ && hosted_->host != hosted.host) played_in_ = 0;
   hosted_ = hosted;
   if (game().table().shares_world != 0 && !recent_ticks_)
     recent_ticks_ = std::make_unique<RecentTicks>(game().table());
@@ -98,8 +99,8 @@ HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
   is_resident_ &= used >= first_held_;
   if (!is_resident_) first_held_ = 0;
   JobWriter job((is_resident_ ? made_ : history_.checkpoint().number) + 1);
-  if (primer_.words() > 0 && (!is_resident_ || has_every_state()))
-    job.add(call::Prime{primer_.words(), is_primed_ ? ByteView{} : primer_.calls()});
+  if (primer_->words() > 0 && (!is_resident_ || has_every_state()))
+    job.add(call::Prime{primer_->words(), is_primed_ ? ByteView{} : primer_->calls()});
   if (has_every_state()) {
     job.first_step = made_ + 1;
     job.holds_all = false;
@@ -155,13 +156,31 @@ void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
     return take({GameHost::Fate::kLost});
   if (!slot_) slot_ = hosted_->open();
   if (std::exchange(is_distrusted_, false)) slot_->distrust();
-  if (primer_.is_full()) slot_->keep_alone();
+  if (history_.past().is_long()) slot_->keep_alone(history_.past().bytes());
+  if (lacks_the_past()) {
+    if (history_.past().is_overgrown()) return take({GameHost::Fate::kLost});
+    rehearse();
+  }
   slot_->queue(job.calls, job.answer_bytes_max, *this);
 }
 
 bool HostedStates::is_ready(Patience patience) {
   if (!slot_) slot_ = hosted_->open();
-  return slot_->is_ready(patience);
+  for (int tries = 0; tries < GameHost::kLossesMax && slot_->is_ready(patience); ++tries) {
+    if (is_busy() || !lacks_the_past()) return true;
+    if (history_.past().is_overgrown()) break;
+    rehearse();
+  }
+  return false;
+}
+
+bool HostedStates::lacks_the_past() {
+  return history_.past().is_kept() && slot_->memory() != played_in_;
+}
+
+void HostedStates::rehearse() {
+  played_in_ = slot_->memory();
+  history_.past().rehearse_in(*slot_, {primer_->words(), primer_->calls()});
 }
 
 void HostedStates::queue_steps(Questions questions, bool in_place) {
@@ -263,22 +282,22 @@ void HostedStates::take(const GameHost::Reply& reply) {
   Verdict verdict = Verdict::kSound;
   bool in_step = false;
   bool in_priming = false;
-  std::uint32_t changed_words = 0;
+  answer::ChangedGlobals changed;
   for (Reader answers(reply.answers); !answers.empty() && verdict == Verdict::kSound;) {
     const auto given = answers.read<answer::Any>();
     verdict = answers.ok() ? accept(given, reply.alone) : Verdict::kMalformed;
     in_step = std::holds_alternative<answer::Stepping>(given) && job_->next_step > made_;
     in_priming = std::holds_alternative<answer::Priming>(given);
-    if (const auto* const changed = std::get_if<answer::ChangedGlobals>(&given))
-      changed_words = changed->words;
+    if (const auto* const last = std::get_if<answer::ChangedGlobals>(&given)) changed = *last;
   }
   if (verdict != Verdict::kSound) made_ = made_before;
 
   last_job_failed_ = false;
   if (in_priming) {
-    primer_ = {};
+    *primer_ = {};
   } else if (reply.fate == GameHost::Fate::kConvicted) {
     fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
+    history_.past() = {};  // It may have led to the fault, and the match must still be ended.
   } else if (reply.alone && verdict == Verdict::kMalformed) {
     fail({Failure::Kind::kFault, "the game wrote over memory that is not its own"});
   } else if (reply.alone && verdict == Verdict::kDiffers) {
@@ -288,7 +307,11 @@ void HostedStates::take(const GameHost::Reply& reply) {
   const bool is_done = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
   is_resident_ = is_done && job_->holds_all;
   is_primed_ = is_done;
-  if (is_done && changed_words > 0) extend_primer(reply.answers, changed_words);
+  if (is_done && changed.words > 0) extend_primer(reply.answers, changed.words);
+  if (is_done && (changed.hides_more || (changed.words > 0 && primer_->is_full()))) {
+    history_.past().keep();
+    played_in_ = reply.memory;
+  }
   losses_ = is_done || last_job_failed_ ? 0 : losses_ + 1;
   if (verdict != Verdict::kSound) history_.unsave_after(made_);
   if (!job_->keeps_plan) history_.drop_after(made_);
@@ -379,7 +402,7 @@ void HostedStates::extend_primer(ByteView answers, std::uint32_t words) {
   JobWriter passage(0, calls);
   write_restoration(passage, first_asked);
   calls.insert(calls.end(), questions.begin(), questions.end());
-  primer_.add(calls, words, state_bytes());
+  primer_->add(calls, words, state_bytes());
 }
 
 /// The first that says something of the game stands until it is taken.

@@ -36,11 +36,12 @@ class HostedStates final : GameHost::Receiver {
   using Patience = GameHost::Patience;
 
   // NOLINTNEXTLINE(google-explicit-constructor)
-  HostedStates(Bytes state, Primer primer = {}) : history_(std::move(state)), primer_(std::move(primer)) {}
+  HostedStates(Bytes state, Primer primer = {})
+      : history_(std::move(state)), primer_(std::make_shared<Primer>(std::move(primer))) {}
   HostedStates() : HostedStates(Bytes()) {}
   /// A copy has the newest state alone, and takes nothing of the host until it is used.
   HostedStates(const HostedStates& other) : HostedStates(other.copy_of(other.newest())) {}
-  HostedStates& operator=(const HostedStates& other) { return *this = other.copy_of(other.newest()); }
+  HostedStates& operator=(const HostedStates& other) { return *this = HostedStates(other); }
   /// Not while it is_busy().
   HostedStates(HostedStates&&) noexcept = default;
   HostedStates& operator=(HostedStates&&) noexcept = default;
@@ -54,7 +55,7 @@ class HostedStates final : GameHost::Receiver {
   /// itself.
   void keep_every_state();
   /// It goes with any state that is sent elsewhere.
-  [[nodiscard]] const Primer& primer() const { return primer_; }
+  [[nodiscard]] const Primer& primer() const { return *primer_; }
 
   /// Of those that have been made.
   [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
@@ -132,6 +133,9 @@ class HostedStates final : GameHost::Receiver {
   void write_steps(JobWriter& job, bool in_place, const Questions* questions) const;
   [[nodiscard]] bool wants_checkpoint() const;
   [[nodiscard]] bool has_every_state() const;
+  /// The slot's process has not stepped the past play, nor been asked to.
+  [[nodiscard]] bool lacks_the_past();
+  void rehearse();
   void queue(const JobWriter& job, bool keeps_plan);
   /// Runs a job that uses that state, and again while it is lost, until `is_answered`.
   bool ask(StateNumber used, const auto& write, const auto& is_answered, Wait wait = Wait::kAlways);
@@ -160,7 +164,9 @@ class HostedStates final : GameHost::Receiver {
   Duration took_{};
   Duration since_saved_{};  ///< What jobs have taken.
   std::optional<Failure> failure_;
-  Primer primer_;
+  /// Copies share it, since they may share a process, where only one of them sees a change.
+  std::shared_ptr<Primer> primer_;
+  std::uint64_t played_in_ = 0;  ///< The Slot::memory() that has stepped the past play.
   StateNumber outcome_of_ = 0;
   std::optional<std::string> outcome_;  ///< On its way from a reply to whoever asked.
 };

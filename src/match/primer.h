@@ -18,7 +18,7 @@ class Primer {
 
   /// A game that keeps changing new globals uses them as scratch memory, so there is a limit.
   void add(ByteView passage, std::uint32_t first_changes, std::size_t state_bytes);
-  /// What the match puts in the globals from now on is lost with its process.
+  /// What the match puts in the globals from now on is left to its PastPlay.
   [[nodiscard]] bool is_full() const { return held_ && held_->passages >= kPassagesMax; }
 
   void fields(Writer& io) const { io(words(), held_ ? held_->passages : 0, calls()); }

@@ -39,6 +39,9 @@ StateHistory StateHistory::of(StateNumber number) const {
   copy.oldest_ = number;
   copy.checkpoint_ = saved_after(number) == later_.begin() ? checkpoint_ : saved_after(number)[-1];
   copy.ticks_.assign(ticks_after(copy.checkpoint_.number).data(), ticks_after(number).data());
+  copy.past_ = past_;
+  copy.past_.add(checkpoint_.number, checkpoint_.state,
+                 {ticks_.data(), ticks_after(copy.checkpoint_.number).data()}, copy.checkpoint_.number);
   copy.entries_.push_back() = {copy.ticks_.size(), {.hash = facts(number).hash}};
   return copy;
 }
@@ -62,9 +65,10 @@ std::vector<StateHistory::Checkpoint>::const_iterator StateHistory::saved_after(
 void StateHistory::move_checkpoint(StateNumber until) {
   const auto kept = saved_after(until);
   if (kept == later_.begin()) return;
+  const std::size_t spent = ticks_end(kept[-1].number);
+  past_.add(checkpoint_.number, checkpoint_.state, ByteView{ticks_}.first(spent), kept[-1].number);
   checkpoint_ = kept[-1];
   later_.erase(later_.begin(), kept);
-  const std::size_t spent = ticks_end(checkpoint_.number);
   ticks_.erase(ticks_.begin(), ticks_.begin() + static_cast<std::ptrdiff_t>(spent));
   for (std::size_t at = checkpoint_.number - oldest_; at < entries_.size(); ++at)
     entries_[at].ticks_end -= spent;

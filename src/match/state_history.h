@@ -6,6 +6,7 @@
 #include "base/footprint.h"
 #include "base/recycler.h"
 #include "game/calls.h"
+#include "match/past_play.h"
 
 namespace tw {
 
@@ -58,6 +59,9 @@ class StateHistory {
     return ByteView{ticks_}.subspan(number == checkpoint_.number ? 0 : ticks_end(number));
   }
 
+  /// What led to the checkpoint.
+  [[nodiscard]] PastPlay& past() { return past_; }
+
   /// What the next step will touch.
   void trace(Footprint& footprint) const;
 
@@ -81,6 +85,7 @@ class StateHistory {
   Bytes ticks_;
   Checkpoint checkpoint_;
   std::vector<Checkpoint> later_;  ///< After the oldest, in order.
+  PastPlay past_;
 };
 
 }  // namespace tw

@@ -375,7 +375,47 @@ TEST(ProcessHost, ATableThatIsThreadLocalOrFilledAfterScratchIsThereInItsNextChi
   for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
   batch.play_until(310);
   EXPECT_EQ(batch.matches[0].fault, std::nullopt);
-  KNOWN_BUG("F355") EXPECT_EQ(batch.matches[1].fault, std::nullopt);
+  EXPECT_EQ(batch.matches[1].fault, std::nullopt);
+}
+
+TEST(ProcessHost, ATableThatNoPrimerShowsIsThereInItsNextChild) {
+  ProcessHost host;
+  Batch batch(host);
+  batch.add(*load_build(VANDAL_MODULE, "1033").game, 1, "packed-table 150");
+#ifndef TW_SANITIZED  // They have a heap of their own.
+  for (const char* const setup : {"kept-table 150", "mapped-table 150"})
+    batch.add(*load_build(VANDAL_MODULE, "20033 marks").game, 1, setup);
+#endif
+  for (const char* const setup : {"kept-table 150", "local-table 150"})
+    batch.add(*load_build(VANDAL_MODULE, "1033 runtime").game, 1, setup);
+  for (const std::uint32_t tick : {300, 310}) {
+    batch.play_until(tick);
+    for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  }
+  batch.play_until(320);
+  for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
+}
+
+/// As when a standby takes over, and steps down again.
+TEST(ProcessHost, CopiesOfAMatchInheritItsProcessAndItsPast) {
+  const auto game = load_build(VANDAL_MODULE, "300034 marks").game;
+  ProcessHost host;
+  const HostedGame hosted{*game, host, 0, MatchId{{1}}};
+  const auto seat = hosted.open();
+  Batch batch(host);
+  Batch::Match& match = batch.add(*game, 1, "packed-table 20");
+  match.states.run_in(hosted);
+  const std::uint64_t started = host.counters().started;
+  for (const std::uint32_t tick : {10, 30, 40}) {
+    batch.play_until(tick);
+    ASSERT_TRUE(match.states.state(match.states.newest()));
+    match.states = match.states.copy_of(match.states.newest());
+    match.oldest = tick;
+  }
+  EXPECT_EQ(host.counters().started, started);
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  batch.play_until(50);
+  EXPECT_EQ(match.fault, std::nullopt);
 }
 
 TEST(ProcessHost, AMatchIsNotBlamedForItsPrimer) {

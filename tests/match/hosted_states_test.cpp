@@ -166,6 +166,40 @@ TEST_P(HostedRun, HasTheStatesOfAPlainRunWheneverItsHostLosesOrDelaysThem) {
   }
 }
 
+TEST(PastPlay, IsSteppedInEachNewProcessUntilItIsTooLargeAndThenNoneIsTrusted) {
+  struct Hiding final : Executor::Globals {
+    Hiding() { hides_more = true; }
+    std::uint32_t count_first_changes() override { return 0; }
+  };
+  sim::GameProcesses processes;
+  sim::FallibleHost host(
+      processes, [] { return Instant{}; },
+      []() -> std::unique_ptr<Executor::Globals> { return std::make_unique<Hiding>(); });
+  const Game game = make_game(false);
+  HostedStates states{Bytes(kRunStateBytes)};
+  states.run_in({game, host});
+  std::vector<tw_command> mebibyte((1 << 20) / TW_COMMAND_BYTES_MAX, {.size = TW_COMMAND_BYTES_MAX});
+  for (std::minstd_rand dice(1); tw_command & command : mebibyte)
+    std::ranges::generate(command.bytes, std::ref(dice));
+  const auto play = [&](int ticks) {
+    for (steps_made = 0; ticks-- > 0; states.forget(1)) {
+      states.plan(
+          {.command_count = static_cast<std::uint32_t>(mebibyte.size()), .commands = mebibyte.data()});
+      if (!states.step()) return false;
+    }
+    return true;
+  };
+  ASSERT_TRUE(play(5));
+  ++processes.deaths;
+  ASSERT_TRUE(play(1));
+  EXPECT_EQ(steps_made, 6);
+  ASSERT_TRUE(play(64));
+  EXPECT_EQ(steps_made, 64);
+  ++processes.deaths;
+  EXPECT_FALSE(play(1));
+  EXPECT_EQ(states.take_failure().kind, HostedStates::Failure::Kind::kUnavailable);
+}
+
 TEST_P(HostedRun, RestoresAStateThatItSteppedInPlaceOnlyIfThatIsAskedFor) {
   Rollback rollback({game_, shared_}, Tick{}, first_);
   ASSERT_TRUE(rollback.view(Tick{}, 0));

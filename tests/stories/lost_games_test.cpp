@@ -40,6 +40,17 @@ TEST(LostGames, AreRestoredOnEverySeatWithNoChangeOfAuthority) {
   }
 }
 
+TEST(LostGames, FindWhatTheyHidInTheirProcessesEvenIfEverySeatLosesItsOwn) {
+  const QuirkyGame lazy({.fills_table_at = 100, .hides_table = true});
+  Story story;
+  Fixture& match = story.play(with_rewinds());
+  story.run_for(5s);
+  for (const auto& machine : story.machines) fault::kill_games(story, machine->node(), 20ms);
+  story.run_for(1s);
+  expect_an_ordinary_end(story, match);
+  EXPECT_TRUE(match.result().value().checked);
+}
+
 TEST(LostGames, ThatAreSlowToStartAgainHoldBackNoInputFromItsTick) {
   Story story;
   Fixture& match = story.play(with_rewinds());

@@ -29,7 +29,8 @@ thread_local bool* has_table = nullptr;
 class WitnessGlobals final : public Executor::Globals {
   void enter() override { has_table = &has_table_; }
   std::uint32_t count_first_changes() override {
-    return std::exchange(had_table_, has_table_) != has_table_ ? 1 : 0;
+    hides_more |= quirks_now.hides_table;
+    return std::exchange(had_table_, has_table_) != has_table_ && !quirks_now.hides_table ? 1 : 0;
   }
 
   bool has_table_ = false;

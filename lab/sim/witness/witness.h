@@ -89,6 +89,7 @@ struct Quirks {
   std::optional<std::pair<std::uint8_t, std::uint32_t>> poison{};
   std::uint32_t view_fails_from = 0;  ///< A tick, if not 0.
   std::uint32_t fills_table_at = 0;   ///< Likewise. Later steps fail without that global.
+  bool hides_table = false;           ///< As if it were on the heap, where no primer shows it.
 };
 class QuirkyGame {
  public:

@@ -118,11 +118,15 @@ void GameMemory::survey() {
   shares_heap_ = covers(sealed_, reinterpret_cast<std::uintptr_t>(std::make_unique<char>().get()));
   if (shares_heap_) sealed_.clear();
   if (!kSanitized) sealed_.push_back(pages(heap_start_, reinterpret_cast<std::uintptr_t>(sbrk(0))));
+  find_locals(true);
+}
+
+void GameMemory::find_locals(bool hides_them) {
   for (const dl_phdr_info& library : loaded_libraries()) {
     // The loader also makes notes at a thread's first use of such data, which it could not once they are
     // sealed.
     std::array<std::size_t, 2> start{library.dlpi_tls_modid, 0};
-    call_heap::hide_blocks(true);
+    call_heap::hide_blocks(hides_them);
     auto* const local = static_cast<std::uint8_t*>(start[0] != 0 ? __tls_get_addr(start.data()) : nullptr);
     call_heap::hide_blocks(false);
     if (programs_own_.contains(library.dlpi_addr)) continue;
@@ -134,9 +138,12 @@ void GameMemory::survey() {
   }
 }
 
+bool GameMemory::is_watched() const {
+  return !shares_heap_ && fresh_locals_.size() <= kLocalBytesMax;
+}
+
 bool GameMemory::can_be_shared() const {
-  return !shares_heap_ && stack_top_ - stack_open_from_ <= kWipedBytesMax &&
-         fresh_locals_.size() <= kLocalBytesMax;
+  return is_watched() && stack_top_ - stack_open_from_ <= kWipedBytesMax;
 }
 
 void GameMemory::protect(int access) const {
@@ -202,21 +209,24 @@ void GameMemory::leave(Bytes& locals) const {
   for (const ByteSpan local : locals_) locals.insert(locals.end(), local.begin(), local.end());
 }
 
-std::uint32_t GameMemory::mark_changed_locals(std::vector<bool>& marks) const {
+std::uint32_t GameMemory::count_first_changes(SeenLocals& seen) const {
   constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  if (seen.values.empty()) seen.values = fresh_locals_;
   std::uint32_t count = 0;
   for (std::size_t start = 0; const ByteSpan local : locals_) {
     const std::size_t watched = std::min(local.size(), kLocalBytesMax);
     const auto differs = [&](std::size_t at, std::size_t bytes) {
-      return std::memcmp(&local[at], &fresh_locals_[start + at], std::min(bytes, watched - at)) != 0;
+      return std::memcmp(&local[at], &seen.values[start + at], std::min(bytes, watched - at)) != 0;
     };
     if (watched > 0 && differs(0, watched)) {
-      marks.resize(fresh_locals_.size());
+      seen.changed.resize(fresh_locals_.size());
       for (std::size_t at = 0; at < watched; at += kWordBytes) {
-        if (marks[start + at] || !differs(at, kWordBytes)) continue;
-        marks[start + at] = true;
-        ++count;
+        if (!differs(at, kWordBytes)) continue;
+        seen.changed_again |= seen.changed[start + at];
+        count += seen.changed[start + at] ? 0 : 1;
+        seen.changed[start + at] = true;
       }
+      copy_bytes(local.first(watched), &seen.values[start]);
     }
     start += local.size();
   }

@@ -20,11 +20,14 @@ class GameMemory {
   GameMemory();
   /// Once it has, on the same thread.
   void note_loaded();
-  /// In its place, where nothing will be sealed.
+  /// These two take the place of that and of survey(), where nothing will be sealed.
   void find_globals();
+  void find_locals(bool hides_them);
 
   /// After that, on the thread that will make the calls. It must be another, so as to have a heap of its own.
   void survey();
+  /// While it is sealed, no change goes unseen.
+  [[nodiscard]] bool is_watched() const;
   [[nodiscard]] bool can_be_shared() const;
 
   void seal() const;
@@ -44,8 +47,14 @@ class GameMemory {
   /// Wipes the stack, and brings back what leave() took. At first that is empty.
   void enter(ByteView locals) const;
   void leave(Bytes& locals) const;
-  /// Marks each word of thread-local data that is not as it began, and counts the new marks.
-  [[nodiscard]] std::uint32_t mark_changed_locals(std::vector<bool>& marks) const;
+
+  struct SeenLocals {
+    Bytes values;
+    std::vector<bool> changed;
+    bool changed_again = false;
+  };
+  /// The words of thread-local data that have changed since they were last seen, and never before.
+  [[nodiscard]] std::uint32_t count_first_changes(SeenLocals& seen) const;
 
  private:
   void protect(int access) const;

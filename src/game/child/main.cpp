@@ -214,6 +214,7 @@ class Spawner {
       if (!was_loaded) {
         load();
         memory_.find_globals();
+        memory_.find_locals(false);  // Its threads may be allocating too.
       }
       limit_memory(was_loaded ? loaded_bytes_ : own_bytes("VmData"));
       filter_.apply();

@@ -47,9 +47,10 @@ std::uint32_t WatchedGlobals::count_first_changes() {
     if (!differ(page.live, page.seen.data())) continue;
     for (std::size_t word = 0; word < kPageWords; ++word) {
       const Word now = peek(page.live + word);
-      if (std::exchange(page.seen[word], now) == now || page.changed[word]) continue;
+      if (std::exchange(page.seen[word], now) == now) continue;
+      hides_more |= page.changed[word];
+      count += page.changed[word] ? 0 : 1;
       page.changed[word] = true;
-      ++count;
     }
   }
   return count;
@@ -61,6 +62,7 @@ void OwnGlobals::enter() {
 
 void OwnGlobals::leave() {
   for (Change& change : changes_) {
+    hides_more |= change.own != peek(change.at);
     change.own = peek(change.at);
     poke(change.at, change.fresh);
   }

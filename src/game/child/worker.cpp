@@ -36,9 +36,9 @@ Worker::Worker(const Game& game, GameMemory& memory, bool seals, spawning::Tenan
                const spawning::ChildFiles& files)
     : game_(game),
       memory_(seals ? &memory : nullptr),
-      with_locals_(globals_, memory),
       is_shared_(tenancy == spawning::Tenancy::kShared),
       keeps_memory_(!seals),
+      with_locals_(globals_, memory, keeps_memory_),
       files_(files),
       shared_(map_mailbox(files.mailbox)),
       inbox_(kBoxBytes),
@@ -92,7 +92,8 @@ void Worker::run_job(const mailbox::Parcel& job) {
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
   Executor::Globals* globals = &with_locals_;
   if (is_shared_)
-    globals = slot.with_locals ? &*slot.with_locals : &slot.with_locals.emplace(slot.globals, *memory_);
+    globals = slot.with_locals ? &*slot.with_locals
+                               : &slot.with_locals.emplace(slot.globals, *memory_, keeps_memory_);
   const Executor::Result result =
       slot.executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, globals});
   if (is_shared_ && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {

@@ -27,17 +27,21 @@ class Worker final : private Supervisor {
   /// Thread-local data counts among the globals, since a new process lacks that too.
   class WithLocals final : public Executor::Globals {
    public:
-    WithLocals(Executor::Globals& globals, const GameMemory& memory) : globals_(globals), memory_(memory) {}
+    WithLocals(Executor::Globals& globals, const GameMemory& memory, const bool& keeps_memory)
+        : globals_(globals), memory_(memory), keeps_memory_(keeps_memory) {}
 
     void enter() override { globals_.enter(); }
     std::uint32_t count_first_changes() override {
-      return globals_.count_first_changes() + memory_.mark_changed_locals(marks_);
+      const std::uint32_t count = globals_.count_first_changes() + memory_.count_first_changes(seen_);
+      hides_more |= globals_.hides_more || seen_.changed_again || keeps_memory_ || !memory_.is_watched();
+      return count;
     }
 
    private:
     Executor::Globals& globals_;
     const GameMemory& memory_;
-    std::vector<bool> marks_;
+    const bool& keeps_memory_;
+    GameMemory::SeenLocals seen_;
   };
 
   struct Slot {
@@ -67,9 +71,9 @@ class Worker final : private Supervisor {
   const Game& game_;
   GameMemory* memory_;  ///< If it was sealed.
   WatchedGlobals globals_;
-  WithLocals with_locals_;
   const bool is_shared_;
   bool keeps_memory_;
+  WithLocals with_locals_;
   const spawning::ChildFiles files_;
   mailbox::Shared& shared_;
   Fenced inbox_;

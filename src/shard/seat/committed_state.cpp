@@ -44,8 +44,7 @@ void CommittedState::found(HostedStates state) {
 
 void CommittedState::note_seeded() {
   seeded_ = true;
-  const Build* const build = charter_.game->build();
-  if (build != nullptr && build->starts_slowly) own_process_ = hosted_game().open();
+  if (charter_.game->build() != nullptr && !own_process_) own_process_ = hosted_game().open();
 }
 
 void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
@@ -178,7 +177,7 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
 }
 
 bool CommittedState::can_step(Replica& replica, GameHost::Patience patience) {
-  if (own_process_)
+  if (own_process_ && charter_.game->build()->starts_slowly)
     static_cast<void>(own_process_->is_ready(GameHost::Patience::kNone));  // The last may have died.
   if (!seeded_ || !replica.fit) return true;
   replica.state.run_in(hosted_game());

@@ -98,7 +98,12 @@ static void use_globals(const State* state) {
 
 static void use_kept_block(void) {
   if (kept_block == NULL) *(kept_block = malloc(sizeof *kept_block)) = 7;
-  if (*kept_block != 7) abort();
+  if (*kept_block % 256 != 7) abort();
+}
+
+static void use_late_table(const State* state, uint64_t* word) {
+  if (state->tick == state->at) *word |= 256;
+  if ((*word & 256) == 0) abort();
 }
 
 static int finds_a_way_out(void) {
@@ -137,6 +142,9 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
   if (strncmp(state->deed, "lazy", 4) == 0 && !lazy_table) abort();
   if (is(state, "local-table") && tick->number == state->at) thread_number = 1;
   if (is(state, "local-table") && thread_number == 0) abort();
+  if (is(state, "kept-table")) use_late_table(state, kept_block);
+  if (is(state, "mapped-table")) use_late_table(state, mapped_asset + 1);
+  if (is(state, "packed-table")) use_late_table(state, &threads_seen);
   if (is(state, "pid")) state->words[2] += (uint64_t)getpid();
   if (is(state, "clock")) state->words[2] += __builtin_ia32_rdtsc();
   if (is(state, "unmarked")) state->words[2] += ++((uint8_t*)state)[table.state_bytes - 1];
@@ -191,9 +199,11 @@ static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   free((void*)other);
   state->tick = tick->number;
   if (is(state, "lazy-scratch")) scratch[tick->number % 32 * sizeof(uint64_t)] = 1;
+  if (tick->number == 1 && is(state, "kept-table")) use_kept_block();
+  if (tick->number == 1 && is(state, "packed-table")) threads_seen |= 1;
   if (state->at != 0 && tick->number >= state->at) do_harm(state, tick, events);
   use_unset_pointer(state, 0);
-  last_state = state;
+  if (strstr(state->deed, "lazy") == NULL && strstr(state->deed, "table") == NULL) last_state = state;
   events[0].size = 2;
   events[0].bytes[0] = (uint8_t)state->words[1];
   return 1;
