@@ -41,7 +41,8 @@ CLI::Option* add_mesh_option(CLI::App& command, Target& target) {
 }
 
 void add_trust_option(CLI::App& command, Target& target) {
-  command.add_option("--ca-file", target.ca_file, "Whom to trust for https [the system's list]")
+  command
+      .add_option("--ca-file", target.ca_file, "Certificate authorities to trust for HTTPS [the system's]")
       ->type_name("FILE");
 }
 
@@ -51,10 +52,10 @@ CLI::App& add_call(CLI::App& parent, const std::string& name, const std::string&
   CLI::App& command = *parent.add_subcommand(name, description);
   add_mesh_option(command, target);
   auto* relay =
-      command.add_option("--relay", target.relay, "Which relay of the mesh file")->type_name("NAME");
+      command.add_option("--relay", target.relay, "The relay to use, by its name")->type_name("NAME");
   command
       .add_option("--api", target.url,
-                  "A relay's URL, with the token in TIDEWATER_TOKEN or else the mesh file")
+                  "A relay's URL. The token comes from TIDEWATER_TOKEN, or else the mesh file")
       ->type_name("URL")
       ->excludes(relay);
   add_trust_option(command, target);
@@ -89,25 +90,27 @@ void add_join_options(CLI::App& relay, toml::table& options) {
         name, [&options, key = key_of(name)] { options.insert(key, true); }, help));
   };
   const std::string text;
-  join = add("--join", std::vector<std::string>{}, "The trunk addresses of one or more listed relays")
-             ->delimiter(',');
+  join =
+      add("--join", std::vector<std::string>{}, "The trunk addresses of one or more relays of the mesh file")
+          ->delimiter(',');
   add("--secret-file", text, "A file with the mesh's secret");
-  add("--site", text, "One of the mesh file's");
+  add("--site", text, "The name of its site, as in the mesh file");
   add("--address", text, "Where players reach it. It uses threads + 1 ports");
-  add("--trunk-address", text, "Where other relays do [its address]");
+  add("--trunk-address", text, "Where other relays reach it [its address]");
   add("--bind", text, "Where it listens [its address]");
   add("--trunk-bind", text, "Where it listens for other relays [as for players]");
-  add("--threads", std::int64_t{}, "[1]");
-  add("--cpus", std::vector<std::int64_t>{}, "One for each thread")->delimiter(',');
-  add_flag("--entry", "Be only a way in for players");
+  add("--threads", std::int64_t{}, "How many threads run matches [1]");
+  add("--cpus", std::vector<std::int64_t>{}, "The CPUs to pin its threads to, one for each")->delimiter(',');
+  add_flag("--entry", "Be an entry relay, which forwards players and runs no match");
   add("--api", text, "Where its API listens [nowhere]");
   add_flag("--api-plain-http", "Allow an API without TLS beyond loopback");
-  add("--tls-certificate", text, "For the API. SIGHUP reads it again");
-  add("--tls-key", text, "Likewise");
-  add("--egress-mbit-s", double{}, "What its link can carry");
-  add("--datagrams-s", std::int64_t{}, "How many datagrams its machine is allowed, in and out together");
-  add("--io", text, "sockets, auto or xdp [sockets]");
-  add("--interface", text, "For xdp, or if auto is not to choose");
+  add("--tls-certificate", text, "A PEM file with the API's certificate chain. SIGHUP reads it again");
+  add("--tls-key", text, "A PEM file with that certificate's key");
+  add("--egress-mbit-s", double{}, "The most that it may send to players, in Mbit/s [no limit]");
+  add("--datagrams-s", std::int64_t{},
+      "The datagrams a second that its machine is allowed, in and out together");
+  add("--io", text, "How it uses the network: sockets, auto or xdp [sockets]");
+  add("--interface", text, "The network interface for AF_XDP, which --io xdp requires");
 }
 
 void add_relay_commands(CLI::App& app, Arguments& args) {
@@ -143,18 +146,18 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
 void add_mesh_commands(CLI::App& app, Arguments& args) {
   CLI::App& mesh = *app.add_subcommand("mesh", "Write or check a mesh file")->require_subcommand(1);
 
-  CLI::App& fresh =
-      *mesh.add_subcommand("new", "Write a mesh file with fresh secrets: a relay a site, on loopback");
-  fresh.add_option("file", args.new_mesh.path, "It must not exist")->required();
-  fresh.add_option("sites", args.new_mesh.sites, "Their names")->required()->delimiter(',');
-  fresh.add_option("--threads", args.new_mesh.threads, "For each relay [1]")
+  CLI::App& fresh = *mesh.add_subcommand(
+      "new", "Write a mesh file with fresh secrets, and one relay on loopback for each site");
+  fresh.add_option("file", args.new_mesh.path, "The file to write, which must not exist yet")->required();
+  fresh.add_option("sites", args.new_mesh.sites, "The names of the sites")->required()->delimiter(',');
+  fresh.add_option("--threads", args.new_mesh.threads, "How many threads each relay has [1]")
       ->check(CLI::Range(1, int{kRelayThreadsMax}));
-  fresh.add_option("--port", args.new_mesh.first_port, "The first to use [7000]")
+  fresh.add_option("--port", args.new_mesh.first_port, "The first relay's port [7000]")
       ->check(CLI::Range(1, 65535));
   fresh.callback([&] { new_mesh(args.new_mesh); });
 
   CLI::App& check =
-      *mesh.add_subcommand("check", "Name what is wrong with a mesh, or would be after a failure");
+      *mesh.add_subcommand("check", "Report what is wrong with a mesh, or would be after a failure");
   add_mesh_option(check, args.target);
   add_trust_option(check, args.target);
   check.add_flag("--offline", args.flag, "Check the file and its games, and ask no relay");
@@ -166,11 +169,12 @@ void add_mesh_commands(CLI::App& app, Arguments& args) {
 void add_order_commands(CLI::App& match, Arguments& args) {
   const auto order = [&](const std::string& verb, const std::string& description) -> CLI::App& {
     CLI::App& command = add_call(match, verb, description, args.target);
-    command.add_option("match", args.operand, "Its id")->required();
+    command.add_option("match", args.operand, "The match's id")->required();
     if (verb != "command" && verb != "fill")
-      command.add_option("player", args.order.player, "Its position in the match, from 0")->required();
+      command.add_option("player", args.order.player, "The player's position in the match, from 0")
+          ->required();
     command.add_option("--order-id", args.order.order_id,
-                       "A repeat with the same one is not applied again [random]");
+                       "Your own name for this order, so that a repeat is not applied again [random]");
     command.callback([&args, verb] { give_order(args.target, args.operand, verb, args.order); });
     return command;
   };
@@ -178,11 +182,11 @@ void add_order_commands(CLI::App& match, Arguments& args) {
   order("reissue", "Revoke a player's ticket, and print a new one");
   CLI::App& replace = order("replace", "Give a player's place to another, and print the newcomer's ticket");
   CLI::App& fill = order("fill", "Give an open place to a newcomer, and print its ticket");
-  fill.add_option("--team", args.order.team, "Whose place it is to be [any's]");
-  fill.add_option("--player", args.order.player, "Which place, from 0 [any]");
+  fill.add_option("--team", args.order.team, "The team that the newcomer joins [any]");
+  fill.add_option("--player", args.order.player, "The position to fill, from 0 [any]");
   for (CLI::App* const command : {&replace, &fill}) {
-    command->add_option("--name", args.order.name, "The newcomer's");
-    command->add_option("--setup", args.order.text, "The newcomer's blob for the game, as text");
+    command->add_option("--name", args.order.name, "The newcomer's name");
+    command->add_option("--setup", args.order.text, "The newcomer's setup for the game, as text");
     command->add_option("--rtt", args.order.round_trips, "The newcomer's round trips")
         ->type_name("SITE=MS")
         ->delimiter(',')
@@ -190,7 +194,7 @@ void add_order_commands(CLI::App& match, Arguments& args) {
         ->required(command == &fill);
   }
   order("command", "Send the game a command")
-      .add_option("text", args.order.text, "Up to 1,024 bytes")
+      .add_option("text", args.order.text, "The command, of up to 1,024 bytes")
       ->required();
 }
 
@@ -199,7 +203,7 @@ void add_endings_command(CLI::App& app, Arguments& args) {
   endings.add_option("--cursor", args.endings.cursor, "Where to start: a cursor, or `now` [the oldest]");
   endings
       .add_option("--cursor-file", args.endings.cursor_file,
-                  "Start from this if it exists, and keep it up to date")
+                  "Start from the cursor in this file if it exists, and keep it up to date")
       ->type_name("FILE");
   endings.add_flag("--follow", args.endings.follow, "Wait for more");
   endings.callback([&] { print_endings(args.target, args.endings); });
@@ -217,7 +221,7 @@ void add_match_commands(CLI::App& app, Arguments& args) {
 
   const auto about_one = [&](const std::string& name, const std::string& description) -> CLI::App& {
     CLI::App& command = add_call(match, name, description, args.target);
-    command.add_option("match", args.operand, "Its id")->required();
+    command.add_option("match", args.operand, "The match's id")->required();
     return command;
   };
   about_one("show", "Say where a match is").callback([&] { show_match(args.target, args.operand); });
@@ -227,23 +231,26 @@ void add_match_commands(CLI::App& app, Arguments& args) {
   result.add_flag("--wait", args.flag, "Wait for the match to finish");
   result.callback([&] { print_result(args.target, args.operand, args.flag); });
   CLI::App& recording = about_one("recording", "Download a match's recording");
-  recording.add_option("--out", args.file, "[MATCH.twr]")->type_name("FILE");
+  recording.add_option("--out", args.file, "The file to write [MATCH.twr]")->type_name("FILE");
   recording.add_flag("--wait", args.flag, "Wait for the match to finish");
   recording.callback([&] { download_recording(args.target, args.operand, args.file, args.flag); });
   CLI::App& states = about_one("states", "After a divergence, fetch both states and say where they differ");
-  states.add_option("--standby", args.standby, "The relay that logged it [ask each]")->type_name("NAME");
-  states.add_option("--out", args.file, "Where the two files go [here]")->check(CLI::ExistingDirectory);
+  states.add_option("--standby", args.standby, "The relay that logged the divergence [ask each]")
+      ->type_name("NAME");
+  states.add_option("--out", args.file, "The folder for the two files [the current one]")
+      ->check(CLI::ExistingDirectory);
   states.callback([&] { fetch_diverged_states(args.target, args.operand, args.standby, args.file); });
 }
 
 void add_replay_command(CLI::App& app, Arguments& args) {
   CLI::App& replay =
       *app.add_subcommand("replay", "Play a recording again, and verify its states and result");
-  replay.add_option("file", args.file, "From `tidewater match recording`")->required();
+  replay.add_option("file", args.file, "A recording, from `tidewater match recording`")->required();
   auto* module = replay.add_option("--module", args.game.path, "The game's shared library [the mesh file's]")
                      ->type_name("FILE");
-  replay.add_option("--options", args.game.options, "As in the mesh file")->needs(module);
-  replay.add_flag("--fault", args.flag, "Go on to the call that broke the game");
+  replay.add_option("--options", args.game.options, "The module's options, as in the mesh file")
+      ->needs(module);
+  replay.add_flag("--fault", args.flag, "Also repeat the call in which the game crashed or hung");
   auto* mesh = add_mesh_option(replay, args.target);
   replay.callback([&args, mesh] {
     // A replay needs no mesh, so the usual file may be absent.
@@ -259,13 +266,15 @@ void add_game_commands(CLI::App& app, GameCheckRequest& request) {
   CLI::App& game = *app.add_subcommand("game", "Check a game module")->require_subcommand(1);
   CLI::App& check = *game.add_subcommand("check", "Find nondeterminism, and measure cost, without a network");
   check.add_option("module", request.module, "The game's shared library")->required();
-  check.add_option("--options", request.options, "As in the mesh file");
-  check.add_option("--setup", request.setup, "The match's blob, as text");
-  check.add_option("--player-setup", request.player_setup, "Every player's blob, as text");
-  check.add_option("--players", request.players, "[the game's most]");
-  check.add_option("--teams", request.teams, "Players are dealt to them in turn")->capture_default_str();
-  check.add_option("--ticks", request.ticks, "For each kind of player")->capture_default_str();
-  check.add_option("--seed", request.seed)->capture_default_str();
+  check.add_option("--options", request.options, "The module's options, as in the mesh file");
+  check.add_option("--setup", request.setup, "The match's setup, as text");
+  check.add_option("--player-setup", request.player_setup, "Every player's setup, as text");
+  check.add_option("--players", request.players, "How many players a match has [the game's most]");
+  check.add_option("--teams", request.teams, "How many teams the players are dealt to")
+      ->capture_default_str();
+  check.add_option("--ticks", request.ticks, "How many ticks to play with each kind of player")
+      ->capture_default_str();
+  check.add_option("--seed", request.seed, "The same seed plays the same matches")->capture_default_str();
   check.callback([&] {
     if (const int status = run_game_check(request, std::cout); status != 0) throw CLI::RuntimeError(status);
   });
