@@ -582,25 +582,25 @@ components:
       required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, mesh_file, reloads, reload_refusal,
                  leading, lacking_a_seat, standing_by, slowed, link, results, threads, games, sites, peers, counters]
       properties:
-        token_scope: {enum: [read, matchmake, operate]}
+        token_scope: {enum: [read, matchmake, operate], description: "The scope of the token that asked."}
         relay: {type: string}
         id: *count
         site: {type: string}
         version: {type: string}
-        run: {type: string}
+        run: {type: string, description: "Changes at each restart."}
         now_us: *count
         uptime_us: *count
         ready: {type: boolean}
         draining: {type: boolean}
         drained: {type: boolean}
         drain_waits_for: {type: string}
-        recordings_trouble: {type: string}
-        io: {type: string}
-        io_refusal: {type: string}
-        mesh_file: {type: string}
+        recordings_trouble: {type: string, description: "Why it cannot use recordings.db, or has no room for it. Empty if it can."}
+        io: {type: string, description: "The network mode. See network.md."}
+        io_refusal: {type: string, description: "Why a relay that was told to use AF_XDP cannot."}
+        mesh_file: {type: string, description: "A hash that is equal on relays that agree on secrets, tokens, games, retention and each other."}
         reloads: *count
-        reload_refusal: {type: string}
-        unresolved_names: {type: array, items: {type: string}}
+        reload_refusal: {type: string, description: "Why the last of its `reloads` was refused, if it was."}
+        unresolved_names: {type: array, items: {type: string}, description: "The mesh file's DNS names whose last look-up failed."}
         leading: *count
         standing_by: *count
         lacking_a_seat: *count
@@ -631,9 +631,9 @@ components:
             feed_keepers: {type: array, items: {type: string}}
             trouble: {type: string}
             disk_free_bytes: *count
-            disk_days_left: {type: [number, "null"]}
-            disk_low: {type: boolean}
-            calendar_error_s: {type: integer}
+            disk_days_left: {type: [number, "null"], description: "At the last day's growth. Null if there was none."}
+            disk_low: {type: boolean, description: "The rest of the disk is kept for running matches."}
+            calendar_error_s: {type: integer, description: "How far its wall clock is ahead of the mesh's."}
         threads:
           type: array
           items:
@@ -660,9 +660,10 @@ components:
               cheapest_to_stop: {type: [string, "null"]}
         certificate:
           type: [object, "null"]
+          description: "The API's, or null without TLS. `names` are its subject, DNS names and hexadecimal addresses. Times are seconds since 1970."
           required: [names, begins_s, expires_s]
           properties: {names: {type: array, items: {type: string}}, begins_s: {type: integer}, expires_s: {type: integer}}
-        departed: {type: array, items: *count}
+        departed: {type: array, items: *count, description: "The ids of joined relays whose drains ended well in the last minute."}
         peers:
           type: array
           items:
@@ -674,7 +675,7 @@ components:
               entry: {type: boolean}
               id: *count
               joined: {type: boolean}
-              drained: {type: boolean}
+              drained: {type: boolean, description: "It said that its drain ended well."}
               threads: *count
               up: {type: boolean}
               draining: {type: boolean}

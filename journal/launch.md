@@ -149,4 +149,4 @@ an entry relay and its bots, on wires. Matches were Skyline Brawl with ten playe
 | 252 | 48 | 81,300 | 241 | | **Collapsed after 105 s**, before any fault | 50 s |
 | 252 | 48 | 115,000 of 121,000 | | | **Collapsed as the load arrived** | |
 
-The first four had no violation and read every result back, but none held the whole [service level](lab.md#the-service-level). The last two are unchecked.
+The first four had no violation and read every result back, but none held the whole [service level](../docs/lab.md#the-service-level). The last two are unchecked.
