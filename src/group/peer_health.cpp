@@ -54,10 +54,12 @@ void PeerHealth::wake(Instant now) {
 Instant PeerHealth::withdraw(Term term) {
   if (term == term_) {
     ++term_.count;
-    retired_until_ = promised_until_;
+    retired_until_ = {promised_until_, retired_until_[0]};
     has_news_ = true;
   }
-  return retired_until_;
+  // A restart can end two terms, and the second one's promises went to the new process.
+  const bool is_older = term.run == term_.run && term.count + 1 < term_.count;
+  return is_older ? std::min(retired_until_[0], retired_until_[1]) : retired_until_[0];
 }
 
 Duration PeerHealth::margin_max() const {

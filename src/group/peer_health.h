@@ -203,9 +203,10 @@ class PeerHealth {
   Instant peer_wanted_at_ = kLongAgo;
   Instant knocked_at_ = kLongAgo;
   Instant promised_until_ = kLongAgo;  ///< The furthest that any pulse of ours has said.
-  Instant retired_until_ = kLongAgo;   ///< The same, for the terms that are over.
-  Instant firm_until_ = kLongAgo;      ///< The same, of what cannot be taken back.
-  Instant forborne_at_ = kLongAgo;     ///< Our last pulse with forbearance, until it is taken back.
+  /// The same, as the last term ended, and as the one before it did.
+  std::array<Instant, 2> retired_until_{kLongAgo, kLongAgo};
+  Instant firm_until_ = kLongAgo;   ///< The same, of what cannot be taken back.
+  Instant forborne_at_ = kLongAgo;  ///< Our last pulse with forbearance, until it is taken back.
   std::uint32_t phase_ = 0;
   std::uint32_t peer_phase_ = 0;  ///< The newest, in the run that follows.
   std::uint32_t phase_run_ = 0;

@@ -162,5 +162,20 @@ TEST(Support, EndsForAPeerThatSpeaksButDoesNotHear) {
   EXPECT_EQ(pair.ends[1].state(), PeerHealth::State::kSound);
 }
 
+TEST(Support, F651OfATermEndsWhenItWasPromisedToThoughLaterTermsHaveEndedToo) {
+  Pair pair;
+  pair.stall = 200ms;
+  pair.run(1s);
+  std::vector<std::pair<Term, Instant>> ends;
+  for (int count = 0; count < 2; ++count) {
+    const Term term = pair.ends[0].term();
+    ends.emplace_back(term, pair.ends[0].withdraw(term));
+    pair.run(100ms);
+    EXPECT_LE(pair.ends[1].granted_until(term), ends.back().second);
+  }
+  ASSERT_LT(ends[0].second, ends[1].second);
+  for (const auto& [term, end] : ends) EXPECT_EQ(pair.ends[0].withdraw(term), end);
+}
+
 }  // namespace
 }  // namespace tw
