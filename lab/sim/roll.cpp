@@ -28,14 +28,18 @@ bool Roll::has_seat_among(NodeSet nodes, const Machines& machines) const {
   });
 }
 
-bool Roll::hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const {
-  const auto counts = [&](const Seat& seat) {
-    return machines[seat.node]->crashed_at(seat.process_started) >= known_by;
-  };
+bool Roll::is_majority_with(const Machine& relay, Instant known_by, const Machines& machines) const {
+  return is_majority([&](const Seat& seat) {
+    const Machine& machine = *machines[seat.node];
+    return relay.lists(machine.relay()) && machine.crashed_at(seat.process_started) >= known_by;
+  });
+}
+
+bool Roll::is_majority_without(const Machine& relay, Instant known_by, const Machines& machines) const {
   const Seat own{relay.node(), relay.started_at()};
-  return is_majority(
-             [&](const Seat& seat) { return relay.lists(machines[seat.node]->relay()) && counts(seat); }) &&
-         !is_majority([&](const Seat& seat) { return seat != own && counts(seat); });
+  return is_majority([&](const Seat& seat) {
+    return seat != own && machines[seat.node]->crashed_at(seat.process_started) >= known_by;
+  });
 }
 
 std::optional<Instant> Roll::let_go_at(const Machine& relay) const {

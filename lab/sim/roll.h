@@ -24,10 +24,13 @@ class Roll {
   [[nodiscard]] bool is_majority(NodeSet nodes, const Machines& machines) const;
   /// Whether every seating that may be in force has a seat that still exists among `nodes`.
   [[nodiscard]] bool has_seat_among(NodeSet nodes, const Machines& machines) const;
-  /// Whether they are a majority with this relay's seat and none without it. A seat that has crashed counts
-  /// unless that was before `known_by`, and one whose relay has drained never does. A majority that takes
-  /// a relay which this one's own mesh file lacks is none.
-  [[nodiscard]] bool hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const;
+  /// Whether they are a majority with this relay's seat. A seat that has crashed counts unless that was
+  /// before `known_by`, and one whose relay has drained never does. Nor does one that this relay's mesh file
+  /// lacks.
+  [[nodiscard]] bool is_majority_with(const Machine& relay, Instant known_by, const Machines& machines) const;
+  /// Likewise, whatever its mesh file.
+  [[nodiscard]] bool is_majority_without(const Machine& relay, Instant known_by,
+                                         const Machines& machines) const;
   /// When its group last dealt with the relay's seat. Nothing unless a dismissal has reached that seat.
   [[nodiscard]] std::optional<Instant> let_go_at(const Machine& relay) const;
   /// The relays of those seatings.

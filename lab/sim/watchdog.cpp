@@ -42,7 +42,10 @@ void Watchdog::see_off(const Machine& relay) const {
   // A seat that was not let go answers for itself.
   const Instant left = fixture_.roll().let_go_at(relay).value_or(world_.timeline.now());
   if (may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
-  if (!fixture_.roll().hangs_on(relay, left - kCrashKnownAfter, world_.machines)) return;
+  if (fixture_.roll().is_majority_without(relay, left - kCrashKnownAfter, world_.machines)) return;
+  // It may have stayed in spite of a dismissal, until the match was lost anyway.
+  if (!fixture_.roll().is_majority_with(relay, world_.timeline.now() - kCrashKnownAfter, world_.machines))
+    return;
   world_.failures.add("drain", "{} left with the deciding vote of {:02x}", relay.relay().name,
                       fixture_.id().bytes[0]);
 }
