@@ -333,12 +333,15 @@ LogIndex Leader::unwanted(LogIndex spent, Allowance allowance) const {
   return spent;
 }
 
+Instant Leader::confirmed_at(const Standby& standby) const {
+  return standby.held > log_.base() ? log_.written_at(standby.held) : standby.seeded_at;
+}
+
 bool Leader::is_caught_up(const Standby& standby) const {
   if (standby.snapshot || standby.held == LogIndex{} || standby.held < log_.base()) return false;
   if (standby.held == log_.last()) return true;
   // After a stall of ours its next record is new, but what it last acknowledged says nothing of it now.
-  const Instant confirmed = standby.held > log_.base() ? log_.written_at(standby.held) : standby.seeded_at;
-  return std::min(log_.written_at(standby.held + 1), confirmed + timing::kAnswerMax) +
+  return std::min(log_.written_at(standby.held + 1), confirmed_at(standby) + timing::kAnswerMax) +
              standby.peer->support_length() >
          last_append_;
 }
@@ -353,6 +356,11 @@ bool Leader::keeps_up(const Standby& standby) const {
 bool Leader::knows_its_seat(const Standby& standby) const {
   return standby.is_member() && standby.held >= std::max(log_.base(), log_.seating().revision) &&
          log_.epoch_at(standby.held) == group_.epoch();
+}
+
+bool Leader::is_surely_there(const Standby& standby) const {
+  const Instant lately = last_append_ - timing::kAnswerMax - standby.peer->distance();
+  return is_caught_up(standby) && confirmed_at(standby) > std::max(lately, standby.peer->restarted_at());
 }
 
 bool Leader::is_stuck(const Standby& standby) const {

@@ -95,6 +95,9 @@ class Leader {
   /// It holds the present seating, and a record of this epoch. So it will obey no dismissal that was sent
   /// before it was seated, or by an earlier authority.
   [[nodiscard]] bool knows_its_seat(const Standby& standby) const;
+  /// The seat itself has just been shown to exist. Its shard may be heard after it has gone, and long support
+  /// makes it seem caught up for as long.
+  [[nodiscard]] bool is_surely_there(const Standby& standby) const;
   /// It answers, but for kCatchUpMax it has neither kept up nor got on with a snapshot.
   [[nodiscard]] bool is_stuck(const Standby& standby) const;
   /// Some member's state has been wrong in this epoch.
@@ -122,6 +125,8 @@ class Leader {
  private:
   Standby& add_standby(SeatId id, Instant now);
   void note_halves();
+  /// The seat existed then, by what it has acknowledged. For one that is not behind the log's base.
+  [[nodiscard]] Instant confirmed_at(const Standby& standby) const;
   Standby* answering(RelayId from, Epoch epoch, std::uint8_t tag);
   void take(RelayId from, const seat::Ack& ack, Instant now);
   void take(RelayId from, const seat::PartAck& ack, Instant now);

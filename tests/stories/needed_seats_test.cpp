@@ -198,5 +198,19 @@ TEST(ANeededSeat, IsLetGoThoughTheOtherTwoHaveBecomeFarApartForGood) {
   EXPECT_LT(stage.longest_wait_ms(2s), 1000);
 }
 
+/// After a stall, support is so long that the seat seems caught up, and its relay's new process is heard.
+TEST(ANeededSeat, F650IsNotLetGoOnTheStrengthOfOneWhoseRelayHasRestarted) {
+  for (Duration after = 1050ms; after <= 1150ms; after += 50ms) {
+    Stage stage(prop_region({}, 3));
+    const MatchId match = stage.open(stage.lobby(1));
+    const Node crasher = stage.seat(match, 2);
+    stage.machines[stage.seat(match, 1)]->drain();
+    fault::pause(stage, crasher, 250ms);
+    stage.run_for(after);
+    fault::crash(stage, crasher, 50ms);
+    EXPECT_LT(stage.longest_wait_ms(4s), 1000) << to_ms(after);
+  }
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -241,7 +241,7 @@ void Membership::release_leavers(Instant now) {
       // The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat
       // seems caught up though it could hardly commit. So does one that has just died, while support is long.
       return other == nullptr ||
-             (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other) &&
+             (other != &leaver && is_counted_on(*other) && leader_.is_surely_there(*other) &&
               leader_.knows_its_seat(*other) && !context_.egress.couriers.carries(other->peer->peer()) &&
               !other->peer->is_queued() && heard_until_ - other->peer->heard_at() < timing::kMarginMin);
     };
