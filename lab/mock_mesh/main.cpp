@@ -8,6 +8,7 @@
 #include "lab/mock_mesh/following.h"
 #include "lab/mock_mesh/keeping.h"
 #include "lab/mock_mesh/launch.h"
+#include "lab/mock_mesh/turnover.h"
 #include "lab/mock_mesh/upheaval.h"
 
 namespace tw::lab {
@@ -38,6 +39,16 @@ void print(const LaunchFigures& got) {
                bounds.regret_ms);
   }
   fmt::print("moved    {} matches outside the cells that were struck\n", got.moved_elsewhere);
+}
+
+void print(const TurnoverSample& got) {
+  const auto text = [](const TurnoverSample::Players& its) {
+    return fmt::format("{} of {} live, {} abroad, {} refused", its.live, its.wanted, its.abroad, its.refused);
+  };
+  fmt::print("{:3.0f} s  struck region: {}; others: {}; {} orphans; slowest answer {:.1f} s\n",
+             to_seconds(got.at), text(got.struck), text(got.others), got.orphans,
+             to_seconds(got.slowest_answer));
+  static_cast<void>(std::fflush(stdout));
 }
 
 void print(const RepairFigures& got) {
@@ -132,6 +143,29 @@ int run(int argc, char** argv) {
       launch.matches = scenario.matches.concurrent;
     }
     print(rehearse(launch, geography()));
+  });
+
+  Turnover turnover;
+  double far_factor = 2;
+  double patience_s = to_seconds(turnover.patience);
+  CLI::App& turning = *app.add_subcommand(
+      "turnover", "Keep asking a fleet for matches, while its first site is dead from 20 s to 35 s");
+  turning.add_option("--fleet", fleet, "A scenario that gives the relays")->required()->check(CLI::ExistingFile);
+  turning.add_option("--matches", launch.matches)->check(CLI::Range(1, 1'000'000));
+  turning.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
+  turning.add_option("--far-factor", far_factor, "What a match costs far from its players, over a local one")
+      ->check(CLI::Range(1.0, 10.0));
+  turning.add_option("--patience-s", patience_s, "Of the backend")->check(CLI::Range(1.0, 60.0));
+  turning.callback([&] {
+    MockMesh world(fleet_of(read_scenario(fleet, geography())), launch.seed, geography());
+    if (world.mesh().sites.size() < 2) throw std::runtime_error("--fleet needs two sites or more");
+    world.shards().match_cost = 1 / launch.matches_per_thread;
+    world.shards().standby_cost = 0.25 / launch.matches_per_thread;
+    world.shards().far_factor = far_factor;
+    world.run_for(12s);
+    turnover.matches = launch.matches;
+    turnover.patience = from_ms(1000 * patience_s);
+    turn_over(world, turnover, [](const TurnoverSample& sample) { print(sample); });
   });
 
   std::size_t rate = 400;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "lab/mock_mesh/mock_mesh.h"
 #include "mesh/placement.h"
+#include "mesh/regions.h"
 
 namespace tw::lab {
 namespace {
@@ -15,6 +16,12 @@ constexpr double kIdleBusy = 0.02;
 constexpr double kPlayersShare = 0.8;
 /// What a match's packets cost at most. The rest is its game's.
 constexpr double kPacketsMax = 0.003;
+
+bool is_far(const MatchSpec& spec, const MeshView& view) {
+  const std::optional<SiteIndex> best =
+      spec.sites.empty() ? std::nullopt : view.mesh->find_site(spec.sites.front().site);
+  return best && view.rtt_ms(*best, view.me().site) > kRegionDiameterMs;
+}
 
 }  // namespace
 
@@ -71,6 +78,7 @@ void MockShards::found(RelayId relay, PortIndex port, const order::Found& order)
   const auto [entry, fresh] = matches_.try_emplace(
       order.match, Match{order.spec, {order.match, Epoch{1}, 0, {relay}}, now, now, now, now + loading_time});
   TW_CHECK(fresh);
+  entry->second.far = is_far(order.spec, *relays_.at(relay).view);
   tell(entry->second, report::Leading{entry->second.whereabouts});
 }
 
@@ -126,6 +134,7 @@ void MockShards::lead(Match& match, RelayId successor) {
   if (match.authority() != kNoRelay) tell(match, report::NotLeading{match.whereabouts.match});
   std::iter_swap(seats.begin(), std::ranges::find(seats, successor));
   ++match.whereabouts.epoch;
+  if (const auto& view = relays_.at(successor).view) match.far = is_far(match.spec, *view);
   match.reported_at = kLongAgo;
 }
 
@@ -197,7 +206,7 @@ double MockShards::count_seat(const Match& match, std::size_t rank, report::Load
   const double players = std::min(kPlayersShare * match_cost, kPacketsMax) * (rank == 0 ? 1 : 0.1);
   const auto dearer = game_factors.find(match.spec.game);
   const double full =
-      (rank == 0 ? match_cost : standby_cost) * (dearer != game_factors.end() ? dearer->second : 1);
+      (rank == 0 ? match_cost : standby_cost) * (dearer != game_factors.end() ? dearer->second : 1) * (match.far ? far_factor : 1);
   const double cost = joined ? full : full - players - (rank == 0 ? 0.7 * (full - players) : 0);
 
   ++(rank == 0 ? load.leading : load.standing_by);

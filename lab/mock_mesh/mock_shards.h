@@ -26,6 +26,7 @@ class MockShards {
     int handoffs = 0;
     int takeovers = 0;
     std::optional<MatchDate> ended{};
+    bool far = false;  ///< It is led from beyond the region of its best site.
 
     [[nodiscard]] RelayId authority() const { return whereabouts.seats.front(); }
   };
@@ -53,6 +54,7 @@ class MockShards {
   double standby_cost = 0.0005;
   std::map<GameVersion, double> game_factors;  ///< For games that cost more than that.
   double match_link_share = 0;                 ///< Of one thread's part of its relay's link.
+  double far_factor = 1;                       ///< For matches that are far from their players.
   /// Changes a thread's report before it is made.
   std::function<void(RelayId, report::Load&)> meddle;
   /// How long a new match waits for its players. Until then it costs far less.
