@@ -150,7 +150,9 @@ int run(int argc, char** argv) {
   double patience_s = to_seconds(turnover.patience);
   CLI::App& turning = *app.add_subcommand(
       "turnover", "Keep asking a fleet for matches, while its first site is dead from 20 s to 35 s");
-  turning.add_option("--fleet", fleet, "A scenario that gives the relays")->required()->check(CLI::ExistingFile);
+  turning.add_option("--fleet", fleet, "A scenario that gives the relays")
+      ->required()
+      ->check(CLI::ExistingFile);
   turning.add_option("--matches", launch.matches)->check(CLI::Range(1, 1'000'000));
   turning.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
   turning.add_option("--far-factor", far_factor, "What a match costs far from its players, over a local one")

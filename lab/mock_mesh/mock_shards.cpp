@@ -205,8 +205,8 @@ double MockShards::count_seat(const Match& match, std::size_t rank, report::Load
   const bool joined = world_.now() >= match.joined_at;
   const double players = std::min(kPlayersShare * match_cost, kPacketsMax) * (rank == 0 ? 1 : 0.1);
   const auto dearer = game_factors.find(match.spec.game);
-  const double full =
-      (rank == 0 ? match_cost : standby_cost) * (dearer != game_factors.end() ? dearer->second : 1) * (match.far ? far_factor : 1);
+  const double full = (rank == 0 ? match_cost : standby_cost) *
+                      (dearer != game_factors.end() ? dearer->second : 1) * (match.far ? far_factor : 1);
   const double cost = joined ? full : full - players - (rank == 0 ? 0.7 * (full - players) : 0);
 
   ++(rank == 0 ? load.leading : load.standing_by);

@@ -107,12 +107,21 @@ struct Echo {
 // ---- Creating a match ----
 
 struct Found {
+  /// How far it can wait for a relay that is not yet sure of its room.
+  enum class Patience : std::uint8_t { kNone, kForABurst, kForAnyDoubt, kLast = kForAnyDoubt };
+
   Question question = 0;
   MatchSpec spec;
   bool record = false;
-  bool patient = false;  ///< It can wait a little for a relay that is not yet sure of its room.
+  Patience patience{};
+  bool guest = false;                      ///< Its players belong to another region.
+  std::vector<std::string> entry_sites{};  ///< Where a guest's players come in.
 
-  void fields(auto& io) { io(question, spec, record, patient); }
+  void fields(auto& io) {
+    io(question, spec, record, patience);
+    marked_flag(io, 3, guest);
+    if (guest) io(entry_sites);
+  }
 };
 
 struct Founding {

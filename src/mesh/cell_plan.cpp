@@ -127,6 +127,7 @@ Planner::Planner(const Mesh& mesh, const SiteDistances& distances)
 
 CellPlan Planner::plan(std::span<const CellRun> previous) {
   CellPlan plan;
+  plan.regions = region_of_;
   plan.cells_near.assign(mesh_.sites.size(), 1);
   for (std::size_t region = 0; region < regions_.size(); ++region) {
     std::vector<const Relay*> relays;

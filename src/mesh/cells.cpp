@@ -35,7 +35,10 @@ Cells::Cells(std::shared_ptr<const Mesh> mesh, const CellMap& map)
   CellPlan plan = plan_cells(*mesh_, distances_, map.runs);
   cells_ = std::move(plan.cells);
   runs_ = std::move(plan.runs);
-  for (std::size_t site = 0; site < sites_.size(); ++site) sites_[site].cells = plan.cells_near[site];
+  for (std::size_t site = 0; site < sites_.size(); ++site) {
+    sites_[site].cells = plan.cells_near[site];
+    sites_[site].region = plan.regions[site];
+  }
   for (Cell& cell : cells_) {
     name_outsiders(cell);
     for (std::size_t place = 0; place < cell.relays.size(); ++place) {

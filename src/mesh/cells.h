@@ -73,6 +73,10 @@ class Cells {
   /// Likewise a site's relays with seats, for players who are quicker by way of that site.
   [[nodiscard]] std::vector<const Relay*> detours(SiteIndex site, const MatchId& match, RelayId seat) const;
 
+  /// Both hold seats.
+  [[nodiscard]] bool share_a_region(SiteIndex a, SiteIndex b) const {
+    return sites_[a].region == sites_[b].region;
+  }
   [[nodiscard]] const SiteDistances& distances() const { return distances_; }
   /// For the next CellMap.
   [[nodiscard]] const std::vector<CellRun>& runs() const { return runs_; }
@@ -82,6 +86,7 @@ class Cells {
     std::vector<const Relay*> seats;
     std::vector<const Relay*> entries;
     std::size_t cells = 1;  ///< Of the nearest region.
+    std::size_t region = 0;
   };
 
   void name_outsiders(Cell& cell) const;

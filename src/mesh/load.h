@@ -51,6 +51,7 @@ struct RelayLoad {
   /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
+  bool no_guests = false;  ///< It keeps what room it has for the players of its own region.
   /// At an entry relay, the players who keep a link to it: its own, and those of the few sites that would
   /// send it most if they were lost.
   std::vector<LinkedPlayers> linked{};
@@ -68,11 +69,13 @@ struct RelayLoad {
 
   void fields(auto& io) {
     // Few relays have any links to tell of, and their beacons are no longer for it.
-    auto flags = static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2));
+    auto flags =
+        static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      io.require(flags < 4);
+      io.require(flags < 8);
       pressed = (flags & 1) != 0;
+      no_guests = (flags & 4) != 0;
     }
     if ((flags & 2) != 0) io(linked);
   }

@@ -115,6 +115,14 @@ MatchId Births::for_port(MatchId match, PortIndex port) {
   return match;
 }
 
+Capacity::Verdict Births::admit(const Found& found, bool pinned) {
+  if (!found.guest) return capacity_.admit(found.spec, pinned);
+  guests_.keep_only([&](const MatchId& match) {
+    return under_way_.contains(match) || leads_.whereabouts_of(match) != nullptr;
+  });
+  return capacity_.admit(found.spec, pinned, guests_.ports_for(found.entry_sites, context_.me()));
+}
+
 void Births::on(RelayId from, Found found, Instant arrival) {
   if (context_.now >= arrival + kOfferLife) return;
   const Offer offer{from, found.question};
@@ -137,10 +145,11 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     answer.why = "the relay is sending the large states of other new matches";
     return context_.send(from, answer);
   }
-  const auto [port, soon, shortage] = capacity_.admit(found.spec, pinned);
+  const auto [port, soon, burst, shortage] = admit(found, pinned);
   if (!port) {
     // An offer that is left under way comes again.
-    if (soon && found.patient) return context_.send(from, answer);
+    using enum Found::Patience;
+    if (soon && found.patience >= (burst ? kForABurst : kForAnyDoubt)) return context_.send(from, answer);
     answer.state = Founding::State::kNoRoom;
     answer.shortage = shortage;
     answer.why = capacity_.explain(shortage, found.spec);
@@ -153,6 +162,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
                                   {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites},
                                   context_.now,
                                   large_bytes});
+  if (found.guest) guests_.add(match, std::move(found.entry_sites));
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
   found.spec.ways_back = listed_fallbacks(match, *watch_.view());

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/admission/capacity.h"
+#include "control/admission/guests.h"
 #include "control/peers/watch.h"
 #include "control/results/leads.h"
 
@@ -52,6 +53,7 @@ class Births {
   [[nodiscard]] std::size_t large_state_bytes(const MatchSpec& spec) const;
   /// For how long large states have filled our trunks, or nothing if there is room for one more.
   [[nodiscard]] std::optional<Duration> trunks_full_for() const;
+  [[nodiscard]] Capacity::Verdict admit(const Found& found, bool pinned);
   [[nodiscard]] std::optional<MatchId> draw_id();
   [[nodiscard]] MatchId for_port(MatchId match, PortIndex port);
   void conclude(MatchId match, Founding answer);
@@ -60,6 +62,7 @@ class Births {
   const Watch& watch_;
   Capacity& capacity_;
   const Leads& leads_;
+  Guests guests_;
   std::map<MatchId, Birth> under_way_;
   std::map<Offer, Founding> answers_;
   std::deque<std::pair<Instant, Offer>> forget_at_;

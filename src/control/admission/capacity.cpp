@@ -25,11 +25,17 @@ constexpr double kLinkLimit = 0.88;
 /// As a share of an authority's. Standbys share their datagrams on the trunks, and seldom hear from players.
 constexpr double kStandbyDatagrams = 0.05;
 constexpr std::size_t kUsualPlayers = 10;
+/// Times what a thread holds and reserves. A match costs more far from its players, so if guests took a
+/// region's last room, its own matches would spill in turn, until every region held fewer. Guests stop at
+/// about two thirds of what fits. See journal/F422-guests.md.
+constexpr double kKeptFromGuests = 0.25;
 
 /// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
 constexpr Duration kProvingTime = 500ms;
 /// Once none has been founded for this long, they all have. A request waits no longer for the last doubt.
 constexpr Duration kProvenAfter = 800ms;
+/// Unproven matches are a burst if they cost more than this share of a relay's seats.
+constexpr double kBurstShare = 0.03;
 
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
@@ -102,6 +108,16 @@ Resources Capacity::Lane::open(const Resources& price) const {
   return if_quiet.worth(price) > beside_reserve.worth(price) ? if_quiet : beside_reserve;
 }
 
+double Capacity::Lane::kept_from_guests() const {
+  return kKeptFromGuests * (seats + ordered_price.cores + worst_reserve.cores);
+}
+
+double Capacity::kept_from_guests() const {
+  double kept = 0;
+  for (const Lane& lane : lanes_) kept += lane.kept_from_guests();
+  return kept;
+}
+
 void Capacity::set_cores(double cores) {
   cores_ = cores;
   for (Lane& lane : lanes_) assess(lane);
@@ -161,6 +177,7 @@ void Capacity::assess(Lane& lane) const {
   const double played = std::min(1.0, lane.played_seats / (lane.last.leading + lane.last.standing_by + 1));
   lane.limit = lane.last.real_time ? limit_in_real_time(mean_cost(), played) : kBusyLimit;
   const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
+  lane.seats = seats.all;
   lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
   constexpr double kUnlimited = Resources::kUnlimited;
   lane.free = {core * lane.limit - lane.used, kUnlimited, kUnlimited, kUnlimited};
@@ -300,7 +317,8 @@ bool Capacity::is_ahead_of_probe() const {
 }
 
 /// A burst is let in by waves, each of which takes about half of the room that is left.
-Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
+Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
+                                  const std::optional<Guests::Ports>& guest_ports) {
   follow_view();
   const std::size_t players = spec.setup.players.size();
   const double size = report::GameLoad::size_of(players);
@@ -313,20 +331,32 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
            lane.link_share < kBusyOpen;
   });
   if (!pinned && (!empty || doubt > 0)) {
-    const auto [left, bound] = slack(price, &spec, false);
+    auto [left, bound] = slack(price, &spec, false);
+    if (guest_ports) left -= kept_from_guests();
+    double seats = 0;
+    for (const Lane& lane : lanes_) seats += lane.seats;
+    const bool burst = doubt > kBurstShare * seats;
     // Their births can take as much time again as they will, so a shortfall of no more may pass.
-    if (left < 0) return {.soon = left + doubt >= 0, .shortage = bound};
-    if (left < doubt || is_ahead_of_probe()) return {.soon = true, .shortage = Shortage::kProof};
+    if (left < 0) return {.soon = left + doubt >= 0, .burst = burst, .shortage = bound};
+    if (const bool ahead = is_ahead_of_probe(); ahead || left < doubt)
+      return {.soon = true, .burst = burst || ahead, .shortage = Shortage::kProof};
   }
 
+  const auto is_barred = [&](const Lane& each) {
+    return guest_ports && (!guest_ports->test(1 + static_cast<std::size_t>(&each - lanes_.data())) ||
+                           each.open(price.leading).worth(price.leading) < each.kept_from_guests());
+  };
   // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
   const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
     const double busy = std::max(each.essential - kBusyOpen / 2, booked(each.last).all) +
                         each.ordered_price.cores + each.worst_reserve.cores;
     Resources spare = each.spare();
     spare.cores = kBusyLimit - busy;
-    return std::pair(each.left().memory < price.leading.memory, -spare.worth(price.leading));
+    return std::tuple(is_barred(each), each.left().memory < price.leading.memory,
+                      -spare.worth(price.leading));
   });
+  // A thread's datagrams are what bounds its peers.
+  if (is_barred(*lane)) return {.shortage = Shortage::kDatagrams};
   ++lane->ordered;
   lane->ordered_price += price_of(spec.game, costs_.of(spec.game), players).leading;
   fresh_[spec.game] += size;
@@ -469,6 +499,8 @@ RelayLoad Capacity::load() {
   const double left = slack(price, nullptr, true).cores;
   if (left + unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
     load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / price.leading.cores, 0.0, 1e6));
+  const bool holds_any = load.leading + load.standing_by > 0;
+  load.no_guests = holds_any && slack(price, nullptr, false).cores + unproven() < kept_from_guests();
   return load;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/admission/costs.h"
+#include "control/admission/guests.h"
 #include "control/admission/memory.h"
 #include "control/admission/resources.h"
 #include "control/admission/strain.h"
@@ -21,7 +22,8 @@ class Capacity {
  public:
   struct Verdict {
     std::optional<PortIndex> port;  ///< The thread that takes the match, and is charged for it at once.
-    bool soon = false;  ///< If none does: it may yet fit, once the latest matches have shown what they cost.
+    bool soon = false;   ///< If none does: it may yet fit, once the latest matches have shown what they cost.
+    bool burst = false;  ///< Those are more than would come to replace matches that have ended.
     Shortage shortage{};
   };
 
@@ -36,8 +38,10 @@ class Capacity {
   /// What the seats of all threads together may book. Nothing until it has been told its memory.
   [[nodiscard]] std::optional<std::uint64_t> seat_memory() const { return seat_memory_; }
 
-  /// A match that is pinned here is taken whenever there is memory for it.
-  [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned);
+  /// A match that is pinned here is taken whenever there is memory for it. A guest from another region
+  /// may have only one of `guest_ports`, and only while there is plenty of room.
+  [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned,
+                              const std::optional<Guests::Ports>& guest_ports = {});
   /// The figures behind a refusal, for an operator.
   [[nodiscard]] std::string explain(Shortage shortage, const MatchSpec& spec) const;
 
@@ -70,9 +74,12 @@ class Capacity {
     Resources free;                           ///< Negative past a limit.
     std::map<SiteIndex, Resources> reserves;  ///< What the loss of a site would add.
     Resources worst_reserve;
+    double seats = 0;  ///< What they cost by the books.
 
     [[nodiscard]] Resources left() const { return free - ordered_price; }
     [[nodiscard]] Resources spare() const { return left() - worst_reserve; }
+    /// The cores' worth of room that no guest may have.
+    [[nodiscard]] double kept_from_guests() const;
     /// What it offers to its own site's matches of that price.
     [[nodiscard]] Resources open(const Resources& price) const;
   };
@@ -101,6 +108,7 @@ class Capacity {
   /// group.
   [[nodiscard]] double seats_left(double bytes, const MatchSpec* spec) const;
   [[nodiscard]] double seat_room() const;
+  [[nodiscard]] double kept_from_guests() const;
   /// Our own, and those whose loss would add to our work.
   [[nodiscard]] std::set<SiteIndex> sites_to_cover() const;
   [[nodiscard]] std::string describe_cover(const MatchSpec& spec) const;

@@ -18,7 +18,16 @@ constexpr Duration kSecondLookPeriod = 200ms;
 constexpr Duration kRefusalLife = 250ms;
 /// A far relay's load may be seconds old, so it is worth asking. But a full mesh must refuse at once.
 constexpr int kLongShotsMax = 2;
+/// In a full mesh many relays have lately offered a little room, and asking them all would take seconds. So
+/// each this many refusals discount a match of what the others offer. Abroad, so many end the search.
+constexpr int kRefusalsTelling = 8;
 constexpr Duration kRetryAfter = 1s;
+
+bool is_guest_at(SiteIndex site, const Lobby& lobby, const MeshView& view) {
+  const std::optional<SiteIndex> own = view.mesh->find_site(lobby.own_site);
+  return own && view.mesh->sites[site].name != lobby.spec.pinned_site &&
+         !view.cells->share_a_region(*own, site);
+}
 
 /// Threads of a larger cell lead fewer matches each, or one that is alone at its site would stand by for
 /// more.
@@ -85,13 +94,18 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
   const std::optional<SiteIndex> site = view.mesh->find_site(site_name);
   if (!site) return nullptr;
   const bool pinned = site_name == creation.lobby.spec.pinned_site;
+  const bool guest = is_guest_at(*site, creation.lobby, view);
 
   const Relay* winner = nullptr;
   std::pair<bool, double> best;
   for (const Relay* relay : view.site_relays[*site]) {
     const RelayCondition& condition = view.of(*relay);
     if (!condition.can_host(creation.lobby.spec.game) || creation.tried.contains(relay->id)) continue;
-    const bool full = !pinned && condition.load.room == 0;
+    if (guest && (condition.load.no_guests || creation.refusals_abroad == kRefusalsTelling)) {
+      creation.met_full = true;
+      continue;
+    }
+    const bool full = !pinned && condition.load.room <= creation.refusals / kRefusalsTelling;
     const auto refusal = refusals_.find(relay->id);
     if (!pinned && (refusal != refusals_.end() || (full && creation.long_shots == kLongShotsMax))) {
       if (!creation.refusal && refusal != refusals_.end()) creation.refusal = refusal->second.reason;
@@ -104,6 +118,7 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
     if (winner == nullptr || rank < best) std::tie(winner, best) = std::pair(relay, rank);
   }
   if (winner != nullptr && best.first) ++creation.long_shots;
+  creation.guest = guest;
   return winner;
 }
 
@@ -118,14 +133,22 @@ const Relay* Creations::choose(Creation& creation) {
 
 void Creations::offer(Open::iterator entry) {
   const Creation& creation = entry->second;
-  const bool patient = context_.now < creation.started_at + kWaitForRoom;
-  context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record, patient});
+  using enum Found::Patience;
+  // A full relay whose matches come and go is always in some doubt. Waiting for that only makes a queue.
+  const Duration age = context_.now - creation.started_at;
+  const Found::Patience patience = age >= kWaitForRoom       ? kNone
+                                   : 3 * age >= kWaitForRoom ? kForABurst
+                                                             : kForAnyDoubt;
+  context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record, patience,
+                                        creation.guest, creation.lobby.entry_sites});
 }
 
 void Creations::offer_to_next(Open::iterator entry) {
   Creation& creation = entry->second;
   const Instant now = context_.now;
-  if (const Relay* const founder = choose(creation)) {
+  // A match that was born after its request's end would hold its room for nobody.
+  const bool too_late = creation.met_full && now >= creation.started_at + kWaitForRoom + kFounderSilenceMax;
+  if (const Relay* const founder = too_late ? nullptr : choose(creation)) {
     creation.founder = founder->id;
     creation.tried.insert(founder->id);
     creation.heard_at = now;
@@ -158,9 +181,7 @@ void Creations::on(RelayId from, const Founding& founding) {
     case Founding::State::kRejected:
       return finish(entry, reply::Invalid{founding.why, true});
     case Founding::State::kNoRoom:
-      refusals_[from] = {context_.now + kRefusalLife, {.shortage = founding.shortage, .why = excuse()}};
-      if (!creation.refusal) creation.refusal = refusals_[from].reason;
-      creation.met_full = true;
+      note_no_room(creation, {.shortage = founding.shortage, .why = excuse()});
       break;
     case Founding::State::kUnable:
       creation.last_excuse = excuse();
@@ -168,6 +189,20 @@ void Creations::on(RelayId from, const Founding& founding) {
   }
   creation.spilled = true;
   offer_to_next(entry);
+}
+
+void Creations::note_no_room(Creation& creation, const reply::Full& reason) {
+  if (!creation.refusal) creation.refusal = reason;
+  creation.met_full = true;
+  const MeshView& view = *watch_.view();
+  if (!creation.guest) {
+    ++creation.refusals;
+    refusals_[creation.founder] = {context_.now + kRefusalLife, reason};
+  } else if (const Relay* const relay = view.mesh->find(creation.founder)) {
+    // It may still have room for its own players. Its mates are as full, so the next try is further on.
+    ++creation.refusals_abroad;
+    for (const Relay* const mate : view.site_relays[relay->site]) creation.tried.insert(mate->id);
+  }
 }
 
 void Creations::beat() {

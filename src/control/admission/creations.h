@@ -34,7 +34,10 @@ class Creations {
     Instant heard_at;            ///< From the founder; at first, when it was chosen.
     Instant offer_at;
     std::set<RelayId> tried;
-    int long_shots = 0;  ///< Offers to relays that last said they were full.
+    int long_shots = 0;          ///< Offers to relays that last said they were full.
+    std::uint32_t refusals = 0;  ///< By relays of its own region.
+    bool guest = false;          ///< Of `founder`.
+    int refusals_abroad = 0;
     bool met_full = false;
     std::optional<reply::Full> refusal;  ///< The first that gave a reason.
     bool spilled = false;
@@ -56,6 +59,7 @@ class Creations {
   void offer_to_next(Open::iterator entry);
   [[nodiscard]] const Relay* choose(Creation& creation);
   [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation);
+  void note_no_room(Creation& creation, const reply::Full& reason);
   void tend(Open::iterator entry);
   void refuse(Open::iterator entry);
   void finish(Open::iterator entry, Reply reply);

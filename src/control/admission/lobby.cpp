@@ -136,6 +136,12 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   for (const SiteLag& lag : lobby.sites) {
     if (spec.sites.size() < Lobby::kSpecSitesMax || lag.site == request.pin) spec.sites.push_back(lag);
   }
+  const auto own = std::ranges::find_if(lobby.sites, [&](const SiteLag& lag) {
+    return std::ranges::any_of(view.site_relays[*view.mesh->find_site(lag.site)],
+                               [&](const Relay* relay) { return view.of(*relay).offers(spec.game); });
+  });
+  if (own != lobby.sites.end()) lobby.own_site = own->site;
+  lobby.entry_sites.assign(request.entry_sites.begin(), request.entry_sites.end());
   spec.pinned_site = request.pin;
   return lobby;
 }
