@@ -55,3 +55,40 @@ reference for the API, the mesh file and the protocol hardly shrank, and is now 
 **Problem.** Since 0.4, each mended bug had added its rule to the manual, and the length had been held by shortening sentences. Pages opened with exceptions, used
 *seat*, *home*, *mark*, *show* and *spool* before defining them, and had tables whose cells were halves of sentences. The three limits that every studio meets (5 s, 60 s and 24 h) stood at the foot of
 the page on architecture, below a map of the source.
+
+**What we did.** Each page now says what its subject is for, then how it works and what to do, and only then the exceptions. Whole sentences cost about 2,300 words. These paid for them:
+
+| What left `docs/*.md` | About how many words | Where it is now |
+|---|---|---|
+| Rules on which no studio would act | 1,300 | [rules-behind-the-manual.md](rules-behind-the-manual.md) |
+| The index of pitfalls and their tests | 740 | `tests/README.md` |
+| The table of failover's durations | 430 | Only in `src/group/timing.h`, which had the same reasons |
+| The map of the source | 450 | `src/README.md`, with a glossary of the code's metaphors |
+| The meanings of rarely used status keys, and of `game check`'s options | 250 | `openapi.yaml` and `--help` |
+
+So most of the saving is text that moved nearer to those who need it. The repository as a whole has more words than before.
+
+**What running it found.** The tutorial's nine steps, and the examples of a module, a recording, a fill and the smallest scenario, all worked as printed. So did joining, rotating the secret, and shortening and lengthening
+the retention. The manual had left out two steps: a site that loses its last relay must leave the file too, and turning a gateway on needs a restart. The tutorial's trial of Rubble misses the service level on four busy cores,
+which it now says.
+
+**Figures that were older than the games' processes** were measured again at 75a9dafc, on a shared EPYC at a load of 35. The old ones came from other days and hosts, so the differences are no comparison of releases.
+
+| | Before | Now |
+|---|---|---|
+| `entries.toml`, matches a busy core: direct; through entry relays; only relays with seats | 144, 159; 88, 107; 214, 269 | 111, 121; 82, 87; 164, 175 |
+| Frames on time in those runs, % | | 99.80, 99.90; 99.84, 99.86 |
+| A spectator's µs a second (now by `spectator_busy_microseconds`) | 160 to 180 | 245, 223, 233 |
+| The same, from all relays' CPU with and without spectators | | 288, 237, 224 |
+| A spectator's longest wait when its relay dies, s: near; lossy and delayed | About 1; 2.6 | 1.4, 1.5, 1.6; 2.5 in all three |
+| Recording: trunk kB a match-second; CPU | 3.7; 5% | 4.4, 4.3; 2%, 6% |
+
+All three runs of `spectators-failover.toml` missed the service level on four cores, with 99.84 to 99.88% of frames on time. So did one of three with no spectators and no fault.
+Not measured again: a spectator's memory, a spool's growth, a recording's writes and download time, and a TLS handshake.
+
+Two trials of 0.5.0 left the manual. Both had ten relays on five sites and 30 matches of Skyline Brawl, on four virtual cores, and neither broke a promise or lost a result.
+
+| Fault | Longest gap | Takeovers | Afterwards |
+|---|---|---|---|
+| For 10 s, each relay gets SIGSTOP for 100 to 600 ms and SIGCONT for 2 to 20 ms, in turn. Two runs | 3.6 and 3.9 s | 11 and 14 | No late frame a second later |
+| On lines of 4.2 Mbit/s, about 1.6 times their traffic, a site is killed | 0.3 s | 7, all due | Some frames are late for 11 s |
