@@ -109,6 +109,11 @@ void Bot::delivered(Instant now, const history::Delivered& delivery) {
   if (!stopped()) session_.diary.write(now, delivery);
 }
 
+void Bot::note_lapse(Interval lapse) {
+  if (!session_.lapses.empty()) lapse.from = std::max(lapse.from, session_.lapses.back().until);
+  session_.lapses.push_back(lapse);
+}
+
 void Bot::stop(Instant now) {
   if (stopped()) return;
   session_.diary.write(now, history::Stopped{});
@@ -150,7 +155,9 @@ void Bot::end_play(Instant now, bool cut_short) {
 void Bot::poll(Instant now, Duration age) {
   for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
     session_.diary.write_event(now, event, game_.view_bytes, age);
-    if (event.kind == TW_EVENT_LEAD) {
+    if (event.kind == TW_EVENT_VERDICT) {
+      waited_long_ |= std::exchange(judged_at_, now) <= now - 1s;
+    } else if (event.kind == TW_EVENT_LEAD) {
       session_.leads.push_back(
           {static_cast<std::uint32_t>(to_ms(now - session_.started)), event.lead.lead_us});
     } else if (event.kind == TW_EVENT_JOINED) {

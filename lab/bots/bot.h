@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "base/address.h"
 #include "lab/bots/uplink_tap.h"
@@ -48,11 +49,15 @@ class Bot {
   }
   /// A datagram of the current session has been handed to a relay.
   void delivered(Instant now, const history::Delivered& delivery);
+  void note_lapse(Interval lapse);
+  /// Whether a wait of a second for a verdict has ended since the last call.
+  bool take_long_wait() { return std::exchange(waited_long_, false); }
   void restart_by(Instant at) { restart_at_ = std::min(restart_at_, at); }
   void stop(Instant now);
   /// As tw_client_prefetch.
   void prefetch(std::uint32_t stage) const;
 
+  [[nodiscard]] const PlayerKind& kind() const { return kind_; }
   [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
   [[nodiscard]] bool stopped() const { return client_ == nullptr; }
   /// Once it has stopped.
@@ -87,12 +92,14 @@ class Bot {
   Instant born_;
   double clock_rate_;
   Instant now_;  ///< For the transport's callback.
+  Instant judged_at_ = kNever;
   Instant restart_at_ = kNever;
   Instant leave_at_ = kNever;
   Instant deaf_at_ = kNever;
   Instant command_at_ = kNever;
   std::optional<UplinkTap> tap_;  ///< Of the present client.
   RelayId authority_ = kNoRelay;  ///< As in Cargo.
+  bool waited_long_ = false;
   bool joined_ = false;
   bool silent_ = false;
   bool saw_the_end_ = false;

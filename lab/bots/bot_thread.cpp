@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "lab/mesh/local_mesh.h"
+#include "lab/report/figures.h"
 #include "lab/shaping/shaper.h"
 #include "net/clock.h"
 
@@ -40,6 +41,7 @@ struct BotThread::Party {
   std::uint16_t socket = 0;  ///< One for all, since a relay sends their frames together.
   std::deque<std::unique_ptr<Player>> players;
   bool over = false;
+  Instant waited_at = kLongAgo;
 };
 
 /// A bot and its links.
@@ -118,6 +120,7 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   /// A bot whose turn comes late acts as of when it was due, as far as its link's delay hides that: what it
   /// sends can still arrive when it would have. Its waits count from then, so no figure gains by it.
   void visit(Instant present) {
+    if (present - acting_at >= kLapseMin) bot.note_lapse({acting_at, present});
     const Instant now = acting_at = std::clamp(acting_at, present - least_delay, present);
     write_delivery();
     inbox.read(thread.spares_, now, [&](Instant sent, Instant arrived, ByteView bytes) {
@@ -335,6 +338,11 @@ void BotThread::attend(Player& player, Instant now) {
   Party& party = player.party;
   if (player.bot.saw_the_end() && !std::exchange(party.over, true))
     news_.post({party.match, Swarm::Over{now}});
+  if (player.bot.take_long_wait() && is_timed(player.bot.kind(), setting_.scenario) &&
+      now - 1s >= party.waited_at) {
+    party.waited_at = now;
+    news_.post({party.match, Swarm::Waited{}});
+  }
   if (!player.bot.stopped()) {
     return wake_by(player,
                    std::clamp(std::min(player.bot.next_act(), player.inbox.read_by()), now, now + kSleepMax));

@@ -49,9 +49,11 @@ class Swarm {
   struct Gone {
     std::vector<Session> sessions;
   };
+  /// A bot whose waits are timed has waited a second for a verdict. At most one a second for each match.
+  struct Waited {};
   struct News {
     MatchId match;
-    std::variant<Over, Gone, std::exception_ptr> what;
+    std::variant<Over, Gone, Waited, std::exception_ptr> what;
   };
 
   /// `bots` is about how many there will be at the most.

@@ -54,11 +54,18 @@ void Examiner::remember(const MatchId& match, const std::vector<ResultAnswer>& a
 }
 
 void Examiner::file(MatchRecord record) {
+  if (holding_) return held_.push_back(std::move(record));
   remember(record.match, record.answers);
   const bool is_sample = options_.keep_every > 0 && filed_++ % options_.keep_every == 0;
   pool_.add([this, is_sample, match = std::make_shared<MatchRecord>(std::move(record))] {
     return [this, tally = examine(*match, is_sample)] { tally_ += tally; };
   });
+}
+
+void Examiner::hold(bool holding) {
+  holding_ = holding;
+  if (holding) return;
+  for (MatchRecord& record : std::exchange(held_, {})) file(std::move(record));
 }
 
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
@@ -116,14 +123,18 @@ void Examiner::find_stalls(const MatchRecord& record, std::span<const Experience
   }
   for (Instant from = record.live.from; from < record.live.until;) {
     Interval longest{};
+    Duration less_lapses{};
     for (const Experience& player : wired) {
       const Interval wait = player.gap({from, from + kStallStep});
       if (wait.length() > longest.length()) longest = wait;
+      if (wait.length() >= kStallMin)
+        less_lapses = std::max(less_lapses, player.gap_less_lapses({from, from + kStallStep}));
     }
     from += kStallStep;
     if (longest.length() < kStallMin) continue;
     stall.ms = in_ms(longest.length());
     stall.unix_s = unix_s(longest.from);
+    stall.bots_ms = in_ms(longest.length() - less_lapses);
     tally.add(stall);
     // The other players' waits in the same outage end about now.
     from = std::max(from, longest.until + kStallMin);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "lab/fleet/fleet.h"
 #include "lab/trial/roles.h"
 #include "lab/trial/work_pool.h"
@@ -23,8 +25,10 @@ class Examiner final : public Filing {
   /// A result that was once called saved must be read back, and be the same.
   void amend(const MatchId& match, std::vector<history::ResultAnswer> answers) override;
 
+  /// Many matches' checks take every core, and a shared host then takes more time from those still in play.
+  void hold(bool holding);
   void poll() { pool_.run_sequels(); }
-  [[nodiscard]] bool idle() const { return pool_.idle(); }
+  [[nodiscard]] bool idle() const { return pool_.idle() && held_.empty(); }
 
  private:
   [[nodiscard]] Tally examine(MatchRecord& record, bool is_sample) const;
@@ -41,6 +45,8 @@ class Examiner final : public Filing {
   Duration unix_offset_ = unix_offset();
   std::size_t filed_ = 0;
   std::unordered_map<MatchId, history::ResultAnswer> saved_;
+  bool holding_ = false;
+  std::deque<MatchRecord> held_;
   WorkPool pool_;
 };
 

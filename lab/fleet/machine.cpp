@@ -179,7 +179,7 @@ class Machine {
     record_.stalls = tally.hosts[options_.number].stalls;
     tally.hosts[options_.number] = record_;
     std::ranges::copy(mishaps_, std::back_inserter(tally.totals.mishaps));
-    save_tally_within(tally, options_.out / kSummaryName, kSummaryBytesMax);
+    save_tally(tally, options_.out / kSummaryName);
     for (const std::string& mishap : tally.totals.mishaps) *options_.log << mishap << '\n';
     *options_.log << "Waiting for the other machines to finish.\n" << std::flush;
     if (!sign_.await_all(hosts_, net::now() + kStragglersMax))

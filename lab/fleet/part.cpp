@@ -17,8 +17,11 @@ namespace {
 
 constexpr Duration kTurn = 4ms;
 constexpr Duration kReadyMax = 60s;
-/// A machine that has gone sends no refusal, and a request should have time left to try another.
-constexpr Duration kCallMax = 4s;
+/// A relay may take 8 s over a creation, and one that we gave up on would still found its match. But a machine
+/// that has gone sends no refusal, and a request should have time left to try another.
+constexpr Duration kCallMax = 9s;
+/// At the end, in the whole fleet. It is ten times a launch's rate.
+constexpr double kEndingsPerSecond = 4000;
 constexpr Duration kProgressPeriod = 5s;
 /// Winding down gives up when no match has been saved for this long.
 constexpr Duration kPatience = 15s;
@@ -66,6 +69,7 @@ class Part {
         options_(options),
         mesh_(mesh),
         beside_(whole.find_relay(options.beside)),
+        ending_time_(from_ms(1000 * static_cast<double>(whole.matches.concurrent) / kEndingsPerSecond)),
         game_(scenario_, options.venue),
         tally_{.seed = whole.seed,
                .part_count = options.share.count,
@@ -135,11 +139,13 @@ class Part {
   }
 
   void wind_down() {
-    matchmaker_.wind_down();
-    Instant progressed = net::now();
+    matchmaker_.wind_down(ending_time_);
+    const Instant all_ended = net::now() + ending_time_;
+    Instant progressed = all_ended;
     std::size_t saved = 0;
     turn_until([&] {
-      if (matchmaker_.progress().saved > saved) progressed = net::now();
+      examiner_.hold(net::now() < all_ended);
+      if (matchmaker_.progress().saved > saved) progressed = std::max(progressed, net::now());
       saved = matchmaker_.progress().saved;
       if (net::now() - progressed > kPatience) matchmaker_.give_up();
       return matchmaker_.done() && examiner_.idle();
@@ -165,10 +171,16 @@ class Part {
 
   void show_progress(Instant now) {
     next_progress_ = now + kProgressPeriod;
-    *options_.log << fmt::format("{:6.1f} s  {} live, {} saved, {} refused, {} violations\n",
-                                 to_seconds(now - around_.timed.from), matchmaker_.progress().live,
-                                 matchmaker_.progress().saved, tally_.totals.refused,
-                                 tally_.violations.size())
+    const Course& course = tally_.course;
+    Share own_late;
+    for (const auto& [period, ticks] : course.ticks) own_late += {ticks.own_late, ticks.due};
+    const auto handoffs = std::ranges::count(course.successions, true, &Succession::handoff);
+    const Matchmaker::Progress& progress = matchmaker_.progress();
+    *options_.log << fmt::format("{:6.1f} s  {} live, {} saved, {} refused, {} violations, {} long waits, "
+                                 "{} takeovers, {} handoffs, {:.3f}% late\n",
+                                 to_seconds(now - around_.timed.from), progress.live, progress.saved,
+                                 tally_.totals.refused, tally_.violations.size(), progress.long_waits,
+                                 std::ssize(course.successions) - handoffs, handoffs, own_late.pct(0))
                   << std::flush;
   }
 
@@ -176,6 +188,7 @@ class Part {
   const PartOptions& options_;
   const MeshFile& mesh_;
   std::optional<RelayNumber> beside_;
+  Duration ending_time_;
   LabGame game_;
   Tally tally_;
   Backend backend_;

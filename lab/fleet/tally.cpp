@@ -57,7 +57,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarrierFigures, late_ms, dropped, cpu_time)
 
 namespace tw::lab::fleet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats, bots_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, standing_by, lacking_a_seat, handoffs,
                                    results_saved, takeovers, ticks, late_ticks, worst_late_pct,
                                    busiest_thread, slowed)
@@ -80,7 +80,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, tota
 
 namespace {
 
-constexpr int kFormatVersion = 6;
+constexpr int kFormatVersion = 7;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
@@ -185,39 +185,10 @@ std::string text_of(const Tally& tally) {
   return api::to_text(json) + "\n";
 }
 
-/// Keeps the first `count` of each list that grows with trouble.
-void cut_short(Tally& tally, std::size_t count) {
-  const auto cut = [count](auto& list) {
-    if (list.size() > count)
-      list.erase(std::next(list.begin(), static_cast<std::ptrdiff_t>(count)), list.end());
-  };
-  std::ranges::sort(tally.course.changeovers, {}, &Changeover::at);
-  cut(tally.course.changeovers);
-  cut(tally.course.successions);
-  cut(tally.course.standstills);
-  cut(tally.course.dealings);
-  cut(tally.course.service);
-  cut(tally.worst_stalls);
-  cut(tally.violations);
-}
-
 }  // namespace
 
 void save_tally(const Tally& tally, const std::filesystem::path& path) {
   write_whole_file(path, packed_for(path, text_of(tally)));
-}
-
-void save_tally_within(Tally tally, const std::filesystem::path& path, std::size_t bytes_max) {
-  constexpr std::size_t kFirstCut = 16'384;
-  std::string packed = packed_for(path, text_of(tally));
-  tally.totals.mishaps.emplace_back();
-  for (std::size_t count = kFirstCut; packed.size() > bytes_max && count >= Tally::kListedMax; count /= 2) {
-    cut_short(tally, count);
-    tally.totals.mishaps.back() = fmt::format("part {} had room for only the first {} of each kind of event",
-                                              fmt::join(tally.parts, ""), count);
-    packed = packed_for(path, text_of(tally));
-  }
-  write_whole_file(path, packed);
 }
 
 Tally load_tally(const std::filesystem::path& path) {

@@ -17,6 +17,8 @@ struct Stall {
   double unix_s = 0;  ///< When it began, by the part's clock.
   std::string match;
   std::vector<std::string> first_seats;
+  /// How much shorter it is without the time for which bots were not run, and so sent nothing to be judged.
+  double bots_ms = 0;
 };
 
 /// A match whose result was never read.
@@ -78,9 +80,6 @@ api::Json to_json(const Pulse& pulse);
 
 /// As JSON, which is compressed if the name ends in .zst. Reading throws, with the path and the cause.
 void save_tally(const Tally& tally, const std::filesystem::path& path);
-/// If it would take over `bytes_max`, as after a collapse, its bulkiest lists are cut short, which is a
-/// mishap.
-void save_tally_within(Tally tally, const std::filesystem::path& path, std::size_t bytes_max);
 Tally load_tally(const std::filesystem::path& path);
 
 }  // namespace tw::lab::fleet

@@ -37,20 +37,24 @@ Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally
   return longest;
 }
 
-/// A wait that a part had no room to list counts as unexplained.
+/// A host's stall also stops its bots, so the two are never added.
 api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
-  api::Json explained = api::Json::array();
+  api::Json by_hosts = api::Json::array();
+  api::Json by_bots = api::Json::array();
   for (const Tally& part : parts) {
     for (const Stall& stall : part.worst_stalls) {
       if (stall.ms < in_ms(kResumeMax)) break;
       const Duration stood = host_stall_in(stall, *part.parts.begin(), all);
-      if (from_ms(stall.ms) - stood < kResumeMax)
-        explained.emplace_back(to_json(stall))["host_stall_ms"] = to_ms(stood);
+      if (from_ms(stall.ms) - stood < kResumeMax) {
+        by_hosts.emplace_back(to_json(stall))["host_stall_ms"] = to_ms(stood);
+      } else if (from_ms(stall.ms - stall.bots_ms) < kResumeMax) {
+        by_bots.push_back(to_json(stall));
+      }
     }
   }
   std::uint64_t count = 0;
   for (const auto& [second, sum] : all.stalls_by_second) count += sum.of_a_second;
-  return {{"unexplained", count - explained.size()}, {"by_host_stalls", explained}};
+  return {{"unexplained", count - by_hosts.size() - by_bots.size()}, {"by_host_stalls", by_hosts}, {"by_bots_stalls", by_bots}};
 }
 
 /// From when each relay's cells count as struck. Relays do not say what their cells are, and would be no

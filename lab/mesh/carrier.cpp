@@ -5,7 +5,6 @@
 namespace tw::lab {
 
 void CarrierFigures::note_turn(Instant first, Instant next, const Weather& weather, bool timed) {
-  constexpr Duration kLapseMin = 100ms;  // What a lease has to spare.
   const Instant now = net::now();
   if (now - first >= kLapseMin) weather.note_lapse({first, now});
   if (!timed) return;

@@ -14,6 +14,9 @@
 
 namespace tw::lab {
 
+/// A thread that is this late has lapsed. It is what a lease has to spare.
+inline constexpr Duration kLapseMin = 100ms;
+
 /// How well the lab itself kept up while the trial was timed.
 struct CarrierFigures {
   Distribution late_ms;         ///< From when each slot was due until its packets had left.

@@ -4,7 +4,7 @@
 
 namespace tw::lab {
 
-Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
+Experience::Experience(const Session& session, std::optional<Tick> final_tick) : lapses_(session.lapses) {
   in_match.until = session.ended;
   InputSeq first_seq;
   std::size_t unconfirmed = 0;
@@ -48,6 +48,13 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
 
 Interval Experience::gap(const Interval& around) const {
   return std::ranges::max(verdict_wait(around), longest_wait(confirmations, around), {}, &Interval::length);
+}
+
+Duration Experience::gap_less_lapses(const Interval& around) const {
+  const Interval wait = verdict_wait(around);
+  Duration left = wait.length();
+  for (const Interval& lapse : lapses_) left -= lapse.within(wait).length();
+  return std::max(left, longest_wait(confirmations, around).length());
 }
 
 Interval Experience::longest_wait(const std::vector<Instant>& news, const Interval& around) const {

@@ -25,6 +25,8 @@ struct Experience {
   [[nodiscard]] Interval frame_wait(const Interval& around) const { return longest_wait(heads, around); }
   /// Likewise for a verdict or a confirmed tick, whichever was longer.
   [[nodiscard]] Interval gap(const Interval& around) const;
+  /// Its length, with the session's lapses taken off the wait for a verdict. Confirmed ticks need no input.
+  [[nodiscard]] Duration gap_less_lapses(const Interval& around) const;
 
   Interval in_match{kNever, kNever};
   std::vector<Input> inputs;
@@ -37,6 +39,8 @@ struct Experience {
 
  private:
   [[nodiscard]] Interval longest_wait(const std::vector<Instant>& news, const Interval& around) const;
+
+  Intervals lapses_;
 };
 
 }  // namespace tw::lab

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/history/diary.h"
+#include "lab/scenario/interval.h"
 
 namespace tw::lab {
 
@@ -28,6 +29,7 @@ struct Session {
   bool cut_short = false;        ///< It restarted or fell silent, with its open inputs abandoned.
   std::vector<Traffic> traffic;  ///< For each kTrafficPeriod from `started`.
   std::deque<Lead> leads;
+  Intervals lapses{};  ///< In which its bot was due to act, and the lab did not run it.
 };
 
 }  // namespace tw::lab

@@ -97,6 +97,7 @@ void Matchmaker::start(Match match, const api::Json& reply) {
   record.readings.push_back({now, seats_in(scenario_, reply)});
   match.authority = record.readings[0].seats.at(0);
   match.end_at = now + record.lineup.length + (ends_by_itself(scenario_) ? kOverrunMax : 0s);
+  if (winding_down_) match.end_at = now;
 
   Swarm::Join join{record.lineup};
   for (const api::Json& player : reply.at("players")) join.tickets.push_back(player.at("ticket"));
@@ -136,6 +137,7 @@ void Matchmaker::read_seats(const Activity& event) {
 
 void Matchmaker::on_news(Swarm::News& news, Instant now) {
   if (const auto* error = std::get_if<std::exception_ptr>(&news.what)) std::rethrow_exception(*error);
+  if (std::holds_alternative<Swarm::Waited>(news.what)) return void(++progress_.long_waits);
   Match& match = matches_.at(news.match);
   if (const auto* over = std::get_if<Swarm::Over>(&news.what)) return mark_over(match, over->at);
   match.record.sessions = std::move(std::get<Swarm::Gone>(news.what).sessions);
@@ -155,7 +157,7 @@ bool Matchmaker::tend(Match& match, Instant now) {
   const bool saved = match.saved_at != kNever;
   if (!saved && !given_up_ && now >= match.call_after) {
     const bool running = match.is_live() || !match.record.answers.empty();
-    if (running && !match.ending && (winding_down_ || now >= match.end_at)) {
+    if (running && !match.ending && now >= match.end_at) {
       end(match);
     } else if (match.ending || !match.is_live()) {
       ask_for_result(match, now);
@@ -228,8 +230,13 @@ void Matchmaker::reconnect(const Strike& strike, Dice& dice) {
   }
 }
 
-void Matchmaker::wind_down() {
+void Matchmaker::wind_down(Duration over) {
   winding_down_ = true;
+  Instant at = net::now();
+  for (auto& [id, match] : matches_) {
+    match.end_at = std::min(match.end_at, at);
+    at += over / std::ssize(matches_);
+  }
 }
 
 void Matchmaker::give_up() {

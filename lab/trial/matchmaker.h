@@ -28,6 +28,7 @@ class Matchmaker {
     std::size_t saved = 0;
     std::size_t takeovers = 0;
     std::size_t handoffs = 0;
+    std::size_t long_waits = 0;  ///< See Swarm::Waited.
   };
 
   Matchmaker(const Parts& parts, std::size_t players_per_match);
@@ -39,8 +40,8 @@ class Matchmaker {
   void end_surge(const Strike& strike);
   void reconnect(const Strike& strike, Dice& dice);
 
-  /// Asks for no more matches, and ends those that are running.
-  void wind_down();
+  /// Asks for no more matches, and ends those that are running, evenly `over` so long.
+  void wind_down(Duration over = {});
   /// Stops waiting for results, and sends every bot home.
   void give_up();
   /// Whether every match is in the archive.

@@ -338,6 +338,16 @@ TEST_F(StoppedMatch, IsAViolationWhateverItsPlayersLines) {
   KNOWN_BUG("W3") EXPECT_EQ(found, 1);
 }
 
+TEST(BotsLapse, ShortensItsWaitForAVerdictButNotForAConfirmedTick) {
+  const Instant start{};
+  Session session{history::Diary(0), start, start + 2s};
+  session.diary.write(start, history::Joined{});
+  session.lapses = {{start + 500ms, start + 3s}};
+  EXPECT_EQ(Experience(session, std::nullopt).gap_less_lapses({start, start + 1s}), 2s);
+  for (Tick tick{1}; tick < Tick{20}; ++tick) session.diary.write(start + 100ms * tick.value, history::Confirmed{tick});
+  EXPECT_EQ(Experience(session, std::nullopt).gap_less_lapses({start, start + 1s}), 500ms);
+}
+
 TEST_F(FleetTest, MergingRefusesWhatDoesNotBelong) {
   const fs::path part = save({.seed = 3, .part_count = 2, .parts = {0}});
   const auto refuses = [&](const fs::path& other, const char* cause) {

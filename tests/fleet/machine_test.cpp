@@ -136,7 +136,7 @@ class Launch : public Machines {
   }
 
   api::Json missed() {
-    save_tally_within(tally, dir / kSummaryName, kSummaryBytesMax);
+    save_tally(tally, dir / kSummaryName);
     launch = merge(scenario, {dir / kSummaryName}, {}, dir, std::cout).at("launch");
     return launch.at("missed");
   }
@@ -172,6 +172,14 @@ TEST_F(Launch, SoDoesTimeThatItTookInSmallSlices) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
+TEST_F(Launch, SoDoesABotsOwnStallButNotOnTopOfItsHosts) {
+  tally.hosts[0].stalls = {{kStart + 3s, kStart + 3400ms}};
+  tally.add(Stall{.ms = 1500, .unix_s = 1'800'000'003, .bots_ms = 400});
+  tally.add(Stall{.ms = 1500, .unix_s = 1'800'000'003, .bots_ms = 600});
+  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 1"));
+  EXPECT_EQ(launch.at("long_waits").at("by_bots_stalls").size(), 1);
+}
+
 TEST_F(Launch, AMoveAfterAHostsStallIsListedApartAndStillMisses) {
   tally.hosts[0].stalls = {{kStart + 2s, kStart + 2110ms}};
   tally.course.successions = {{.at = kStart + 2100ms, .predecessor = 0, .successor = 1},
@@ -190,15 +198,6 @@ TEST_F(Launch, OnlyTheCellsThatWereStruckMayStir) {
   EXPECT_THAT(missed(),
               ElementsAre("takeovers outside the struck cells: 1", "handoffs outside the struck cells: 1",
                           "partings outside the struck cells: 1"));
-}
-
-TEST_F(Launch, TheSummaryOfACollapseStillFitsAndSaysWhatItLacks) {
-  Dice dice(1);
-  while (tally.course.successions.size() < 17'000)
-    tally.course.successions.push_back(
-        {.match = fmt::format("{:016x}{:016x}", dice.next(), dice.next()), .at = kStart + 11s});
-  EXPECT_THAT(missed(), Contains("part 0 had room for only the first 8192 of each kind of event"));
-  EXPECT_LE(std::filesystem::file_size(dir / kSummaryName), kSummaryBytesMax);
 }
 
 }  // namespace
