@@ -1,0 +1,11 @@
+# The launch again
+
+[The second try](holding-the-launch.md) missed every term but the results. This entry takes its misses one by one. Each question was written down before its machines were taken.
+
+## The first question, for 20 machines
+
+The second try's summaries say when matches moved, but not why. One machine has no tunnels and no hosts that take its cores, and its rehearsals have no such moves.
+
+1. **Which rule hands matches off with no fault near?** A build that logs each handoff's cause runs `region.toml`, whose 20 machines are the fewest that make a region.
+2. **At how many matches a machine do they stop, and the waits with them?** It runs 420, as the launch did, and then 300.
+3. Do ten seconds of spinning tell which hosts will take most?
