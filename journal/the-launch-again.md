@@ -9,3 +9,4 @@ The second try's summaries say when matches moved, but not why. One machine has 
 1. **Which rule hands matches off with no fault near?** A build that logs each handoff's cause runs `region.toml`, whose 20 machines are the fewest that make a region.
 2. **At how many matches a machine do they stop, and the waits with them?** It runs 420, as the launch did, and then 300.
 3. Do ten seconds of spinning tell which hosts will take most?
+4. Added after the first run, which showed the tunnels' threads waiting for cores behind the bots: do the moves stop if bots give way?
