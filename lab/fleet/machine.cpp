@@ -1,7 +1,5 @@
 #include "lab/fleet/machine.h"
 
-#include <sched.h>
-
 #include <fstream>
 #include <future>
 
@@ -48,21 +46,6 @@ Interval timed_part(const Scenario& scenario, double start_unix_s) {
   if (start < net::now()) throw std::runtime_error("--start-at has passed");
   if (start > net::now() + 1h) throw std::runtime_error("--start-at is over an hour away");
   return {start + scenario.warmup, start + scenario.warmup + scenario.duration};
-}
-
-/// A shard leaves real time if few datagrams are stamped while it runs, lest it be starving the kernel. On
-/// wires it is only keeping bots from sending, and to leave made twenty times as many ticks late
-/// (journal/holding-the-launch.md).
-void keep_in_real_time(pid_t relay) {
-  std::error_code gone;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", relay), gone);
-       thread != std::filesystem::directory_iterator(); thread.increment(gone)) {
-    std::string name;
-    std::ifstream(thread->path() / "comm") >> name;
-    const sched_param above_its_own{3};
-    if (name.starts_with("tw-shard-"))
-      sched_setscheduler(std::stoi(thread->path().filename()), SCHED_FIFO, &above_its_own);
-  }
 }
 
 class Machine {
@@ -169,9 +152,6 @@ class Machine {
     const Duration unix_time = (net::now() + unix_offset()).time_since_epoch();
     next_round_ = net::now() + 1s - unix_time % 1s;
     meter_.read_stolen(unix_time / 1s, record_);
-    for (const RelayNumber relay : own_) {
-      if (layout_.is_wired() && mesh_.has_process(relay)) keep_in_real_time(mesh_.pid_of(relay));
-    }
   }
 
   void finish(Tally& tally) {
