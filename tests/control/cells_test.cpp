@@ -73,6 +73,38 @@ TEST(CellAgreement, ARestartedReviserKeepsTheRunsOfJoinedRelaysThatItHasYetToHea
   EXPECT_FALSE(world.run_until([&] { return runs() != before; }, 10s));
 }
 
+// F421
+TEST(CellAgreement, ARelayThatReturnsWithAnEmptyDiskFoundsMatchesOnlyInItsCells) {
+  Plan plan;
+  for (const char* city : {"amsterdam", "london", "frankfurt", "paris", "milan", "brussels"})
+    plan.push_back({.city = city, .threads = 2, .joined = 3});
+  World world(plan);
+  world.run_for(3s);
+  const RelayId returning = world.relay_at("frankfurt");
+  const auto cells = world.machine(world.any()).plane->view()->cells;
+  world.kill(returning);
+  world.machine(returning).disk = {};
+  world.start(returning);
+  request::Create lobby = world.lobby_in("frankfurt");
+  lobby.prefer = world.mesh().find(returning)->name;
+  std::size_t founded = 0;
+  const auto check = [&](const Reply& reply) {
+    const auto& created = std::get<reply::Created>(reply);
+    if (created.seats.front().id != returning) return;
+    ++founded;
+    const std::vector<Peer> partners =
+        cells->partners({returning, world.mesh().find(returning)->port_for(created.match)});
+    for (const reply::Seat& seat : std::span(created.seats).subspan(1))
+      EXPECT_NE(std::ranges::count(partners, seat.id, &Peer::relay), 0);
+  };
+  for (int count = 0; count < 30; ++count) {
+    world.ask(returning, lobby, check);
+    world.run_for(50ms);
+  }
+  world.run_for(2s);
+  EXPECT_EQ(founded, 30);
+}
+
 TEST(CellBounds, HoldAmongUnequalSitesThroughTheLossOfARelayAndOfTheLargestSite) {
   for (std::uint64_t seed = 1; seed <= 2; ++seed) {
     SCOPED_TRACE(seed);

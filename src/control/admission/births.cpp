@@ -130,6 +130,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     return context_.send(from, known->second);
 
   Founding answer{.question = found.question};
+  if (watch_.is_learning_its_cells()) return context_.send(from, answer);
   std::optional<std::string> why = excuse(found.spec);
   const std::optional<MatchId> id = why ? std::nullopt : draw_id();
   if (!id) {

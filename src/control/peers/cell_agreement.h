@@ -23,11 +23,11 @@ class CellAgreement {
   /// Of the context's mesh.
   [[nodiscard]] const std::shared_ptr<const Cells>& cells();
   void revise(const RoundTripTable& round_trips);
-
- private:
   /// Whether the map has joined relays that we may only be too young to have heard of.
   [[nodiscard]] bool may_lack_members() const;
+  [[nodiscard]] Instant started_at() const { return started_at_; }
 
+ private:
   const Context& context_;
   Instant started_at_ = context_.now;
   CellMap map_;

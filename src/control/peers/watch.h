@@ -70,6 +70,8 @@ class Watch {
   /// Some relay that is up gives matches other homes than we do.
   [[nodiscard]] bool layouts_differ() const { return layouts_differ_ || strangers.may_have_matches(); }
   [[nodiscard]] bool has_tried_everyone() const { return undecided_ == 0; }
+  /// It has just started among joined relays, and its cells are not yet the ones that the others have.
+  [[nodiscard]] bool is_learning_its_cells() const;
   /// None has answered since we started.
   [[nodiscard]] bool started_alone() const { return has_tried_everyone() && answered_at_ == kLongAgo; }
   /// When we sent the last probe that it answered.
