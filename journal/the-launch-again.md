@@ -10,3 +10,4 @@ The second try's summaries say when matches moved, but not why. One machine has 
 2. **At how many matches a machine do they stop, and the waits with them?** It runs 420, as the launch did, and then 300.
 3. Do ten seconds of spinning tell which hosts will take most?
 4. Added after the first run, which showed the tunnels' threads waiting for cores behind the bots: do the moves stop if bots give way?
+5. **Does spreading the replacement of a lost site's seats over a second shorten the waits (F423)?** One machine never showed that stall. Frankfurt dies six times, with and without in turn. That run also tries the default rule for real time.
