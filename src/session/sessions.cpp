@@ -470,10 +470,4 @@ Sessions::Service Sessions::service(Instant since) const {
   return service;
 }
 
-bool Sessions::has_one_last_served(Instant from, Instant until) const {
-  return std::ranges::any_of(sessions_, [&](const Session& session) {
-    return session.streaming && session.acked_at > from && session.acked_at < until;
-  });
-}
-
 }  // namespace tw

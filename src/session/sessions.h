@@ -80,8 +80,12 @@ class Sessions {
     if (player >= player_count() || !sessions_[player].streaming) return std::nullopt;
     return sessions_[player].path.via;
   }
-  /// Whether some player last acknowledged a new frame between two instants.
-  [[nodiscard]] bool has_one_last_served(Instant from, Instant until) const;
+  /// Whether some player last acknowledged a new frame between two instants, of those whose way in `counts`.
+  [[nodiscard]] bool has_one_last_served(Instant from, Instant until, const auto& counts) const {
+    return std::ranges::any_of(sessions_, [&](const Session& session) {
+      return session.streaming && session.acked_at > from && session.acked_at < until && counts(session.path.via);
+    });
+  }
   /// The players heard since an instant, by whether they have acknowledged a new frame since.
   struct Service {
     std::size_t served = 0;

@@ -80,6 +80,21 @@ TEST(Entries, CarryPlayersThroughEachKindOfLossWithinASecond) {
   }
 }
 
+// F631
+TEST(Entries, ThatStallWithAStandbyDoNotDriveTheMatchFromASoundRelay) {
+  Story story(with_entries());
+  MatchPlan plan = wired(3);
+  plan.entries = {"b"};
+  Fixture& match = story.play(plan);
+  ASSERT_EQ(match.authority(), 0);
+  for (const auto& player : match.players) fault::cut(story, player->node(), kNearEntry, kForGood);
+  story.run_for(2s);
+  for (const Node stalled : {Node{kFarEntry - 1}, kFarEntry}) fault::isolate(story, stalled, 600ms);
+  story.run_for(2s);
+  EXPECT_EQ(story.tally.handoffs, 0);
+  story.expect_smooth_play(*match.players[0]);
+}
+
 TEST(Entries, ThatSatIdleWhileEverySeatMovedStillFindTheMatch) {
   Story story(with_entries());
   forbid_direct_paths(story);

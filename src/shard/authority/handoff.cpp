@@ -109,7 +109,8 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
   return failing && 2 * heard > members ? best : Line::kGood;
 }
 
-/// One trunk and one player have lately fallen silent, and another trunk still offers a way out.
+/// One trunk and one player have lately fallen silent, and another trunk still offers a way out. A
+/// player behind an entry relay is no witness: that relay is the likelier cause, and any heir would need it too.
 bool HandoffPolicy::is_line_stalling() const {
   bool stalled = false;
   bool sound = false;
@@ -118,8 +119,12 @@ bool HandoffPolicy::is_line_stalling() const {
     stalled = stalled || standby.peer->is_line_delayed() || is_cut_off(standby);
     sound = sound || (standby.peer->state() == PeerHealth::State::kSound && !is_cut_off(standby));
   }
+  const auto is_no_entry = [&](RelayId via) {
+    const Relay* const relay = context_.mesh().find(via);
+    return relay == nullptr || !relay->entry;
+  };
   return stalled && sound &&
-         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter);
+         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter, is_no_entry);
 }
 
 /// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
@@ -171,7 +176,7 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   const Log& log = group_.log();
   if (losing_ && log.committed() < log.last() && log.written_at(log.committed() + 1) < now_ - harm)
     return true;
-  return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm);
+  return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm, [](RelayId) { return true; });
 }
 
 void HandoffPolicy::end_if_heirless(Instant now) {
