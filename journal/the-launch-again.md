@@ -11,3 +11,4 @@ The second try's summaries say when matches moved, but not why. One machine has 
 3. Do ten seconds of spinning tell which hosts will take most?
 4. Added after the first run, which showed the tunnels' threads waiting for cores behind the bots: do the moves stop if bots give way?
 5. **Does spreading the replacement of a lost site's seats over a second shorten the waits (F423)?** One machine never showed that stall. Frankfurt dies six times, with and without in turn. That run also tries the default rule for real time.
+6. Added after the second run, which found F631: does its mend stop the moves between sound machines? The run for question 4 failed to start, so this one, at 300, has bots that give way in every other 20 s.
