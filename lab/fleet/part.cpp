@@ -17,8 +17,8 @@ namespace {
 
 constexpr Duration kTurn = 4ms;
 constexpr Duration kReadyMax = 60s;
-/// A relay may take 8 s over a creation, and one that we gave up on would still found its match. But a machine
-/// that has gone sends no refusal, and a request should have time left to try another.
+/// A relay may take 8 s over a creation, and one that we gave up on would still found its match. But a
+/// machine that has gone sends no refusal, and a request should have time left to try another.
 constexpr Duration kCallMax = 9s;
 /// At the end, in the whole fleet. It is ten times a launch's rate.
 constexpr double kEndingsPerSecond = 4000;
@@ -176,11 +176,12 @@ class Part {
     for (const auto& [period, ticks] : course.ticks) own_late += {ticks.own_late, ticks.due};
     const auto handoffs = std::ranges::count(course.successions, true, &Succession::handoff);
     const Matchmaker::Progress& progress = matchmaker_.progress();
-    *options_.log << fmt::format("{:6.1f} s  {} live, {} saved, {} refused, {} violations, {} long waits, "
-                                 "{} takeovers, {} handoffs, {:.3f}% late\n",
-                                 to_seconds(now - around_.timed.from), progress.live, progress.saved,
-                                 tally_.totals.refused, tally_.violations.size(), progress.long_waits,
-                                 std::ssize(course.successions) - handoffs, handoffs, own_late.pct(0))
+    *options_.log << fmt::format(
+                         "{:6.1f} s  {} live, {} saved, {} refused, {} violations, {} long waits, "
+                         "{} takeovers, {} handoffs, {:.3f}% late\n",
+                         to_seconds(now - around_.timed.from), progress.live, progress.saved,
+                         tally_.totals.refused, tally_.violations.size(), progress.long_waits,
+                         std::ssize(course.successions) - handoffs, handoffs, own_late.pct(0))
                   << std::flush;
   }
 

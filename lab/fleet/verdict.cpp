@@ -54,7 +54,9 @@ api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
   }
   std::uint64_t count = 0;
   for (const auto& [second, sum] : all.stalls_by_second) count += sum.of_a_second;
-  return {{"unexplained", count - by_hosts.size() - by_bots.size()}, {"by_host_stalls", by_hosts}, {"by_bots_stalls", by_bots}};
+  return {{"unexplained", count - by_hosts.size() - by_bots.size()},
+          {"by_host_stalls", by_hosts},
+          {"by_bots_stalls", by_bots}};
 }
 
 /// From when each relay's cells count as struck. Relays do not say what their cells are, and would be no

@@ -83,7 +83,8 @@ class Sessions {
   /// Whether some player last acknowledged a new frame between two instants, of those whose way in `counts`.
   [[nodiscard]] bool has_one_last_served(Instant from, Instant until, const auto& counts) const {
     return std::ranges::any_of(sessions_, [&](const Session& session) {
-      return session.streaming && session.acked_at > from && session.acked_at < until && counts(session.path.via);
+      return session.streaming && session.acked_at > from && session.acked_at < until &&
+             counts(session.path.via);
     });
   }
   /// The players heard since an instant, by whether they have acknowledged a new frame since.

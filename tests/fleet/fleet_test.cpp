@@ -344,7 +344,8 @@ TEST(BotsLapse, ShortensItsWaitForAVerdictButNotForAConfirmedTick) {
   session.diary.write(start, history::Joined{});
   session.lapses = {{start + 500ms, start + 3s}};
   EXPECT_EQ(Experience(session, std::nullopt).gap_less_lapses({start, start + 1s}), 2s);
-  for (Tick tick{1}; tick < Tick{20}; ++tick) session.diary.write(start + 100ms * tick.value, history::Confirmed{tick});
+  for (Tick tick{1}; tick < Tick{20}; ++tick)
+    session.diary.write(start + 100ms * tick.value, history::Confirmed{tick});
   EXPECT_EQ(Experience(session, std::nullopt).gap_less_lapses({start, start + 1s}), 500ms);
 }
 

@@ -16,7 +16,6 @@
 namespace tw::lab::fleet {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;

@@ -476,7 +476,8 @@ void Watch::publish(const Shedding& shedding) {
 bool Watch::is_learning_its_cells() const {
   // The map may name a relay that has gone, so this does not wait for good.
   return context_.now < agreement_.started_at() + kProbation && context_.custody.has_had_joined() &&
-         (agreement_.map().version == 0 || agreement_.may_lack_members() || !has_tried_everyone() || outdated_);
+         (agreement_.map().version == 0 || agreement_.may_lack_members() || !has_tried_everyone() ||
+          outdated_);
 }
 
 bool Watch::is_lost(RelayId id) const {

@@ -110,7 +110,8 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
 }
 
 /// One trunk and one player have lately fallen silent, and another trunk still offers a way out. A
-/// player behind an entry relay is no witness: that relay is the likelier cause, and any heir would need it too.
+/// player behind an entry relay is no witness: that relay is the likelier cause, and any heir would need it
+/// too.
 bool HandoffPolicy::is_line_stalling() const {
   bool stalled = false;
   bool sound = false;
@@ -176,7 +177,8 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   const Log& log = group_.log();
   if (losing_ && log.committed() < log.last() && log.written_at(log.committed() + 1) < now_ - harm)
     return true;
-  return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm, [](RelayId) { return true; });
+  return line_ == Line::kBad ||
+         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm, [](RelayId) { return true; });
 }
 
 void HandoffPolicy::end_if_heirless(Instant now) {
