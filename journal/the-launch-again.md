@@ -12,3 +12,8 @@ The second try's summaries say when matches moved, but not why. One machine has 
 4. Added after the first run, which showed the tunnels' threads waiting for cores behind the bots: do the moves stop if bots give way?
 5. **Does spreading the replacement of a lost site's seats over a second shorten the waits (F423)?** One machine never showed that stall. Frankfurt dies six times, with and without in turn. That run also tries the default rule for real time.
 6. Added after the second run, which found F631: does its mend stop the moves between sound machines? The run for question 4 failed to start, so this one, at 300, has bots that give way in every other 20 s.
+
+## The second question, for 256 machines
+
+**With F422, F421 and F631 mended, do 48 sites carry 61,440 matches through every fault, on the launch's terms?** Only a fleet of several regions can show that the others are spared a site's death.
+The mock would admit 107,500, but it has no tunnels or hosts. Today's 20 machines admitted only 332 each, and were free of refusals at 240, which is this load. Fewer machines would only hold a smaller launch.
