@@ -319,7 +319,12 @@ bool Auditor::hear(const Appeal& appeal) {
   // What came before anybody had voted is owed its tick by any clock.
   const auto vote = first_vote_.find(appeal.loss.epoch);
   const bool inherited = vote != first_vote_.end() && run->at < vote->second;
-  const std::optional<Duration> late = lateness(appeal.loss.epoch, submission.input.stamp, run->clock);
+  const Epoch epoch = appeal.loss.epoch;
+  std::optional<Duration> late = lateness(epoch, submission.input.stamp, run->clock);
+  if (late && appeal.loss.before_first_clock) {
+    const Duration gain = clocks_.gain(epoch, successions_.inherited_by(epoch).value()).value_or(Duration{});
+    *late += std::max(-gain, Duration{});  // The slip. keeps_time() judges a clock that is ahead.
+  }
   if (!(inherited || late) || !links_.was_held(*run->link, run->clock)) return false;
   ++arrivals_checked_;
   if (!inherited && *late >= kRewindWindow) return true;

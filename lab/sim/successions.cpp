@@ -27,6 +27,7 @@ void Successions::overhear(const seat::Append& append) {
       Reader payload(record.payload);
       const auto summary = payload.read<Summary>();
       closed = std::max(summary.sealed, summary.head - std::int64_t{window_ticks_});
+      if (record.slipped && before.first < record.epoch) office.closed_before_first_clock = *closed;
       if (in_turn) read_entries(payload, summary.head + record.lag, office);
     }
     if (closed) closed_[position] = *closed;
@@ -62,7 +63,8 @@ std::optional<Successions::Loss> Successions::find_loss(PlayerIndex player, Inpu
     if (epoch > told_by || found == office.late.end()) continue;
     // A stray stamp may be used twice, and then its entry does not say which input it is.
     if (!office.inherited_closed || std::count_if(found, office.late.end(), is_this) > 1) break;
-    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due};
+    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due,
+                stamp <= office.closed_before_first_clock};
   }
   return std::nullopt;
 }

@@ -30,6 +30,9 @@ class Successions {
     InputSeq first_decided;  ///< The player's first input that the epoch's inherited log lacked.
     Tick closed;             ///< By that log.
     Tick due;                ///< When the verdict was logged.
+    /// The epoch began with a slip, and its first record closed the tick. So the window had ended before
+    /// that.
+    bool before_first_clock = false;
   };
 
   explicit Successions(std::uint32_t window_ticks) : window_ticks_(window_ticks) {}
@@ -64,6 +67,7 @@ class Successions {
     LogIndex read_through;
     std::array<std::uint32_t, TW_PLAYERS_MAX> decided{};
     std::vector<Lateness> late;
+    Tick closed_before_first_clock;
   };
 
   static void read_entries(Reader entries, Tick due, Office& office);
