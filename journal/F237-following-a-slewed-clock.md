@@ -15,3 +15,22 @@ A larger step for each record would depend on the tick rate, and would allow not
 
 In seed 158 with `--joined`, a thinned match slipped between two of its rare ticks' records, changed its seats, and was handed off. Only ticks' records told of slips, so the heir's clock was 25 ms ahead, and its first windows that much short.
 Now the next record of any kind tells.
+
+## F652: a jump was followed as slowly as a slew
+
+**Found by** accident. A first draft of a mend to the simulator judged some inputs by the predecessor's clock even after a jump, which it otherwise excuses. Three of 1,500 seeds with large views then failed.
+In one, a standby's monotonic clock had jumped by 532 ms. A second later it inherited the match, moved it 360 ms ahead, and refused timely inputs.
+
+**Cause.** The bound fell back by a 32nd of the time, so that jump took 17 s to forget. An authority whose clock stands still leaves its standbys ahead in the same way.
+
+| Option | Judgement |
+|---|---|
+| Go by the earliest of the last few records | A trunk's queue would then set the match back at every takeover |
+| **Begin afresh when five records in a row seem older than the pair's last round trip and 60 ms** | A queue lengthens that round trip too, and a jump does not |
+
+**Left.** A smaller jump still fades at the old rate. And a relay that takes office with no record since its jump cannot tell that from a pause. So promise 2 assumes of clocks what promises 1 and 4 do.
+
+**Test.** `AClockThatHasJumped.F652...`, which lost an input's tick before.
+
+**The mend that found it.** In seed 2796 with `--world`, an input came 1.5 s after its tick was due, and was refused. The simulator called it 2 s early, since the successor's clock had slipped before it was first read.
+A tick that such an epoch's first record closes is now judged by the predecessor's clock.

@@ -9,6 +9,7 @@
 #include "group/early_runs.h"
 #include "group/group.h"
 #include "group/snapshot.h"
+#include "group/timing.h"
 
 namespace tw {
 
@@ -48,6 +49,8 @@ class Follower {
   [[nodiscard]] bool is_strained() const { return backed_.peer != nullptr && backed_.peer->is_delayed(); }
   /// The round trip to that authority. Only while it is following.
   [[nodiscard]] Duration distance() const { return backed_.peer->distance(); }
+  /// The longest that a record should now take to come from it. Likewise.
+  [[nodiscard]] Duration delay_max() const { return backed_.peer->last_round_trip() + timing::kMarginMin; }
   /// When it last led or heard from an authority.
   [[nodiscard]] Instant in_touch_at() const { return in_touch_at_; }
 

@@ -96,6 +96,7 @@ class PeerHealth {
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   /// When another run of its process was first heard. Seats that were last heard before then are gone.
   [[nodiscard]] Instant restarted_at() const { return restarted_at_; }
+  [[nodiscard]] Duration last_round_trip() const { return distance_ + queue_; }
   /// The round trip when nothing is queued.
   [[nodiscard]] Duration distance() const { return distance_; }
   /// How long support lasts: the round trip and a margin, which grows with stalls and delays.

@@ -21,8 +21,11 @@ class FollowedClock {
     return {clock_.origin + drift_in(std::max(now - as_of_, Duration{})), clock_.tick_rate};
   }
 
-  /// By then the authority's clock had reached `tick`.
-  void see(Tick tick, Instant by) {
+  /// By then the authority's clock had reached `tick`. If such news keeps seeming older than `age_max`, one
+  /// of the two clocks has jumped or stood still.
+  void see(Tick tick, Instant by, Duration age_max) {
+    too_old_ = by - at(by).due(tick) > age_max ? too_old_ + 1 : 0;
+    if (too_old_ > kTooOldMax) return see_afresh(tick, by);
     clock_.origin = std::min(at(by).origin, MatchClock::with(tick, by, clock_.tick_rate).origin);
     as_of_ = std::max(as_of_, by);
   }
@@ -30,8 +33,12 @@ class FollowedClock {
   void see_afresh(Tick tick, Instant by) { *this = {MatchClock::with(tick, by, clock_.tick_rate), by}; }
 
  private:
+  /// In a row. A few may have been repeated, or have waited out their authority's stall.
+  static constexpr int kTooOldMax = 4;
+
   MatchClock clock_;
   Instant as_of_;
+  int too_old_ = 0;
 };
 
 }  // namespace tw

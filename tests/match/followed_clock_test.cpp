@@ -20,7 +20,7 @@ TEST(FollowedClock, IsNeverAheadNorFarBehindAtAnyRateThatIsAllowed) {
     FollowedClock clock({ours({}), theirs.tick_rate}, ours({}));
     for (Tick tick{1}; tick.value < 5000;) {
       const Duration delay = below(50) * 1ms;
-      clock.see(tick, ours(tick) + delay);
+      clock.see(tick, ours(tick) + delay, 60ms);
       ASSERT_LE(clock.at(ours(tick) + delay).due(tick), ours(tick) + delay) << seed;
       tick = tick + (below(100) == 0 ? below(600) : 1);
       ASSERT_GE(clock.at(ours(tick)).due(tick), ours(tick) - 2ms) << seed;

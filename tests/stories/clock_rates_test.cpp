@@ -43,6 +43,22 @@ TEST_P(ClockRates, AreAllowedForByAnHeirThatHasLongHeardNothing) {
 
 INSTANTIATE_TEST_SUITE_P(, ClockRates, testing::Values(-kSlewPpmMax, kSlewPpmMax));
 
+TEST(AClockThatHasJumped, F652IsSoonNoLongerAheadOfItsAuthoritys) {
+  Story story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}}});
+  Fixture& match = story.play(wired(2));
+  const Node first = match.authority();
+  for (Node relay = 0; relay < 3; ++relay) {
+    if (relay != first) fault::jump_clock(story, relay, 500ms);
+  }
+  story.run_for(1s);
+  ASSERT_EQ(match.authority(), first);
+  fault::drain(story, first, kForGood);
+  const Player::Experience since = story.during(2s, *match.players[0]);
+  EXPECT_NE(match.authority(), first);
+  EXPECT_EQ(since.on_tick, since.verdicts);
+  EXPECT_GT(since.verdicts, 100U);
+}
+
 TEST(TrueClocks, ASlipMakesNoInputThatCameBeforeItLessLate) {
   const auto reading = [](Instant origin, Instant at) {
     return TrueClocks::Reading{.kept = {.clock = {origin, 50}}, .at = at};

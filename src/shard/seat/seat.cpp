@@ -100,7 +100,7 @@ void Seat::follow_clock(Instant arrival) {
   Standby& role = *standby();
   const auto summary = Reader(record.payload).read<Summary>();
   if (role.knows_clock_of(group_.log())) {
-    role.clock.see(summary.head + record.lag, arrival);
+    role.clock.see(summary.head + record.lag, arrival, role.follower.delay_max());
   } else {
     role.clock.see_afresh(summary.head + record.lag, arrival);
     role.clock_epoch = record.epoch;
