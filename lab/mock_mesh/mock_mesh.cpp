@@ -169,6 +169,12 @@ void MockMesh::rewrite_retention(std::uint32_t retention_s) {
   mesh_ = std::move(mesh);
 }
 
+void MockMesh::limit_a_token() {
+  auto mesh = std::make_shared<Mesh>(*mesh_);
+  mesh->limits_tokens = true;
+  mesh_ = std::move(mesh);
+}
+
 void MockMesh::add_expired_through(const std::vector<RelayId>& relays) {
   constexpr std::string_view kKey = "expired_through = ";
   auto mesh = std::make_shared<Mesh>(*mesh_);

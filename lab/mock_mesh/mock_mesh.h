@@ -93,6 +93,7 @@ class MockMesh {
   /// others load it when told to.
   void rewrite_mesh(const std::vector<SitePlan>& plan);
   void rewrite_retention(std::uint32_t retention_s);
+  void limit_a_token();
   /// As an operator would: offers the file to these relays, or tries to start those that are down, and adds
   /// the line that they ask for.
   void add_expired_through(const std::vector<RelayId>& relays);

@@ -78,7 +78,7 @@ void crash_to(World& world, Node relay, Duration span, MemoryStore old) {
   MemoryStore& disk = world.machines[relay]->disk;
   ++world.disks_replaced;
   if (disk.copies().size() > old.copies().size()) ++world.disk_losses;
-  for (const MatchId& match : disk.unfinished())
+  for (const auto& [match, game] : disk.unfinished())
     world.births_erased[match] += old.unfinished().contains(match) ? 0 : 1;
   // Storing a result takes the place of the note of its birth.
   for (const auto& [match, copy] : disk.copies())

@@ -30,13 +30,9 @@ FeedCursor read_cursor(const std::string& text) {
   return read->cursor;
 }
 
-Json bare_ending_json(const MatchEnding& ending) {
-  return {{"match", to_string(ending.match)},
-          {"reason", ending.presumed_lost ? "presumed_lost" : name_of(ending.reason)}};
-}
-
 Json ending_json(const MatchEnding& ending) {
-  Json json = bare_ending_json(ending);
+  Json json{{"match", to_string(ending.match)},
+            {"reason", ending.presumed_lost ? "presumed_lost" : name_of(ending.reason)}};
   if (!ending.presumed_lost)
     json.update({{"reference", ending.reference}, {"final_tick", ending.final_tick.value}});
   return json;
@@ -55,19 +51,19 @@ Outcome read_endings(const Call& call) {
   }
   return ask(std::move(wanted), [bearer = call.bearer()](const reply::Endings& page, const Context&) {
     Json endings = Json::array();
+    bool missed = page.missed;
     for (const MatchEnding& ending : page.endings) {
       if (bearer.may_see(ending.game_name)) {
         endings.push_back(ending_json(ending));
       } else if (ending.game_name.empty()) {
-        // It may be the bearer's, who must not miss it.
-        endings.push_back(bare_ending_json(ending));
+        missed = true;  // It may be the bearer's.
       }
     }
     return json_response(200, {{"endings", std::move(endings)},
                                {"next_cursor", to_text(page.next)},
                                {"more", page.more},
                                {"rewound", page.rewound},
-                               {"missed", page.missed}});
+                               {"missed", missed}});
   });
 }
 

@@ -155,9 +155,11 @@ struct Unwanted {
 struct Announce {
   Whereabouts whereabouts;
   bool wants_note = false;
+  std::string game_name{};  ///< If Mesh::limits_tokens.
 
   void fields(auto& io) {
     io(whereabouts, wants_note);
+    marked_part(io, 1, !game_name.empty(), game_name);
     io.require(!whereabouts.seats.empty());
   }
 };
@@ -339,13 +341,19 @@ struct Survey {
 };
 
 struct Surveyed {
+  struct Births {
+    std::string game_name;  ///< Empty if it is not known.
+    std::vector<MatchId> matches{};
+
+    void fields(auto& io) { io(game_name, matches); }
+  };
+
   Question question = 0;
   std::uint16_t covered = 0;  ///< How much of the span this answers.
   std::vector<store::SlotDigest> slots;
   std::uint32_t held_us = 0;  ///< Since the question arrived, as in the other answers.
   Custody::Legacy legacy;
-  std::vector<MatchId>
-      births;  ///< If they are wanted: the matches there that we know of, and have no result of.
+  std::vector<Births> births;  ///< If they are wanted: the matches there that we know of, and have no result of.
 
   void fields(auto& io) { io(question, covered, slots, held_us, legacy, births); }
 };

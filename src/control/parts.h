@@ -91,9 +91,7 @@ class Parts {
   BackendOrders backend_orders_{context, watch, inquiries_};
   PlayerSearches player_searches_{context, inquiries_};
   EndingsFeed endings_feed_{context, watch};
-  Repair repair_{context, watch, endings_feed_, [this](const MatchId& match) {
-                   home_.on(report::Orphaned{match, context.now});
-                 }};
+  Repair repair_{context, watch, endings_feed_, [this](const report::Orphaned& born) { home_.on(born); }};
   Upkeep upkeep_{context, watch, repair_};
   Tidying tidying_{context, watch, repair_, upkeep_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};

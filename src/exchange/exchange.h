@@ -163,6 +163,7 @@ struct Leading {
   Whereabouts whereabouts;
   bool refresh = false;              ///< Only `head` has changed, so nobody is waiting for it.
   std::vector<RelayId> ways_back{};  ///< As in its MatchSpec.
+  std::string game_name{};
 };
 
 /// The shard no longer leads the match.
@@ -198,6 +199,7 @@ struct Unsaved {
 struct Orphaned {
   MatchId match;
   Instant since;
+  std::string game_name{};
 };
 
 /// A player came to a relay with no seat in its match. Repeated while the player keeps asking.

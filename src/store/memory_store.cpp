@@ -109,12 +109,15 @@ store::Answer MemoryStore::perform(const store::Drop& drop) {
 store::Answer MemoryStore::perform(const store::MarkUnfinished& mark) {
   if (full_) return store::Failed{"the disk is full"};
   if (!mark.unfinished) unfinished_.erase(mark.match);
-  if (mark.unfinished && !copies_.contains(mark.match)) unfinished_.insert(mark.match);
+  if (mark.unfinished && !copies_.contains(mark.match)) {
+    std::string& game_name = unfinished_[mark.match];
+    if (!mark.game_name.empty()) game_name = mark.game_name;
+  }
   return store::Done{};
 }
 
 store::Answer MemoryStore::perform(const store::ListUnfinished& /*list*/) {
-  store::Unfinished found{{unfinished_.begin(), unfinished_.end()}};
+  store::Unfinished found{unfinished_};
   for (const auto& [label, frame] : tails_) found.tails.push_back({label, frame});
   return found;
 }

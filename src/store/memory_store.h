@@ -28,7 +28,7 @@ class MemoryStore : public Store {
   void hold(const store::Copy& copy);
 
   [[nodiscard]] const std::map<MatchId, store::Copy>& copies() const { return copies_; }
-  [[nodiscard]] const std::set<MatchId>& unfinished() const { return unfinished_; }
+  [[nodiscard]] const std::map<MatchId, std::string>& unfinished() const { return unfinished_; }
   [[nodiscard]] const std::map<recording::Label, Bytes>& tails() const { return tails_; }
 
   Lineage lineage;  ///< As a file beside the results would be.
@@ -59,7 +59,7 @@ class MemoryStore : public Store {
   std::map<MatchId, store::Copy> copies_;
   std::map<Slot, store::SlotDigest> digests_;          ///< Of the slots that are not empty.
   std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< The open ones, then those not emptied.
-  std::set<MatchId> unfinished_;
+  std::map<MatchId, std::string> unfinished_;
   std::map<recording::Label, Bytes> tails_;
   MemoryEndings endings_;
   std::int64_t calendar_s_ = 0;

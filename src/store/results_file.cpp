@@ -231,17 +231,22 @@ store::Answer ResultsFile::perform(const store::Drop& drop) {
 }
 
 store::Answer ResultsFile::perform(const store::MarkUnfinished& mark) {
-  database_.run(mark.unfinished ? "INSERT OR IGNORE INTO unfinished SELECT ?1 WHERE NOT EXISTS (SELECT 1 "
-                                  "FROM results WHERE id = ?1)"
-                                : "DELETE FROM unfinished WHERE id = ?",
-                ByteView(mark.match.bytes));
+  if (mark.unfinished) {
+    database_.run(
+        "INSERT INTO unfinished SELECT ?1, ?2 WHERE NOT EXISTS (SELECT 1 FROM results WHERE id = ?1) "
+        "ON CONFLICT DO UPDATE SET game = ?2 WHERE length(?2) > 0",
+        ByteView(mark.match.bytes), bytes_of(mark.game_name));
+  } else {
+    database_.run("DELETE FROM unfinished WHERE id = ?", ByteView(mark.match.bytes));
+  }
   return store::Done{};
 }
 
 store::Answer ResultsFile::perform(const store::ListUnfinished& /*list*/) {
   store::Unfinished unfinished{.tails = tails_.list()};
-  for (sqlite::Rows rows = database_.query("SELECT id FROM unfinished ORDER BY id"); rows.next();) {
-    if (const std::optional<MatchId> id = id_in(rows, 0)) unfinished.ids.push_back(*id);
+  for (sqlite::Rows rows = database_.query("SELECT id, game FROM unfinished ORDER BY id"); rows.next();) {
+    if (const std::optional<MatchId> id = id_in(rows, 0))
+      unfinished.games.emplace(*id, text_of(rows.blob(1)));
   }
   return unfinished;
 }

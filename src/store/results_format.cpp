@@ -46,7 +46,10 @@ constexpr const char* kFrom2To3 = R"(
 )";
 
 /// Version 4 has kDateFixedFlag, and gives no date to a block that may hold an open copy.
-constexpr const char* kFrom3To4 = "UPDATE blocks SET oldest = 0;";
+constexpr const char* kFrom3To4 = R"(
+  UPDATE blocks SET oldest = 0;
+  ALTER TABLE unfinished ADD COLUMN game BLOB;
+)";
 
 /// All that versions 1 and 2 had.
 std::uint64_t checksum_without_date(const store::Copy& copy) {

@@ -101,12 +101,14 @@ TEST_F(GameLimits, ShowNothingOfOtherGamesInTheWholeMesh) {
   }
 }
 
-TEST_F(GameLimits, TheFeedHasItsOwnEndingsAndOnlyTheIdsOfThoseThatNameNoGame) {
+TEST_F(GameLimits, TheFeedHasOnlyItsOwnEndings) {
   const Bytes released = encode(MatchId{}, false, EndReason::kFinished, Tick{7}, std::string("old"));
   const MatchEnding old = decode<MatchEnding>(released).value();
   EXPECT_EQ(encode(old), released);
   const std::vector<MatchEnding> endings{{.reference = "a", .game_name = game},
                                          {.reference = "b", .game_name = "chess"},
+                                         {.presumed_lost = true, .game_name = "chess"},
+                                         {.presumed_lost = true, .game_name = game},
                                          {.presumed_lost = true},
                                          old};
   const reply::Endings page{decode<std::vector<MatchEnding>>(encode(endings)).value()};
@@ -116,8 +118,8 @@ TEST_F(GameLimits, TheFeedHasItsOwnEndingsAndOnlyTheIdsOfThoseThatNameNoGame) {
     for (const Json& ending : body["endings"]) seen.push_back(ending.value("reference", "none"));
     return seen;
   };
-  EXPECT_THAT(references("theirs-token"), testing::ElementsAre("b", "none", "none"));
-  EXPECT_THAT(references(kReader), testing::ElementsAre("a", "b", "none", "old"));
+  EXPECT_THAT(references("theirs-token"), testing::ElementsAre("b", "none"));
+  EXPECT_THAT(references(kReader), testing::ElementsAre("a", "b", "none", "none", "none", "old"));
 }
 
 TEST_F(GameLimits, ShowNothingOfAnotherGamesLostOrExpiredMatches) {
@@ -126,9 +128,16 @@ TEST_F(GameLimits, ShowNothingOfAnotherGamesLostOrExpiredMatches) {
     const HttpResponse response = send("GET", match + "/result", "theirs-token", reply);
     KNOWN_BUG("F331") EXPECT_EQ(response.status, 404);
   }
-  const reply::Endings page{.endings = {MatchEnding{.presumed_lost = true}}};
-  const Json fed = Json::parse(send("GET", "/v1/endings", "theirs-token", page).body);
-  KNOWN_BUG("F331") EXPECT_EQ(fed["endings"].size(), 0U);
+}
+
+TEST_F(GameLimits, TheFeedSaysMissedWhereItLeavesOutAnEndingThatNamesNoGame) {
+  const auto missed = [&](const std::string& token, const std::string& game_name) {
+    const reply::Endings page{.endings = {MatchEnding{.presumed_lost = true, .game_name = game_name}}};
+    return Json::parse(send("GET", "/v1/endings", token, page).body)["missed"].get<bool>();
+  };
+  EXPECT_TRUE(missed("theirs-token", ""));
+  EXPECT_FALSE(missed("theirs-token", game));
+  EXPECT_FALSE(missed(kReader, ""));
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ class LimitedTokens(MeshTest):
         self.assertEqual(self.answer("theirs", "GET", match + "/result")[0], 404)
         eventually(lambda: any("reference" in ending for ending in self.answer("ours", "GET", "/v1/endings")[1]["endings"]))
         fed = self.answer("theirs", "GET", "/v1/endings")[1]["endings"]
-        self.assertEqual([ending for ending in fed if ending["reason"] != "presumed_lost"], [])
+        self.assertEqual(fed, [])
 
 
 class Orders(MeshTest):

@@ -220,6 +220,8 @@ TEST(MeshFile, LimitsATokenToSomeGamesOrRefusesTo) {
   MeshFile unlimited = limited;
   unlimited.tokens.back().games.clear();
   EXPECT_NE(limited.fingerprint(), unlimited.fingerprint());
+  EXPECT_TRUE(limited.mesh().limits_tokens);
+  EXPECT_FALSE(unlimited.mesh().limits_tokens);
 }
 
 TEST(MeshFile, IsWrittenPrivatelyAndNeverOverAnother) {

@@ -293,5 +293,29 @@ TEST(Retention, TheFeedOutlivesShortPeriodsAndSaysWhenAReaderCameTooLate) {
   EXPECT_TRUE(tardy.missed);
 }
 
+TEST(Endings, APresumedLossNamesItsGameThoughEveryHomeLearnedOfItByRepair) {
+  Plan plan = cities(0, 3);
+  plan.front().joined = 1;
+  Operator world(plan);
+  world.limit_a_token();
+  for (const Relay& relay : world.mesh().listed()) world.reload(relay.id);
+  world.run_for(5s);
+  const RelayId joined = world.mesh().joined().front().id;
+  const std::map<MatchId, std::string> games{{numbered_match(1), "chess"}, {numbered_match(2), "go"}};
+  for (const auto& [match, game] : games)
+    world.report(joined, 1, report::Leading{.whereabouts = {match, Epoch{1}, 0, {joined}}, .game_name = game});
+  world.run_for(500ms);
+  world.kill(joined);
+  for (const Relay& relay : world.mesh().listed()) {
+    world.restart(relay.id, {});
+    world.run_for(2s);
+  }
+  world.run_for(40s);
+  const auto page = std::get<reply::Endings>(world.ask(world.any(), request::Endings{}));
+  std::map<MatchId, std::string> named;
+  for (const MatchEnding& ending : page.endings) named[ending.match] = ending.game_name;
+  EXPECT_EQ(named, games);
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -41,7 +41,11 @@ Bytes flatten(const store::Answer& answer) {
                  },
                  [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
                  [](const store::Ids& held) { return encode(4, held.ids, held.open); },
-                 [](const store::Unfinished& found) { return encode(8, found.ids, found.tails); },
+                 [](const store::Unfinished& found) {
+                   Bytes bytes = encode(8, found.tails);
+                   for (const auto& [match, game] : found.games) Writer{bytes}(match, game);
+                   return bytes;
+                 },
                  [](const LogMark& mark) { return encode(5, mark); },
                  [](const EndingsPage& page) { return encode(6, page); },
                  [](const store::Tidied& tidied) { return encode(7, tidied.more); }},
@@ -260,7 +264,7 @@ TEST_F(SqliteStore, ListsEveryCopyOfTheThirdFormatInTurnThoughAllStayOpen) {
   store::PutAll put;
   while (put.copies.size() < 1500) put.copies.emplace_back(real_copy(put.copies.size())).stored_at_s = now_s;
   run(put);
-  alter("UPDATE blocks SET oldest = 1800000000; PRAGMA user_version = 3");
+  alter("UPDATE blocks SET oldest = 1800000000; ALTER TABLE unfinished DROP game; PRAGMA user_version = 3");
   std::set<MatchId> listed;
   for (int turn = 0; turn < 6; ++turn) {
     const auto tidied = std::get<store::Tidied>(run(store::Tidy{}));
@@ -298,7 +302,8 @@ TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
       case 6:
         return store::Expire{copy.match};
       case 0:
-        return store::MarkUnfinished{copy.match, random() % 4 != 0};
+        return store::MarkUnfinished{copy.match, random() % 4 != 0,
+                                     std::string(copy.match.bytes[0] % 3, 'g')};
       case 1:
         return store::ListUnfinished{};
       case 2:
@@ -405,7 +410,7 @@ TEST_F(SqliteStore, OpensTheSecondReleasesFileWholeAndGuardsItsDates) {
   for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
   EXPECT_EQ(held(before[1].match).stored_at_s, saved_s);
   EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings.size(), 3U);
-  EXPECT_EQ(std::get<store::Unfinished>(run(store::ListUnfinished{})).ids.size(), 1U);
+  EXPECT_EQ(std::get<store::Unfinished>(run(store::ListUnfinished{})).games.size(), 1U);
   EXPECT_FALSE(damaged);
 
   alter("UPDATE results SET stored_at = stored_at - 1024 WHERE rowid = (SELECT max(rowid) FROM results)");

@@ -63,6 +63,22 @@ TEST(Tracing, ARecordingBreaksTheGameAgainAsItBrokeUnderASuccessor) {
   }
 }
 
+/// So a token that is limited to other games is not shown it.
+TEST(Tracing, APresumedLossNamesItsGameThoughEveryRelayHasRestarted) {
+  Stage stage(region());
+  const auto limited = std::make_shared<Mesh>(*stage.mesh);
+  limited->limits_tokens = true;
+  for (const auto& machine : stage.machines) machine->reload(limited);
+  stage.create(stage.lobby(1));
+  stage.run_for(1s);
+  for (const auto& machine : stage.machines) fault::crash(stage, machine->node(), 1s);
+  stage.run_for(30s);
+  const std::vector<MatchEnding> endings = stage.endings(0);
+  ASSERT_EQ(endings.size(), 1U);
+  EXPECT_TRUE(endings[0].presumed_lost);
+  EXPECT_EQ(endings[0].game_name, stage.game->table().name);
+}
+
 class DivergedStates : public testing::Test {
  protected:
   static std::vector<StatesPage> kept_of(Stage& stage, const MatchId& match) {

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "mesh/mesh.h"
+#include "spec/marked_parts.h"
 
 namespace tw::joining {
 
@@ -71,6 +72,7 @@ struct Terms {
   void fields(auto& io) {
     io(mesh.secret, mesh.other_secret, mesh.seats, mesh.sites, mesh.relays, mesh.retention_s,
        mesh.expired_through_s, mesh.games, mesh.api_settings);
+    marked_flag(io, 1, mesh.limits_tokens);
     RelayId last = kNoRelay;
     for (const Relay& relay : mesh.relays)
       io.require(std::exchange(last, relay.id) < relay.id && !is_joined(relay.id) &&

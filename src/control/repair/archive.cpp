@@ -25,16 +25,23 @@ void Archive::answer_with(RelayId asker, auto answer, Instant asked_at) {
 }
 
 void Archive::add_births(RelayId home, const Survey& survey, Surveyed& page) const {
+  std::map<std::string, std::vector<MatchId>> by_game;
+  std::size_t count = 0;
+  Slot last = 0;
   home_.visit_from(survey.first, [&](const MatchId& match) {
     const Slot slot = slot_of(match);
-    if (page.births.size() >= kPageBirths && slot != slot_of(page.births.back()))
+    if (count >= kPageBirths && slot != last)
       page.covered = std::min(page.covered, offset_in(survey, slot));
     if (offset_in(survey, slot) >= page.covered) return false;
     const bool wanted =
         (survey.wants_births && context_.homes.includes(slot, home)) || hand_over_.leaves_to(home, slot);
-    if (wanted && page.births.size() < kSlotBirthsMax) page.births.push_back(match);
+    if (!wanted || count == kSlotBirthsMax) return true;
+    by_game[home_.game_of(match)].push_back(match);
+    ++count;
+    last = slot;
     return true;
   });
+  for (auto& [game_name, matches] : by_game) page.births.push_back({game_name, std::move(matches)});
 }
 
 Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summary& summary) const {

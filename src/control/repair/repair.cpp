@@ -44,7 +44,7 @@ PartDigests digests_of_parts(const IdRange& range, const std::vector<MatchId>& i
 }
 
 Repair::Repair(Context& context, const Watch& watch, const EndingsFeed& feed,
-               std::function<void(const MatchId&)> on_birth)
+               std::function<void(const report::Orphaned&)> on_birth)
     : context_(context), watch_(watch), feed_(feed), on_birth_(std::move(on_birth)) {
   start_over();
 }
@@ -321,7 +321,9 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
   if (!has_all) return close_errand(question);
   pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
   pass.span -= surveyed.covered;
-  std::ranges::for_each(surveyed.births, std::ref(on_birth_));
+  for (const auto& [game_name, matches] : surveyed.births) {
+    for (const MatchId& match : matches) on_birth_({match, context_.now, game_name});
+  }
   // The next page waits for the disk to have noted them.
   if (surveyed.slots.empty() && surveyed.births.empty()) return close_errand(question);
 

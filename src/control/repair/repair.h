@@ -27,7 +27,7 @@ class Repair {
  public:
   /// `on_birth` is called for matches with no result that other relays know of, and this home may not.
   Repair(Context& context, const Watch& watch, const EndingsFeed& feed,
-         std::function<void(const MatchId&)> on_birth);
+         std::function<void(const report::Orphaned&)> on_birth);
 
   /// We can no longer vouch for what we hold: the homes have changed, or the disk was damaged.
   void start_over();
@@ -133,7 +133,7 @@ class Repair {
   Context& context_;
   const Watch& watch_;
   const EndingsFeed& feed_;
-  std::function<void(const MatchId&)> on_birth_;
+  std::function<void(const report::Orphaned&)> on_birth_;
   std::map<RelayId, Instant> due_at_;             ///< Every peer's next pass.
   std::set<std::pair<Instant, RelayId>> agenda_;  ///< The same in order of time, without those under way.
   std::set<RelayId> behind_;                      ///< Peers with no complete pass since we started over.

@@ -23,7 +23,7 @@ void Home::on(RelayId from, const Announce& announce) {
   Entry& entry = entries_[fresh.match];
   if (std::tie(fresh.epoch, fresh.revision) >=
       std::tie(entry.whereabouts.epoch, entry.whereabouts.revision)) {
-    entry = {fresh, context_.now, entry.on_disk};
+    entry = {fresh, context_.now, entry.on_disk, false, std::move(entry.game_name)};
   }
   // Tickets wait for the note. So even if every relay dies, some disk knows of a match that was played.
   const auto answer = [this, from, wanted = announce.wants_note,
@@ -31,25 +31,31 @@ void Home::on(RelayId from, const Announce& announce) {
     if (wanted) detours_.answer(from, Noted{noted.match, noted.epoch, noted.revision, early});
   };
   if (entry.on_disk == Entry::OnDisk::kWriting) answer(true);
-  note_birth(entry, fresh.match, [answer] { answer(false); });
+  note_birth(entry, fresh.match, announce.game_name, [answer] { answer(false); });
 }
 
 void Home::on(const report::Orphaned& orphaned) {
   if (entries_.size() >= kEntriesMax) return;
   Entry& entry = entries_.try_emplace(orphaned.match, Entry{{orphaned.match}, orphaned.since}).first->second;
-  note_birth(entry, orphaned.match, [] {});
+  note_birth(entry, orphaned.match, orphaned.game_name, [] {});
 }
 
-void Home::note_birth(Entry& entry, const MatchId& match, std::function<void()> then) {
+void Home::note_birth(Entry& entry, const MatchId& match, const std::string& game_name,
+                      std::function<void()> then) {
+  if (entry.game_name.empty() && !game_name.empty()) {
+    entry.game_name = game_name;
+    entry.on_disk = Entry::OnDisk::kNo;
+  }
   if (entry.on_disk == Entry::OnDisk::kYes) return then();
   if (std::exchange(entry.on_disk, Entry::OnDisk::kWriting) == Entry::OnDisk::kWriting) return;
-  context_.on_disk(
-      store::MarkUnfinished{match}, [this, match, then = std::move(then)](const store::Answer& answer) {
-        if (const auto known = entries_.find(match); known != entries_.end())
-          known->second.on_disk =
-              std::holds_alternative<store::Done>(answer) ? Entry::OnDisk::kYes : Entry::OnDisk::kNo;
-        then();
-      });
+  context_.on_disk(store::MarkUnfinished{match, true, entry.game_name},
+                   [this, match, then = std::move(then)](const store::Answer& answer) {
+                     if (const auto known = entries_.find(match); known != entries_.end())
+                       known->second.on_disk = std::holds_alternative<store::Done>(answer)
+                                                   ? Entry::OnDisk::kYes
+                                                   : Entry::OnDisk::kNo;
+                     then();
+                   });
 }
 
 void Home::recall_unfinished() {
@@ -58,15 +64,18 @@ void Home::recall_unfinished() {
     const auto* const unfinished = std::get_if<store::Unfinished>(&answer);
     if (unfinished == nullptr) return void(recall_at_ = context_.now + kRecallRetryPeriod);
     tails_.recall(unfinished->tails);
-    for (const MatchId& match : unfinished->ids) {
+    for (const auto& [match, game_name] : unfinished->games) {
       if (entries_.size() < kEntriesMax)
-        entries_.try_emplace(match, Entry{{match}, context_.now, Entry::OnDisk::kYes});
+        entries_.try_emplace(match, Entry{{match}, context_.now, Entry::OnDisk::kYes, false, game_name});
     }
   });
 }
 
 void Home::distrust_disk() {
-  for (auto& [match, entry] : entries_) entry = {std::move(entry.whereabouts), entry.refreshed_at};
+  for (auto& [match, entry] : entries_) {
+    entry.on_disk = Entry::OnDisk::kNo;
+    entry.mourned = false;
+  }
 }
 
 std::vector<MatchId> Home::overdue() const {
@@ -83,6 +92,11 @@ void Home::visit_from(Slot first, const std::function<bool(const MatchId&)>& vis
     if (entry == entries_.end()) entry = entries_.begin();
     if (!visit(entry->first)) return;
   }
+}
+
+std::string Home::game_of(const MatchId& match) const {
+  const auto entry = entries_.find(match);
+  return entry != entries_.end() ? entry->second.game_name : "";
 }
 
 void Home::mourned(const MatchId& match) {

@@ -39,6 +39,7 @@ class Home {
   /// Every match that it knows of, in order from that slot on and wrapping round, until `visit` returns
   /// false.
   void visit_from(Slot first, const std::function<bool(const MatchId&)>& visit) const;
+  [[nodiscard]] std::string game_of(const MatchId& match) const;
   void mourned(const MatchId& match);
   void forget(const MatchId& match);
 
@@ -48,6 +49,7 @@ class Home {
     Instant refreshed_at;
     enum class OnDisk : std::uint8_t { kNo, kWriting, kYes } on_disk = OnDisk::kNo;
     bool mourned = false;
+    std::string game_name{};  ///< Empty if it is not known.
   };
 
   /// That a result which is not on our disk was never meant to be. In rising order.
@@ -58,7 +60,8 @@ class Home {
     return context_.now >= entry.refreshed_at + kLostAfter;
   }
   /// Calls `then` once the disk has been tried, unless a write is under way already.
-  void note_birth(Entry& entry, const MatchId& match, std::function<void()> then);
+  void note_birth(Entry& entry, const MatchId& match, const std::string& game_name,
+                  std::function<void()> then);
   [[nodiscard]] bool may_linger(const Entry& saved) const {
     return context_.now < saved.refreshed_at + report::kLingerMax;
   }

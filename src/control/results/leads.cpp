@@ -19,6 +19,7 @@ void Leads::on(const report::Leading& leading) {
   lead.whereabouts = fresh;
   lead.reported_at = context_.now;
   lead.ways_back = leading.ways_back;
+  if (context_.mesh->limits_tokens) lead.game_name = leading.game_name;
   review_ways_back(lead);
   leading.refresh && !reseated ? gathered_.push_back(fresh.match) : announce(lead, true);
 }
@@ -57,7 +58,7 @@ void Leads::announce(const Lead& lead, bool refresh) {
     const bool wanted = !lead.informed.contains(home) && !watch_.is_lost(home);
     // A refresh goes to a home that seems down too: the fault may be in our link to it.
     const bool round = wanted ? context_.now >= lead.reported_at + Detours::kPatience : watch_.is_lost(home);
-    if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted}, round);
+    if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted, lead.game_name}, round);
     awaited |= wanted;
   }
   if (awaited || !is_noted(match)) {

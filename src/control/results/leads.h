@@ -52,6 +52,7 @@ class Leads {
     std::set<RelayId> aware;     ///< Homes that have noted any.
     std::set<RelayId> told;      ///< Those, and the homes that have it only in memory.
     std::vector<RelayId> ways_back;
+    std::string game_name;
   };
 
   void announce(const Lead& lead, bool refresh);

@@ -24,11 +24,12 @@ void SilentMatches::conclude(const MatchId& match, const Reply& reply) {
   // We know that it was born, so if its present homes have never heard of it, it is lost.
   if (std::holds_alternative<reply::PresumedLost>(reply) ||
       std::holds_alternative<reply::NoSuchMatch>(reply)) {
-    context_.on_disk(store::LogEndings{{{.match = match, .presumed_lost = true}}},
-                     [this, match](const store::Answer& answer) {
-                       open_.erase(match);
-                       if (!std::holds_alternative<store::Failed>(answer)) home_.mourned(match);
-                     });
+    context_.on_disk(
+        store::LogEndings{{{.match = match, .presumed_lost = true, .game_name = home_.game_of(match)}}},
+        [this, match](const store::Answer& answer) {
+          open_.erase(match);
+          if (!std::holds_alternative<store::Failed>(answer)) home_.mourned(match);
+        });
     return;
   }
   open_.erase(match);

@@ -1,6 +1,7 @@
 // What the control plane asks of its disk. A host only carries jobs to a Store, and outcomes back.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -140,6 +141,7 @@ struct Drop {
 struct MarkUnfinished {
   MatchId match;
   bool unfinished = true;  ///< Ignored if there is a copy.
+  std::string game_name{};
 };
 
 /// Unfinished: what an earlier run left to this one.
@@ -243,7 +245,7 @@ struct Ids {
 
 /// Both in rising order.
 struct Unfinished {
-  std::vector<MatchId> ids;
+  std::map<MatchId, std::string> games;  ///< A name is empty if it is not known.
   std::vector<recording::Piece> tails;
 };
 

@@ -37,7 +37,8 @@ bool Announcer::report_whereabouts(Instant now, Duration slack) {
   if (reseated) routes_owed_ = kRouteRepeats;
   reported_ = whereabouts();
   next_refresh_ = now + report::kRefreshPeriod - slack;
-  context_.host.report(report::Leading{reported_, !changed, charter_.spec.ways_back});
+  context_.host.report(
+      report::Leading{reported_, !changed, charter_.spec.ways_back, charter_.game->table().name});
   return reseated;
 }
 

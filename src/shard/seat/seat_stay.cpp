@@ -81,7 +81,8 @@ void Seat::review_stay() {
     roll_call_.reset();
   } else if (!roll_call_) {
     roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_, now_);
-    if (!copies_) context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
+    if (!copies_)
+      context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_), charter_.game->table().name});
   }
   if (roll_call_) roll_call_->review(now_);
   // It may have missed its dismissal, and those who could repeat it may have gone. By the time of a drain the
