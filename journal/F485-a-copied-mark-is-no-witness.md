@@ -25,6 +25,22 @@ It is *open*, like a copy without a fixed date. So repair fetches it again from 
 
 **Costs.** A refill fetches and writes each old mark twice. While all the marks that answer have one witness, the result is `unavailable` where it was `result_expired`.
 
-**Left.** The disk that made a wrong mark keeps it. That result has one copy fewer, and is `unavailable` while another home is silent, as before.
+## Reviewed: the disk that made the mark (F488, F611, F612)
+
+At first that disk kept its mark, which was listed as a stall (F488). But digests cover only ids, so the mark passed for a copy. On the mock mesh, each of these lost all 20 results:
+
+- **F611.** The other two relays were removed by the book.
+- **F612.** That disk's backup was restored on two relays, and so became two witnesses.
+
+| Option | Outcome |
+|---|---|
+| A read, or the home that fixes the date, sends the result to the marked disk | Dropped on paper. Most results are never read again, and one lost message would leave the mark. |
+| The mark yields to any dated copy, as a copied one does | Dropped on paper. A right mark would lose its vote to a late copy. |
+| **Every old mark is open, and a disk's own yields only to a fixed date** | Built. Tidying fixes a mark only when all the homes have shown theirs, and none has such a date. |
+
+**Cost.** After the upgrade each old mark is asked about and rewritten once, as each old result is.
+
+**Left.** Until that work is done, a wrong mark still passes for a copy, as it did in 0.5. And two disks restored from one such backup are, byte for byte, two that rightly emptied the result.
+So it reads as expired until they reach a home with its fixed date, and for good if it had none yet.
 
 **Tests.** `OldMarks.*`, `SqliteStore.ACopiedMark...`, and `mesh_scale churn --old-marks`.

@@ -41,7 +41,9 @@ void print_page(const api::Json& page) {
   if (page.at("rewound") == true)
     fmt::print(stderr, "tidewater: no relay knows the cursor, so the feed starts again\n");
   if (page.at("missed") == true)
-    fmt::print(stderr, "tidewater: endings after the cursor have outlived the retention, or name no game for a limited token\n");
+    fmt::print(stderr,
+               "tidewater: endings after the cursor have outlived the retention, or name no game for a "
+               "limited token\n");
   for (const api::Json& ending : page.at("endings")) fmt::print("{}\n", api::to_text(ending));
   flush_output();
 }

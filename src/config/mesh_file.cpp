@@ -42,7 +42,8 @@ Mesh MeshFile::mesh() const {
   Mesh mesh{.secret = secret, .seats = seats, .other_secret = other_secret};
   mesh.retention_s = static_cast<std::uint32_t>(std::ceil(retention_days.value_or(0) * 24 * 3600));
   mesh.expired_through_s = expired_through;
-  mesh.limits_tokens = std::ranges::any_of(tokens, [](const ScopedToken& each) { return !each.games.empty(); });
+  mesh.limits_tokens =
+      std::ranges::any_of(tokens, [](const ScopedToken& each) { return !each.games.empty(); });
   for (const std::string& site : sites) mesh.sites.push_back({.name = site, .holds_seats = false});
   for (const RelayEntry& entry : relays) {
     const auto site = std::ranges::find(sites, entry.site);

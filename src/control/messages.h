@@ -353,7 +353,8 @@ struct Surveyed {
   std::vector<store::SlotDigest> slots;
   std::uint32_t held_us = 0;  ///< Since the question arrived, as in the other answers.
   Custody::Legacy legacy;
-  std::vector<Births> births;  ///< If they are wanted: the matches there that we know of, and have no result of.
+  std::vector<Births>
+      births;  ///< If they are wanted: the matches there that we know of, and have no result of.
 
   void fields(auto& io) { io(question, covered, slots, held_us, legacy, births); }
 };

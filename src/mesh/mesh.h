@@ -84,7 +84,7 @@ struct Mesh {
   std::int64_t expired_through_s =
       0;                             ///< Results up to this date expired under an earlier, shorter retention.
   std::vector<GameVersion> games{};  ///< Those of the file, in its order.
-  Bytes api_settings{};  ///< The rest that joined relays take from the file. Only the API reads it.
+  Bytes api_settings{};        ///< The rest that joined relays take from the file. Only the API reads it.
   bool limits_tokens = false;  ///< Some token is limited to games, so homes must know each match's.
 
   /// Those of the mesh file. No other stores anything.

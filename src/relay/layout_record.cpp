@@ -3,6 +3,7 @@
 //   layout 2 known whole        the format, Lineage::past, and `whole`, `refilling` or `stranded`
 //   expired 1790000005          Expiry::through_s, unless it is 0
 //   retention 86401             Expiry::retention_s, likewise
+//   joined                      if Lineage::joined
 //   met 4 1234                  each of Lineage::first_runs
 //   absence 4 1                 each of Lineage::absences
 //   roster 2                    the present one, with its number of copies

@@ -10,9 +10,6 @@ namespace {
 
 constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
 constexpr std::int64_t kFormatVersion = 4;
-/// In the column `settled`.
-constexpr std::int64_t kSettledFlag = 1;
-constexpr std::int64_t kDateFixedFlag = 2;
 
 /// Rows are appended in the order that they come, and only the small index is in the random order of ids.
 /// `slots` holds what repair compares, so that a start reads no results.
@@ -32,22 +29,22 @@ constexpr const char* kFrom1To2 = R"(
 )";
 
 /// Version 2's index of dates took a random write for each repaired row. `blocks` says instead when each
-/// block is next worth a look. Those of an earlier version are due at once, and get checksums that cover the
-/// dates.
+/// block is next worth a look.
 constexpr const char* kFrom2To3 = R"(
   DROP INDEX IF EXISTS unexpired;
   CREATE TABLE blocks(number INTEGER PRIMARY KEY, oldest INTEGER NOT NULL);
   CREATE INDEX by_age ON blocks(oldest);
+  CREATE TABLE probe(number INTEGER PRIMARY KEY, noise BLOB NOT NULL);
+)";
+
+/// Version 4 has kDateFixedFlag, and gives no date to a block that may hold an open copy. So all of
+/// an earlier version are due at once, and their rows get checksums that cover the dates.
+constexpr const char* kFrom3To4 = R"(
+  DELETE FROM blocks;
   WITH RECURSIVE next(row) AS (
     SELECT min(rowid) FROM results UNION ALL
     SELECT (SELECT min(rowid) FROM results WHERE rowid >= (row / {0} + 1) * {0}) FROM next WHERE row NOT NULL)
   INSERT INTO blocks SELECT row / {0}, 0 FROM next WHERE row NOT NULL;
-  CREATE TABLE probe(number INTEGER PRIMARY KEY, noise BLOB NOT NULL);
-)";
-
-/// Version 4 has kDateFixedFlag, and gives no date to a block that may hold an open copy.
-constexpr const char* kFrom3To4 = R"(
-  UPDATE blocks SET oldest = 0;
   ALTER TABLE unfinished ADD COLUMN game BLOB;
 )";
 
@@ -92,8 +89,8 @@ void bring_up_to_date(sqlite::Database& database) {
   // One transaction: a crash leaves the file as it was. A new file takes the same steps as an old one.
   std::string steps = empty ? kSchemaOf1 : "";
   if (empty || version < 2) steps += std::string(kFrom1To2) + EndingsTables::kSchema;
-  if (empty || version < 3) steps += fmt::format(kFrom2To3, kRowsPerBlock);
-  steps += kFrom3To4;
+  if (empty || version < 3) steps += kFrom2To3;
+  steps += fmt::format(kFrom3To4, kRowsPerBlock);
   // Expiry overwrites what it deletes. A dropped index is not worth the room that this takes in the log.
   database.run_script(
       fmt::format("PRAGMA secure_delete = OFF; BEGIN; {} PRAGMA application_id = {}; "

@@ -17,6 +17,9 @@ inline constexpr std::int64_t kRowsPerBlock = 256;
 /// Among the columns that copy_in() reads, and after them.
 inline constexpr int kChecksumColumn = 2;
 inline constexpr int kRowidColumn = 5;
+/// In the column `settled`.
+inline constexpr std::int64_t kSettledFlag = 1;
+inline constexpr std::int64_t kDateFixedFlag = 2;
 
 /// Makes the tables in an empty file, and migrates those of an earlier version.
 void bring_up_to_date(sqlite::Database& database);

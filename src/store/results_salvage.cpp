@@ -13,7 +13,7 @@ std::vector<bool> ResultsFile::take_in(std::span<const LooseRow> rows) {
     if (!copy) continue;
     jobs.push_back({0, store::Put{*copy}});
     // A page that was freed may still hold the result as it was before.
-    if (copy->expired() && !store::is_open(*copy))
+    if (copy->expired() && store::dating_of(*copy) != store::Dating::kCopiedMark)
       jobs.push_back({0, store::Expire{copy->match, copy->date_fixed}});
   }
   execute(jobs, std::nullopt);

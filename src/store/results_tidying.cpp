@@ -115,8 +115,8 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
   bool any_open = false;
   for (sqlite::Rows rows =
            database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
-                           "WHERE rowid BETWEEN ? AND ? AND (length(result) > 0 OR stored_at != 0)",
-                           block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
+                           "WHERE rowid BETWEEN ? AND ? AND (length(result) > 0 OR settled & ? = 0)",
+                           block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1, kDateFixedFlag);
        rows.next();) {
     std::optional<store::Copy> copy = copy_in(rows);
     if (!copy) continue;  // The scrub will find it.
@@ -142,9 +142,10 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
 }
 
 store::Answer ResultsFile::perform(const store::Expire& expire) {
-  if (const std::optional<store::Copy> copy = read(expire.match);
-      copy && (!copy->expired() || store::is_open(*copy)))
-    replace({expire.match, {}, true, store::kUndated, expire.date_fixed});
+  const std::optional<store::Copy> copy = read(expire.match);
+  const store::Copy mark{expire.match, {}, true, store::kUndated, expire.date_fixed};
+  if (copy && !copy->expired()) replace(mark);
+  if (copy && copy->expired() && store::is_open(*copy)) rewrite(mark);
   return store::Done{};
 }
 

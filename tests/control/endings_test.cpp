@@ -303,7 +303,8 @@ TEST(Endings, APresumedLossNamesItsGameThoughEveryHomeLearnedOfItByRepair) {
   const RelayId joined = world.mesh().joined().front().id;
   const std::map<MatchId, std::string> games{{numbered_match(1), "chess"}, {numbered_match(2), "go"}};
   for (const auto& [match, game] : games)
-    world.report(joined, 1, report::Leading{.whereabouts = {match, Epoch{1}, 0, {joined}}, .game_name = game});
+    world.report(joined, 1,
+                 report::Leading{.whereabouts = {match, Epoch{1}, 0, {joined}}, .game_name = game});
   world.run_for(500ms);
   world.kill(joined);
   for (const Relay& relay : world.mesh().listed()) {

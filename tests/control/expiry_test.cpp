@@ -765,7 +765,7 @@ TEST(OldMarks, ANewHomeThatFirstMeetsAWrongOneGetsTheResultLater) {
       is<reply::Unavailable>(world.ask(RelayId{5}, request::ReadResult{*world.shards().saved().begin()})));
   for (const RelayId id : {kSecond, kThird}) world.start(id);
   world.run_for(20s);
-  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 4 * Marked::kResults);
+  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 5 * Marked::kResults);
 }
 
 TEST(OldMarks, SoDoesAHomeThatWasCaughtUp) {
@@ -777,7 +777,38 @@ TEST(OldMarks, SoDoesAHomeThatWasCaughtUp) {
     disk.execute({{0, store::Put{store::as_fetched_from(kFirst, mark)}}});
   world.restart(kSecond, disk);
   world.run_for(20s);
-  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 2 * Marked::kResults);
+  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 3 * Marked::kResults);
+}
+
+TEST(OldMarks, F488TheDiskThatMadeAWrongOneGetsTheResultBack) {
+  Marked world({kFirst});
+  world.run_for(10s);
+  for (const RelayId id : {kSecond, kThird}) world.kill(id);
+  EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, AWrongOneCostsNoResultWhenTheOtherRelaysAreRemoved) {
+  Marked world({kFirst});
+  world.run_for(10s);
+  for (const std::size_t sites : {2, 1}) {
+    ASSERT_TRUE(world.all_catch_up());
+    world.kill(world.running().back());
+    ASSERT_EQ(world.roll_out(cities(0, sites)), 0);
+  }
+  ASSERT_TRUE(world.all_catch_up());
+  EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, NorWhenItsBackupIsRestoredOnTwoRelays) {
+  Marked world({kFirst});
+  const MemoryStore backup = world.back_up(kFirst);
+  world.run_for(10s);
+  world.machine(kThird).cut_off = true;
+  for (const RelayId id : {kFirst, kSecond}) world.restart(id, backup);
+  world.run_for(10s);
+  world.machine(kThird).cut_off = false;
+  world.run_for(10s);
+  EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
 }
 
 TEST(OldMarks, RightOnesOutweighABackupThoughEveryDiskWasReplacedSince) {

@@ -79,7 +79,8 @@ class SqliteStore : public testing::Test {
         const store::Copy copy = held(match);
         const store::Redate fix{match, store::date_for(copy, now_s), true};
         tidied.more |= store::is_open(copy);
-        jobs.push_back({0, store::is_open(copy) ? store::Task(fix) : store::Expire{match}, now_s});
+        jobs.push_back(
+            {0, dating_of(copy) == store::Dating::kOpen ? store::Task(fix) : store::Expire{match}, now_s});
       }
       if (!jobs.empty()) store->execute(jobs);
     }

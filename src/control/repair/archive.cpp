@@ -30,8 +30,7 @@ void Archive::add_births(RelayId home, const Survey& survey, Surveyed& page) con
   Slot last = 0;
   home_.visit_from(survey.first, [&](const MatchId& match) {
     const Slot slot = slot_of(match);
-    if (count >= kPageBirths && slot != last)
-      page.covered = std::min(page.covered, offset_in(survey, slot));
+    if (count >= kPageBirths && slot != last) page.covered = std::min(page.covered, offset_in(survey, slot));
     if (offset_in(survey, slot) >= page.covered) return false;
     const bool wanted =
         (survey.wants_births && context_.homes.includes(slot, home)) || hand_over_.leaves_to(home, slot);

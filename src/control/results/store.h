@@ -67,7 +67,7 @@ inline Dating dating_of(const Copy& copy) {
 /// It has yet to learn from the other copies.
 inline bool is_open(const Copy& copy) {
   const Dating dating = dating_of(copy);
-  return dating == Dating::kOpen || dating == Dating::kCopiedMark;
+  return dating != Dating::kFixed && dating != Dating::kEmptied;
 }
 
 /// On whose word a mark stands. An old one may be wrong, so its copies must not count as more.
@@ -83,7 +83,7 @@ inline Copy as_fetched_from(RelayId holder, Copy copy) {
 
 /// The date that a store gives a new copy.
 inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
-  if (copy.expired()) return is_open(copy) ? copy.stored_at_s : kUndated;
+  if (copy.expired()) return dating_of(copy) == Dating::kCopiedMark ? copy.stored_at_s : kUndated;
   if (const MatchDate ended = end_date_of(copy.result); ended.agreed) return ended.date_s;
   return copy.stored_at_s != kUndated ? copy.stored_at_s : now_s;
 }
@@ -168,7 +168,7 @@ struct ReadEndings {
   std::vector<RelayId> others;  ///< For `covered`.
 };
 
-/// Done, whether or not there is a copy. Empties it, or makes a copied mark its own.
+/// Done, whether or not there is a copy. Empties it, or makes an old mark a fixed one.
 struct Expire {
   MatchId match;
   bool date_fixed = true;
@@ -186,8 +186,11 @@ inline std::optional<Copy> learned_from(const Copy& other, const Copy& held) {
   if (!is_open(held)) return std::nullopt;
   const Dating dating = dating_of(other);
   const std::int64_t date_s = date_for(other, kUndated);
-  const bool two_witnesses = held.expired() && dating == Dating::kCopiedMark && date_s != held.stored_at_s;
+  const bool own_mark = held.expired() && dating_of(held) == Dating::kOldMark;  // The other may be its copy.
+  const bool two_witnesses =
+      held.expired() && !own_mark && dating == Dating::kCopiedMark && date_s != held.stored_at_s;
   if (dating == Dating::kEmptied || two_witnesses) return Copy{held.match, {}, true, kUndated, true};
+  if (own_mark && dating != Dating::kFixed) return std::nullopt;  // It has a vote in fixing the date.
   // One old mark outweighs only a copy with no date.
   const bool yields = other.expired() ? held.stored_at_s == kUndated
                                       : dating == Dating::kFixed || (held.expired() && date_s != kUndated);

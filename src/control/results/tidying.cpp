@@ -175,23 +175,25 @@ std::optional<store::Task> Tidying::vote(const Dates::Held& ours, const Due& due
   return store::Redate{ours.match, date_s, unanimous};
 }
 
-/// It stands once another bears it out, or no relay has anything else.
-std::optional<store::Task> Tidying::weigh_copied_mark(const MatchId& match, const Due& due) {
-  if (due.marks() >= context_.homes.copies_needed() || due.count(Dating::kEmptied) > 0)
-    return store::Expire{match};
-  bool unopposed = have_all_shown_theirs(match, due);
+/// It stands once another bears it out, or no relay has anything else. But not if a home has fixed a date.
+std::optional<store::Task> Tidying::weigh_old_mark(const Dates::Held& ours, const Due& due) {
+  if (due.count(Dating::kEmptied) > 0) return store::Expire{ours.match};
+  const bool borne_out = due.marks() >= context_.homes.copies_needed();
+  const bool any_date_will_do = ours.dating == Dating::kCopiedMark && !borne_out;
   for (const auto& [relay, its] : due.copies) {
-    if (its.dating != Dating::kOpen && its.dating != Dating::kFixed) continue;
-    unopposed = false;
-    if (its.stored_at_s != store::kUndated) repair_.fetch_open_again(relay, slot_of(match));
+    if (its.dating == Dating::kFixed ||
+        (any_date_will_do && its.dating == Dating::kOpen && its.stored_at_s != store::kUndated))
+      repair_.fetch_open_again(relay, slot_of(ours.match));
   }
-  return unopposed && repair_.is_caught_up() ? std::optional<store::Task>(store::Expire{match})
-                                             : std::nullopt;
+  if (due.count(Dating::kFixed) > 0 || !have_all_shown_theirs(ours.match, due)) return std::nullopt;
+  if (borne_out || (due.count(Dating::kOpen) == 0 && repair_.is_caught_up()))
+    return store::Expire{ours.match};
+  return std::nullopt;
 }
 
 std::optional<store::Task> Tidying::decide(const Dates::Held& ours, const Due& due) {
-  if (ours.dating == Dating::kCopiedMark) return weigh_copied_mark(ours.match, due);
-  if (ours.dating != Dating::kOpen && ours.dating != Dating::kFixed) return std::nullopt;
+  if (ours.dating == Dating::kEmptied) return std::nullopt;
+  if (ours.dating != Dating::kOpen && ours.dating != Dating::kFixed) return weigh_old_mark(ours, due);
   if (may_empty(ours, due)) return store::Expire{ours.match};
   if (ours.dating == Dating::kFixed) return std::nullopt;
   for (const auto& [relay, its] : due.copies) {

@@ -43,7 +43,7 @@ class Tidying {
   [[nodiscard]] std::int64_t believed_end_s(const store::Copy& copy) const;
   [[nodiscard]] std::int64_t proposal_for(const Dates::Held& ours, std::vector<std::int64_t> dates_s) const;
   [[nodiscard]] std::optional<store::Task> vote(const Dates::Held& ours, const Due& due) const;
-  std::optional<store::Task> weigh_copied_mark(const MatchId& match, const Due& due);
+  std::optional<store::Task> weigh_old_mark(const Dates::Held& ours, const Due& due);
   std::optional<store::Task> decide(const Dates::Held& ours, const Due& due);
   void end_round();
 
