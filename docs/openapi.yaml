@@ -565,7 +565,7 @@ components:
         next_cursor: {type: string}
         more: {type: boolean, description: Ask again at once.}
         rewound: {type: boolean, description: "The cursor was not known, so this page starts at the oldest ending."}
-        missed: {type: boolean, description: Endings after the cursor may have outlived the retention unread.}
+        missed: {type: boolean, description: "Endings after the cursor may have outlived the retention unread, or one that names no game was kept from a limited token."}
 
     Counters:
       description: Totals since the relay started. /metrics explains each.

@@ -3,7 +3,10 @@ target_compile_definitions(cli_test PRIVATE
   TIDEWATER_PROGRAM="$<TARGET_FILE:tidewater>" HEAVY_BRAWL="$<TARGET_FILE:heavy_brawl>")
 add_dependencies(cli_test tidewater heavy_brawl)
 
-file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/released-0.2.1.tar.xz DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/released)
+foreach(release 0.2.1 0.5.0 0.6.0)
+  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/released-${release}.tar.xz
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/released/${release})
+endforeach()
 set_source_files_properties(upgrade_test.cpp PROPERTIES COMPILE_DEFINITIONS RELEASED="${CMAKE_CURRENT_BINARY_DIR}/released")
 target_link_libraries(cli_test PRIVATE lantern_rules)
 if(NOT TIDEWATER_SANITIZE)

@@ -1,18 +1,36 @@
-// RELEASED is what a mesh of 0.2.1 left behind: the data folders of its three relays, the ids of the four
-// matches of Lantern that it played, their results, the first two recordings, and the feed's cursor after
-// those two.
+// RELEASED has what a mesh of each release left behind: the data folders of its three relays, the ids of the
+// four matches of Lantern that it played, their results, the first two recordings, and the feed's cursor
+// after those two. Since 0.5.0 there is also its mesh file, the id of a match that had expired, and the line
+// that ends its retention. Since 0.6.0 there is a request with a `creation_id`, and its match's id.
 #include "recording/replay.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
 namespace {
 
-const fs::path kReleased = RELEASED;
+class Upgrade : public Program, public testing::WithParamInterface<std::string> {
+ protected:
+  /// None if the release left no such file.
+  [[nodiscard]] std::vector<std::string> words_of(const char* name) const {
+    std::ifstream words(released_ / name);
+    return {std::istream_iterator<std::string>(words), {}};
+  }
 
-std::vector<std::string> released_matches() {
-  std::ifstream lines(kReleased / "matches");
-  return {std::istream_iterator<std::string>(lines), {}};
-}
+  void start_on_the_released_folders() {
+    std::swap(file_.relays[0].id, file_.relays[1].id);  // London was the first there.
+    if (fs::exists(released_ / "mesh.toml")) {
+      const MeshFile old = read_mesh_file(released_ / "mesh.toml");
+      file_.secret = old.secret;
+      file_.token = old.token;
+      file_.expired_through = std::stoll(words_of("expired_through").at(0));
+    }
+    write_mesh_file(file_, path_, IfExists::kReplace);
+    fs::copy(released_ / "data", folder_ / "data", fs::copy_options::recursive);
+    start_relays();
+  }
+
+  const fs::path released_ = fs::path(RELEASED) / GetParam();
+};
 
 void expect_to_replay(const std::string& bytes) {
   std::istringstream in(bytes);
@@ -21,18 +39,15 @@ void expect_to_replay(const std::string& bytes) {
   EXPECT_GT(recording::replay(reader, lantern).hashes, 0U);
 }
 
-TEST_F(Program, ServesTheResultsFeedAndRecordingsThatTheLastReleaseStored) {
-  std::swap(file_.relays[0].id, file_.relays[1].id);  // London was the first there.
-  write_mesh_file(file_, path_, IfExists::kReplace);
-  fs::copy(kReleased / "data", folder_ / "data", fs::copy_options::recursive);
-  start_relays();
+TEST_P(Upgrade, ServesTheResultsFeedAndRecordingsThatTheReleaseStored) {
+  start_on_the_released_folders();
   api::Client relay = client("paris-1");
 
-  const std::vector<std::string> matches = released_matches();
+  const std::vector<std::string> matches = words_of("matches");
   ASSERT_EQ(matches.size(), 4U);
   for (const std::string& match : matches) {
     const Json result = run_for_json({"match", "result", match, "--wait"});
-    for (const Json& change : Json::diff(Json::parse(contents(kReleased / (match + ".json"))), result))
+    for (const Json& change : Json::diff(Json::parse(contents(released_ / (match + ".json"))), result))
       EXPECT_EQ(change["op"], "add") << change;
     std::string bytes;
     ASSERT_TRUE(eventually([&] {
@@ -44,10 +59,16 @@ TEST_F(Program, ServesTheResultsFeedAndRecordingsThatTheLastReleaseStored) {
     expect_to_replay(bytes);
   }
   for (const std::string& match : {matches[0], matches[1]})
-    expect_to_replay(contents(kReleased / (match + ".twr")));
+    expect_to_replay(contents(released_ / (match + ".twr")));
 
-  std::string cursor;
-  std::ifstream(kReleased / "cursor") >> cursor;
+  for (const std::string& match : words_of("expired")) {
+    EXPECT_TRUE(eventually([&] { return look_up(match)["state"] == "result_expired"; }));
+  }
+  for (const std::string& match : words_of("created")) {
+    EXPECT_EQ(run_for_json({"match", "create", released_ / "creation.json"})["match"], match);
+  }
+
+  std::string cursor = words_of("cursor").at(0);
   std::set<std::string> ended;
   ASSERT_TRUE(eventually([&] {
     const api::Answer page = relay.endings(cursor);
@@ -59,6 +80,12 @@ TEST_F(Program, ServesTheResultsFeedAndRecordingsThatTheLastReleaseStored) {
   }));
   EXPECT_THAT(ended, testing::UnorderedElementsAre(matches[2], matches[3]));
 }
+
+INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "0.6.0"), [](const auto& test) {
+  std::string name = test.param;
+  std::ranges::replace(name, '.', '_');
+  return name;
+});
 
 }  // namespace
 }  // namespace tw::cli

@@ -1,5 +1,6 @@
 // What the mesh knows, and what it guards, while its homes change.
 #include "control/results/home.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -103,6 +104,19 @@ TEST(MidChange, SoDoesOneThatFindsItsDiskDamagedUntilTheOperatorGivesUp) {
   without_layout.lineage = {.refilling = false};
   world.restart(world.amsterdam, without_layout);
   EXPECT_TRUE(world.all_catch_up());
+}
+
+TEST(MidChange, NeedsNoOperatorIfTheRelaysThatStayHaveEveryResult) {
+  Operator world(cities(0, 5));
+  world.save(10);
+  const std::vector<RelayId> all = world.running();
+  for (const RelayId id : all) world.kill(id);
+  world.machine(world.relay_at("amsterdam")).disk = {};
+  world.rewrite_mesh(cities(1, 5));
+  for (const RelayId id : std::span(all).subspan(1)) world.start(id);
+  const bool caught_up = world.all_catch_up();
+  EXPECT_TRUE(world.reads_all());
+  KNOWN_BUG("F139") EXPECT_TRUE(caught_up);
 }
 
 /// All but London and Amsterdam miss 40 results. London is removed, and Amsterdam starts on an empty disk.

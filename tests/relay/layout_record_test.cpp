@@ -167,6 +167,19 @@ TEST_F(LayoutFile, GivesBackWhatWasWritten) {
   EXPECT_EQ(record_.read(sites_from(5)), lineage);
 }
 
+/// With every kind of line that it wrote. Never change the text.
+TEST_F(LayoutFile, OfRelease060IsReadWhole) {
+  holds(
+      "layout 2 known whole\nexpired 1799441199\nretention 31\njoined\nmet 7 1234\nabsence 7 1\n"
+      "roster 2\n7 site-7 site-7\n8 site-8 site-8\nroster 1\n8 site-8 site-8\nend\n");
+  Lineage lineage{Roster::of(sites_from(7)), {Roster::of(sites_from(8))}, Lineage::Past::kKnown, false};
+  lineage.first_runs[RelayId{7}] = 1234;
+  lineage.expiry = {1'799'441'199, 31};
+  lineage.joined = true;
+  lineage.absences.counts[RelayId{7}] = 1;
+  EXPECT_EQ(record_.read(sites_from(7)), lineage);
+}
+
 TEST_F(LayoutFile, TwoHomesCannotLeaveAtOnceNorInTwoRestartsBeforeRepairIsDone) {
   ASSERT_TRUE(record_.write({Roster::of(sites_from(1)), {}, Lineage::Past::kKnown, false}));
   EXPECT_THAT(start_with(sites_from(3)).value(), testing::HasSubstr("(site-1, site-2)"));

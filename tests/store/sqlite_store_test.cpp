@@ -421,6 +421,45 @@ TEST_F(SqliteStore, OpensTheSecondReleasesFileWholeAndGuardsItsDates) {
   EXPECT_TRUE(held(before[1].match).expired());
 }
 
+/// Each dump has an expired result, a sound one, one that ended while two sites of four were down, and a live
+/// match.
+TEST_F(SqliteStore, OpensTheFileOfRelease050WholeAndListsEveryRowAsOpen) {
+  const std::vector<store::Copy> before = restore("released_results_3.sql");
+  ASSERT_EQ(before.size(), 3U);
+  for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
+  EXPECT_EQ(dating_of(held(before[0].match)), store::Dating::kOldMark);
+  EXPECT_EQ(held(before[1].match).stored_at_s, 1'799'441'212);
+  EXPECT_EQ(held(before[2].match).stored_at_s, store::kUndated);
+  EXPECT_EQ(control::pack_result(control::unpack_result(before[1].result).value()), before[1].result);
+  EXPECT_EQ(std::get<store::Tidied>(run(store::Tidy{})).due.size(), 3U);
+  EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings.size(), 3U);
+  EXPECT_THAT(std::get<store::Unfinished>(run(store::ListUnfinished{})).games,
+              testing::ElementsAre(testing::Pair(testing::_, "")));
+  EXPECT_FALSE(damaged);
+
+  // That release forgot a block once all its rows were marks.
+  restore("released_results_3.sql", "DELETE FROM blocks");
+  EXPECT_THAT(std::get<store::Tidied>(run(store::Tidy{})).due, testing::Contains(before[0].match));
+}
+
+TEST_F(SqliteStore, OpensTheFileOfRelease060Whole) {
+  constexpr std::int64_t kEndedS = 1'799'441'321;
+  const std::vector<store::Copy> before = restore("released_results_4.sql");
+  ASSERT_EQ(before.size(), 3U);
+  for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
+  EXPECT_EQ(dating_of(held(before[0].match)), store::Dating::kEmptied);
+  EXPECT_EQ(held(before[1].match).stored_at_s, kEndedS);
+  EXPECT_EQ(end_date_of(before[1].result), (MatchDate{kEndedS, true}));
+  EXPECT_EQ(dating_of(held(before[2].match)), store::Dating::kOpen);
+  EXPECT_GT(end_date_of(before[2].result).passed_s, kEndedS);
+  EXPECT_THAT(
+      std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings,
+      testing::AllOf(testing::SizeIs(3), testing::Each(testing::Field(&MatchEnding::game_name, "lantern"))));
+  EXPECT_THAT(std::get<store::Unfinished>(run(store::ListUnfinished{})).games,
+              testing::ElementsAre(testing::Pair(testing::_, "lantern")));
+  EXPECT_FALSE(damaged);
+}
+
 TEST_F(SqliteStore, EmptiesEachCopyInTheSecondThatItIsDue) {
   constexpr std::uint32_t kRetentionS = 86'400;
   const std::int64_t first_s = now_s;
