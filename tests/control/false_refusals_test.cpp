@@ -93,6 +93,18 @@ TEST(FalseRefusals, ABurstWaitsOutASecondOfSlowRunning) {
   KNOWN_BUG("K16") EXPECT_EQ(created, 220);
 }
 
+TEST(FalseRefusals, MatchesThatEndedBeforeTheyWereTimedHoldNoOthersBack) {
+  World world(europe(3));
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.games.clear(); };
+  const RelayId london = world.relay_at("london");
+  const Instant began = world.now();
+  for (int count = 0; count < 200; ++count) {
+    const auto created = std::get<reply::Created>(world.ask(london, world.lobby_in("london", 10)));
+    world.ask(london, request::End{created.match}, [](const Reply& /*reply*/) {});
+  }
+  KNOWN_BUG("F661") EXPECT_LT(to_ms(world.now() - began), 2000);
+}
+
 TEST(Refusals, SayWhatWasShortAndWhere) {
   for (const Shortage shortage :
        {Shortage::kCores, Shortage::kBytes, Shortage::kDatagrams, Shortage::kHeirs}) {
