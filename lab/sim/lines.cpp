@@ -181,6 +181,9 @@ void draw_relay_lines(World& world) {
 
 void check_recovery(World& world, const std::optional<Service>& before) {
   world.heal();
+  for (const auto& fixture : world.fixtures) {
+    for (const auto& player : fixture->players) player->stop_going_astray();
+  }
   std::vector<Service> windows;
   std::optional<std::string> lack;
   for (Duration waited{}; waited < kRecoveryMax + kSpell; waited += kWindow) {

@@ -62,6 +62,10 @@ class Player : public Host {
   void leave();
   /// Its own copy of the game steps wrongly for so long.
   void go_astray(Duration span) { astray_until_ = timeline_.now() + span; }
+  /// Unless it always does, as another build would.
+  void stop_going_astray() {
+    if (habits_.astray_share < 1) habits_.astray_share = 0;
+  }
   /// Does nothing if the client does not take it.
   void command(ByteView bytes);
   void set_frame_rate(std::uint32_t frames_per_s) { tw_client_set_frame_rate(client_.get(), frames_per_s); }

@@ -9,6 +9,9 @@ namespace {
 /// Steps grow until a frame is acknowledged, and views do not. So past these sizes a frame has views again.
 constexpr std::size_t kStepBytesMax = 4 * kDatagramBytesMax;
 constexpr std::size_t kStepBytesOnFullPathMax = kDatagramBytesMax - 100;
+/// But a client that begins is up to so many round trips behind with nothing lost. Those steps may be as
+/// large as a view.
+constexpr std::int64_t kRoundTripsToBegin = 3;
 /// While frames are arriving, most repeat a tick only until it has gone so often. After a longer run of
 /// losses the client waits for a full one, which has all that is not acknowledged.
 constexpr std::int64_t kUsualCopies = 3;
@@ -42,8 +45,9 @@ void WorldFeed::take(PlayerIndex player, const up::World& report) {
   Follower& client = follower(player);
   client.wants_parcels = report.wants_parcels;
   client.trusts_init = report.trusts_init;
+  // It repeats itself until the first steps reach it.
+  if (client.acknowledged || client.held != report.held) client.under_way.clear();
   client.acknowledged.reset();
-  client.under_way.clear();
   if (std::exchange(client.held, report.held) != report.held) client.rounds.reset();
   if (client.rounds && report.progress) client.rounds->take(*report.progress);
 }
@@ -58,15 +62,31 @@ void WorldFeed::take_acknowledgement(Follower& client, FrameNumber frame) const 
   });
 }
 
+std::int64_t WorldFeed::round_trip_ticks(PlayerIndex player) const {
+  return referee_.clock().ticks_in(streams_.controller(player).base_round_trip());
+}
+
+bool WorldFeed::all_arrive(PlayerIndex player) const {
+  const std::vector<Stepped>& sent = followers_[player].under_way;
+  return streams_.controller(player).loss() == 0 &&
+         (std::ssize(sent) < kUsualCopies ||
+          sent.end()[-kUsualCopies].head - sent.front().head < round_trip_ticks(player));
+}
+
 std::optional<WorldFeed::Stepped> WorldFeed::frame_to_follow(PlayerIndex player) {
   Follower& client = follower(player);
-  const congestion::Controller& path = streams_.controller(player);
-  const bool all_arrive = client.acknowledged && path.loss() == 0 &&
-                          bodies_.head() - client.acknowledged->head <=
-                              referee_.clock().ticks_in(path.base_round_trip()) + kUsualCopies;
-  if (!all_arrive || std::ssize(client.under_way) < kUsualCopies || ++client.turn % kFramesPerFullOne == 0)
+  if (!all_arrive(player) || std::ssize(client.under_way) < kUsualCopies ||
+      ++client.turn % kFramesPerFullOne == 0)
     return std::nullopt;
   return client.under_way.end()[-kUsualCopies];
+}
+
+std::size_t WorldFeed::step_bytes_max(PlayerIndex player, const FrameBodies::Shape& shape,
+                                      std::int64_t count) const {
+  if (shape.one_path) return kStepBytesOnFullPathMax;
+  return all_arrive(player) && count <= kRoundTripsToBegin * round_trip_ticks(player)
+             ? std::size_t{TW_VIEW_BYTES_MAX}
+             : kStepBytesMax;
 }
 
 [[gnu::noinline]] std::optional<ByteView> WorldFeed::body(PlayerIndex player,
@@ -83,7 +103,7 @@ std::optional<WorldFeed::Stepped> WorldFeed::frame_to_follow(PlayerIndex player)
   const Tick head = bodies_.head();
   const std::optional<ByteView> steps = ticks().between(known, head);
   if (!steps || head - known > down::Steps::kCountMax ||
-      steps->size() > (shape.one_path ? kStepBytesOnFullPathMax : kStepBytesMax))
+      steps->size() > step_bytes_max(player, shape, head - known))
     return std::nullopt;
 
   std::optional<down::FrameBody> body = bodies_.without_views(player, shape);

@@ -58,6 +58,12 @@ class WorldFeed {
 
   [[nodiscard]] Follower& follower(PlayerIndex player);
   void take_acknowledgement(Follower& client, FrameNumber frame) const;
+  [[nodiscard]] std::int64_t round_trip_ticks(PlayerIndex player) const;
+  /// Its path loses nothing, and no frame with steps is overdue.
+  [[nodiscard]] bool all_arrive(PlayerIndex player) const;
+  /// For a frame of so many ticks.
+  [[nodiscard]] std::size_t step_bytes_max(PlayerIndex player, const FrameBodies::Shape& shape,
+                                           std::int64_t count) const;
   /// One that is not acknowledged, if the next may lean on it.
   [[nodiscard]] std::optional<Stepped> frame_to_follow(PlayerIndex player);
   /// The bytes of the parcel that it should be sent, once there is one.

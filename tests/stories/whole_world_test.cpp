@@ -17,6 +17,14 @@ Layout shared_world(const WitnessRules& rules = {}) {
   return layout;
 }
 
+Layout shared_prop(const Prop::Shape& shape) {
+  Layout layout = prop_region(shape);
+  tw_game table = layout.game->table();
+  table.shares_world = 1;
+  layout.game = adopt_game(table).game;
+  return layout;
+}
+
 /// All but the last predict the whole world.
 MatchPlan predicting(std::size_t count, const lab::Link& line = {.delay = 38ms, .jitter = 2ms}) {
   MatchPlan plan = wired(count);
@@ -152,11 +160,7 @@ TEST(WholeWorld, TheTicksThatSeatsKeepAreBoundedInBytes) {
 }
 
 TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
-  Layout layout = prop_region({.view_bytes = 1024, .state_bytes = 3 * kWorldBytes / 2});
-  tw_game table = layout.game->table();
-  table.shares_world = 1;
-  layout.game = adopt_game(table).game;
-  Stage stage(layout);
+  Stage stage(shared_prop({.view_bytes = 1024, .state_bytes = 3 * kWorldBytes / 2}));
   stage.open(stage.lobby(1, {.churn_bytes = 512}), {.access = {.delay = 38ms, .down_kbit_s = 200}});
   stage.run_for(9s);
   const Guest& guest = stage.guests[0];
@@ -166,10 +170,54 @@ TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
     return guest.frames - before;
   };
   EXPECT_LT(frames_in_a_second(), 45U);
-  ASSERT_EQ(tw_client_use_world(guest.client(), &table, nullptr), 1);
+  ASSERT_EQ(tw_client_use_world(guest.client(), &stage.game->table(), nullptr), 1);
   for (int second = 0; second < 30; ++second) EXPECT_GE(frames_in_a_second(), 5U);
   const std::uint32_t frames = frames_in_a_second();
   KNOWN_BUG("F475") EXPECT_GE(frames, 59U);
+}
+
+struct Second {
+  int turns_by_views = 0;
+  std::uint64_t bytes = 0;
+};
+
+/// Ten players' inputs of 16 bytes change on every tick. This is the first's fourth second with the whole
+/// world.
+Second amid_changing_inputs(Duration round_trip, std::uint32_t view_churn_bytes) {
+  Stage stage(shared_prop({.view_bytes = 1024}));
+  stage.open(stage.lobby(10, {.churn_bytes = view_churn_bytes}), {.access = {.delay = round_trip / 2}});
+  for (Guest& guest : stage.guests) guest.input_bytes = 16;
+  tw_client* const client = stage.guests[0].client();
+  EXPECT_EQ(tw_client_use_world(client, &stage.game->table(), nullptr), 1);
+  stage.run_for(3s);
+
+  int turns_by_views = 0;
+  stage.guests[0].after_turn = [&] {
+    tw_world world{};
+    tw_client_world(client, stage.timeline.now().time_since_epoch().count(), &world);
+    if (world.status != TW_WORLD_PREDICTED) ++turns_by_views;
+  };
+  tw_client_stats before{};
+  tw_client_stats after{};
+  tw_client_get_stats(client, &before);
+  stage.run_for(1s);
+  tw_client_get_stats(client, &after);
+  return {turns_by_views, after.bytes_received - before.bytes_received};
+}
+
+TEST(WholeWorld, MostFramesRepeatOnlyAFewTicksThoughAFullOneIsLarge) {
+  const Second second = amid_changing_inputs(160ms, 128);
+  EXPECT_EQ(second.turns_by_views, 0);
+  EXPECT_LT(second.bytes, 70'000U);  // A round trip of ticks in each would take 100,000.
+}
+
+TEST(WholeWorld, IsPredictedThoughARoundTripOfTicksTakesManyDatagrams) {
+  EXPECT_EQ(amid_changing_inputs(360ms, 128).turns_by_views, 0);
+}
+
+TEST(WholeWorld, MissedTicksComeFasterThanNewOnesThoughViewsAreSmall) {
+  const Second second = amid_changing_inputs(360ms, 0);
+  KNOWN_BUG("F512") EXPECT_EQ(second.turns_by_views, 0);
 }
 
 TEST(WholeWorld, SeedsKeepThePromises) {
