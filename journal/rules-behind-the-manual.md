@@ -41,6 +41,7 @@ lines and stays, and so would its standbys. That ends when three quarters of the
 | Nobody: a dead seat stays in the group. A draining one is let go if a majority stays, and a seat that was dropped for its silence gets its place | Any relay is in reach. |
 
 A group of five that is born with fewer sites in reach has three seats until five are up. Drains take turns, earliest first. If the first cannot leave a majority behind, a relay that leaves later takes a seat for it.
+A seat that nobody can replace is let go only if those that stay hold the present seating, and have answered within 400 ms and since their relays last restarted.
 A match with `sites` follows a renamed site only by numeric addresses, since a DNS name could hide a move.
 
 **A successor whose state is wrong** keeps a silent seat for 3 s, since that may have the only right one. Meanwhile it grows a group of three to five, if it has the sites.
