@@ -97,6 +97,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [packet-io.md](packet-io.md) | Sockets and AF_XDP |
 | [xdp-on-real-hosts.md](xdp-on-real-hosts.md) | Making AF_XDP start where people run it |
 | [F343-a-shard-starves-its-receiver.md](F343-a-shard-starves-its-receiver.md) | Real time and threaded NAPI |
+| [F420-deaf-or-unspoken-to.md](F420-deaf-or-unspoken-to.md) | Keeping real time when arrivals are only bunched |
 | [frames-by-exchange.md](frames-by-exchange.md) | Sending frames in the buffers of arriving packets |
 | [touching-a-match-once.md](touching-a-match-once.md) | An inbox, so that a match's memory is visited once a tick |
 | [cost-of-children.md](cost-of-children.md) | What games' processes cost in density and in admission's books, and why two goals are missed |

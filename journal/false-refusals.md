@@ -78,6 +78,28 @@ which I think the larger first wave reached. They now wait while it is less than
 That is only part of a cure: on the mock mesh, a second of slow running still has 27 of 220 matches refused that fit (K16).
 The whole burst was not run again. Starts still take 2 to 5 s at p99.
 
+### Traced again
+
+A quarter of the burst, on twelve cores of a Zen 5, was refused 141, 147 and 103 times. In the last run one London thread wrote its books at every report.
+
+| Seconds in | Leads | Busy, % | A match is booked at, % |
+|---|---|---|---|
+| 0 | 8 | 10 | 0.72 |
+| 0.2 | 46 | 28 | 0.73 |
+| 2 | 58 | 39 | 0.64 |
+| 5 | 69 | 39 | 0.53, and 0.03 for each standby |
+
+Even at 98% busy, the three threads outside London could play only 490 such matches of the 550, and 447 were admitted. So a cheaper match would end the refusals, and nothing else but a smaller reserve.
+Two thirds of what fits is founded in 0.2 s. The slow starts are requests that wait while the price falls, and would otherwise be refused.
+
+K16's test was traced too. Its threads are 87% busy for a second, and all doubt has lapsed after 0.8 s, so the waiting requests are refused. Room returns 1.5 s after the slow spell.
+Nothing then tells that spell from a full mesh, which must refuse at once. It is left.
+
+## Entry relays booked each other's waits (F511)
+
+An entry site needed room for its own busy time and a lost neighbour's. In the audit, 30 to 60% of that time is waiting for a core, even in calm seconds. Entry relays now tell their waits apart, and an heir adds its own
+to the work that it would inherit, as seats do. Two sites with 10% of work and 50% of waits were booked to 120%, and now to 60%. Seeds 510004 and 510007 passed when run again *before* the change, so this cause is inferred, and shown only on the mock mesh.
+
 ## A herd that a seed had hidden
 
 The new prices made a test of standbys' spread fail. It had passed by luck: a relay that a pause had emptied was the only one with room to inherit, and every group moved a standby to it.

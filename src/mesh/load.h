@@ -55,6 +55,8 @@ struct RelayLoad {
   /// At an entry relay, the players who keep a link to it: its own, and those of the few sites that would
   /// send it most if they were lost.
   std::vector<LinkedPlayers> linked{};
+  /// At an entry relay, the part of `busy_permille` that is unusual waiting for a core.
+  std::uint16_t waiting_permille = 0;
 
   [[nodiscard]] double reserve_for(RelayId site) const {
     const auto listed = std::ranges::find(reserves, site, &SiteReserve::site);
@@ -68,16 +70,17 @@ struct RelayLoad {
   }
 
   void fields(auto& io) {
-    // Few relays have any links to tell of, and their beacons are no longer for it.
-    auto flags =
-        static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0));
+    // Few relays have any links or waits to tell of, and their beacons are no longer for it.
+    auto flags = static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) |
+                                           (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      io.require(flags < 8);
+      io.require(flags < 16);
       pressed = (flags & 1) != 0;
       no_guests = (flags & 4) != 0;
     }
     if ((flags & 2) != 0) io(linked);
+    if ((flags & 8) != 0) io(waiting_permille);
   }
 };
 

@@ -144,5 +144,25 @@ TEST_F(EntryRoom, RoomIsKeptAtTheSecondNearestSiteOfASmallSitesPlayers) {
   EXPECT_FALSE(enters("london"));
 }
 
+TEST_F(EntryRoom, AnHeirInheritsWorkButNotAnotherMachinesWaitsForACore) {
+  double work = 0.1;
+  double waiting = 0.5;
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    const std::string site = world.site_of(relay);
+    if (!world.mesh().find(relay)->entry || (site != "london" && site != "paris")) return;
+    load.busy = work + waiting;
+    load.waiting = waiting;
+  };
+  const auto enters = [&] {
+    world.run_for(3s);
+    request::Create lobby = world.lobby_in("london");
+    lobby.entry_sites = {"london"};
+    return is<reply::Created>(world.ask(world.any(), lobby));
+  };
+  EXPECT_TRUE(enters());
+  work = waiting = 0.28;
+  EXPECT_FALSE(enters()) << "half a core cannot do the work of both";
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -134,6 +134,7 @@ void Capacity::on(PortIndex port, report::Load load) {
   Lane& lane = lanes_.at(port - 1);
   costs_.note(load);
   lane.busy = std::lerp(lane.busy, std::clamp(load.busy, 0.0, 1.0), kBusySmoothing);
+  lane.waiting = std::lerp(lane.waiting, Costs::unusual_waiting(load), kBusySmoothing);
   lane.essential = std::lerp(lane.essential, Costs::essential_busy(load), kBusySmoothing);
   // A limit that has just been found or lifted counts at once.
   const bool steady = lane.link_share > 0 && load.link_share > 0;
@@ -485,14 +486,19 @@ RelayLoad Capacity::load() {
                  .seat_room_kib = static_cast<std::uint32_t>(std::min<double>(seat_room() / 1024, ~0U)),
                  .pressed = strain_.is_pressed(context_.now)};
   double busy = 0;
+  double waiting = 0;
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
     load.standing_by += lane.last.standing_by;
     busy += lane.busy / static_cast<double>(lanes_.size());
+    waiting += lane.waiting / static_cast<double>(lanes_.size());
   }
   load.busy_permille = static_cast<std::uint16_t>(millicores(busy));
   if (context_.draining) return load;
-  if (context_.me().entry) load.linked = linked_by_site(reports(), *cover_.view());
+  if (context_.me().entry) {
+    load.linked = linked_by_site(reports(), *cover_.view());
+    load.waiting_permille = static_cast<std::uint16_t>(millicores(waiting));
+  }
 
   fill_reserves(load, price.leading);
   if (context_.me().entry || seats_left(price.leading.memory, nullptr) < 1) return load;

@@ -59,7 +59,8 @@ class Capacity {
   struct Lane {
     report::Load last;
     Instant reported_at = kLongAgo;
-    double busy = 0;  ///< This and the next three are smoothed over a few reports.
+    double busy = 0;  ///< This and the next four are smoothed over a few reports.
+    double waiting = 0;
     double essential = 0;
     double link_share = 0;
     double joined = 0;          ///< What the seats that made that traffic cost.

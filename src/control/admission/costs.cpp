@@ -48,17 +48,6 @@ constexpr double kWorkBehindWaitsMin = 0.25;
 /// A cost that falls this fast is still held up by its peak.
 constexpr double kRunningSmoothing = 0.3;
 
-double unusual_waiting(const report::Load& load) {
-  return std::clamp(2 * (load.waiting - kWaitingOrdinary), 0.0, load.waiting);
-}
-
-/// The share of its busy time in which the thread would have its core if it had more to do.
-double running_share(const report::Load& load) {
-  const double waiting = unusual_waiting(load);
-  const double work = std::max(load.busy - waiting, kWorkBehindWaitsMin);
-  return work / (work + waiting);
-}
-
 /// How many times cheaper each match's packets would be with so many matches that they were well measured.
 /// Waking, trunks and system calls are shared, so `untimed` grows about as the square root of `turns` does.
 double economy_of_scale(double turns, double untimed) {
@@ -101,6 +90,15 @@ double Costs::essential_busy(const report::Load& load) {
   return std::clamp(busy, 0.0, 1.0);
 }
 
+double Costs::unusual_waiting(const report::Load& load) {
+  return std::clamp(2 * (load.waiting - kWaitingOrdinary), 0.0, load.waiting);
+}
+
+double Costs::running_share(double busy, double waiting) {
+  const double work = std::max(busy - waiting, kWorkBehindWaitsMin);
+  return work / (work + waiting);
+}
+
 bool Costs::is_dear(const GameCosts& costs) const {
   return costs.leading.known() && costs.leading.value() + packets() > kUnknownGame;
 }
@@ -123,7 +121,8 @@ void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led, do
 
 void Costs::note(const report::Load& load) {
   const double running = load.busy > 0 ? 1 - unusual_waiting(load) / load.busy : 1;
-  running_ = std::lerp(running_, running_share(load), kRunningSmoothing / threads_);
+  running_ =
+      std::lerp(running_, running_share(load.busy, unusual_waiting(load)), kRunningSmoothing / threads_);
   double untimed = running * load.busy - kIdleBusy;
   double seats = 0;
   double seats_if_full = 0;

@@ -33,6 +33,10 @@ class Costs {
 
   /// The part of a thread's busy time that it could not give up.
   [[nodiscard]] static double essential_busy(const report::Load& load);
+  /// The part that is waiting for a core, beyond late wake-ups.
+  [[nodiscard]] static double unusual_waiting(const report::Load& load);
+  /// The share of its busy time in which such a thread would have its core if it had more to do.
+  [[nodiscard]] static double running_share(double busy, double waiting);
 
   void note(const report::Load& load);
   /// `costs` are in the order of `games`.

@@ -29,9 +29,11 @@ EntrySites::EntrySites(const MeshView& view) : view_(view) {
   for (const Relay& relay : view.mesh->relays) {
     if (!relay.entry || !view.of(relay).well()) continue;
     Load& load = well_[relay.site];
-    load.cores_used += relay.threads * view.of(relay).load.busy_permille / 1000.0;
+    const RelayLoad& told = view.of(relay).load;
+    load.cores_used += relay.threads * std::max(told.busy_permille - told.waiting_permille, 0) / 1000.0;
+    load.cores_awaited += relay.threads * told.waiting_permille / 1000.0;
     load.threads += relay.threads;
-    for (const LinkedPlayers& linked : view.of(relay).load.linked) {
+    for (const LinkedPlayers& linked : told.linked) {
       if (const Relay* const used = view.mesh->find(linked.site)) load.linked[used->site] += linked.players;
     }
   }

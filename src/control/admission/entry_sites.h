@@ -17,6 +17,7 @@ class EntrySites {
   /// Of a site's entry relays that are well.
   struct Load {
     double cores_used = 0;
+    double cores_awaited = 0;  ///< Beside those.
     std::size_t threads = 0;
     std::map<SiteIndex, double> linked;  ///< See RelayLoad.
   };
