@@ -82,7 +82,7 @@ class FallibleHost final : public GameHost {
     void take(const Reply& given) override {
       if (rehearsals_ > 0) return void(--rehearsals_);
       Reply reply = given;
-      reply.memory = memory_;
+      reply.memory = is_memory_known_ ? memory_ : 0;
       receiver_->take(reply);
     }
 

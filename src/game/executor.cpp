@@ -107,6 +107,7 @@ class Executor::Calls {
     only_.resize(load.state.size());
     copy_bytes(load.state, only_.data());
     only_hash_ = {};
+    rehearses_until_ = job_->rehearsal_max > Duration{} ? job_->now() + job_->rehearsal_max : kNever;
     trusts_marks_ = game_.marks_writes() && job_->trusts_marks && !load.doubts_marks;
     oldest_ = first_held_ = newest_ = load.number;
     return Result::kDone;
@@ -153,8 +154,10 @@ class Executor::Calls {
     if (!plain || is_priming_ || run_) return Result::kDamaged;
     Result result = Result::kDone;
     is_priming_ = true;
-    for (Reader ticks(*plain); !ticks.empty() && result == Result::kDone;)
-      result = make(call::Step{newest_ + 1, true, ticks.read<ByteView>()});
+    for (Reader ticks(*plain); !ticks.empty() && result == Result::kDone;) {
+      const call::Step step{++newest_, true, ticks.read<ByteView>()};
+      if (job_->now() < rehearses_until_) result = make(step);
+    }
     is_priming_ = false;
     if (rehearse.is_last) only_ = StateBytes();
     return result;
@@ -230,6 +233,7 @@ class Executor::Calls {
   bool trusts_marks_ = false;
   bool is_priming_ = false;
   Instant yields_at_;
+  Instant rehearses_until_;
   StateBytes only_;  ///< Until there is a run.
   StateHash only_hash_;
 };

@@ -47,6 +47,7 @@ class Executor {
     /// write that is not marked would give one state two hashes.
     bool trusts_marks = true;
     Globals* globals = nullptr;  ///< If they are watched.
+    Duration rehearsal_max{};    ///< If not 0, Rehearse steps no more once so long has passed since the Load.
   };
 
   explicit Executor(const Game& game);

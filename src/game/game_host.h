@@ -16,6 +16,8 @@ class GameHost {
  public:
   /// Neither the calls of one job nor its answers are longer.
   static constexpr std::size_t kJobBytesMax = std::size_t{2} * TW_STATE_BYTES_MAX;
+  /// A match keeps no more ticks for Slot::rehearse(), packed.
+  static constexpr std::size_t kPastBytesMax = 2 << 20;
   /// After so many of a slot's jobs are lost in a row, its match looks for another relay. Nobody is blamed.
   static constexpr int kLossesMax = 8;
 
@@ -78,14 +80,19 @@ class GameHost {
     [[nodiscard]] virtual bool may_hang() const { return false; }
     /// Its last answers were wrong, and it was not alone. Its owner goes on as after a loss.
     virtual void distrust() = 0;
-    /// Its globals would take long to make again, from so many bytes that its owner keeps. Its next job may
-    /// be lost.
-    virtual void keep_alone(std::size_t /*owners_bytes*/) {}
+    /// Its globals would take long to make again. Its next job may be lost.
+    virtual void keep_alone() {}
     /// Names the globals and heap that its next job will find, for as long as they last. Never 0.
     [[nodiscard]] virtual std::uint64_t memory() { return 1; }
-    /// A job with no reply, made in the background before any other. Until then the slot is not ready. If it
-    /// fails, the memory() is lost and nobody is blamed.
+    /// A job with no reply, made in the background before any other. Until then the slot is not ready, so a
+    /// relay cuts it short. If it fails, nobody is blamed.
     virtual void rehearse(ByteView /*calls*/) {}
+    /// Queues a job of Saves for a memory() that was lost a moment ago, unless that is gone. The answers may
+    /// stop short, and the states may be damaged.
+    [[nodiscard]] virtual bool salvage(std::uint64_t /*memory*/, ByteView /*calls*/,
+                                       std::size_t /*answer_bytes_max*/, Receiver& /*receiver*/) {
+      return false;
+    }
   };
 
   virtual ~GameHost() = default;

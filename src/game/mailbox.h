@@ -20,6 +20,8 @@ inline constexpr std::size_t kBytes = 252 * 1024;
 struct Shared {
   CallProgress progress;
   std::atomic<std::uint32_t> running = 0;  ///< The slot of the latest job. It is only a hint.
+  /// The child is to leave its states as they are, and answer every kJob with kEmpty.
+  std::atomic<std::uint32_t> is_retired = 0;
   alignas(64) std::array<std::uint8_t, kBytes> bytes;
 };
 
@@ -39,7 +41,8 @@ enum class Kind : std::uint32_t {
   // To the child.
   kJob,
   kClose,
-  // From the child, one for each job. After any but the first two it runs no more.
+  kSalvage,  ///< A job of Saves, for a retired child. It answers as many as it can.
+  // From the child, one for each job. After any but the first two it is retired.
   kDone,
   kEmpty,
   kDamaged,
@@ -52,8 +55,8 @@ struct Label {
   std::uint32_t slot = 0;
   std::uint32_t size = 0;  ///< Of the content.
   std::uint32_t answer_bytes =
-      0;  ///< Of a job, the most. Of an answer, how much of the content is not the cause.
-  std::uint32_t took_ns = 0;
+      0;                      ///< Of a job, the most. Of an answer, how much of the content is not the cause.
+  std::uint32_t took_ns = 0;  ///< Of a job, if not 0, how long a rehearsal may take.
   std::uint32_t keeps_memory = 0;  ///< The game has changed something in its process that outlasts a call.
 };
 

@@ -103,6 +103,7 @@ void ChildProcess::ring() {
   const std::size_t size = turn_ == Turn::kOurs ? std::min(unsent_.size() - sent_, mailbox::kBytes) : 0;
   copy_bytes(ByteView(unsent_).subspan(sent_, size), shared_->bytes.data());
   if ((sent_ += size) == unsent_.size()) empty(unsent_, sent_);
+  shared_->is_retired.store(is_retired_ ? 1 : 0, std::memory_order_relaxed);
   turn_ = Turn::kChilds;
   timer_->reset();
   eventfd_write(bell_.get(), size + 1);

@@ -43,6 +43,10 @@ class ChildProcess {
   /// False if this call has been interrupted before.
   bool interrupt();
 
+  /// It starts no more of the game's jobs.
+  void retire() { is_retired_ = true; }
+  [[nodiscard]] bool is_retired() const { return is_retired_; }
+
   /// It has been sent everything, and says that it has answered everything.
   [[nodiscard]] bool is_idle() const { return turn_ == Turn::kOurs && unsent_.empty(); }
   /// If it has no jobs, that can only be that it has started, or ended.
@@ -80,6 +84,7 @@ class ChildProcess {
   std::optional<Schedule> schedule_;
   std::optional<End> end_;
   int wait_status_ = 0;
+  bool is_retired_ = false;
 
   enum class Turn : std::uint8_t { kOurs, kOursToAskForMore, kChilds } turn_ = Turn::kChilds;
   mailbox::Packer packer_;

@@ -26,6 +26,8 @@ constexpr Duration kProbation = 10s;
 /// A build may lose so many shared children in kProbation, with no conviction to explain it, before
 /// everything that they lose goes on alone. So does a slot that is lost so many times in a row.
 constexpr int kLossesTolerated = 2;
+/// Of one build. Nobody books their memory.
+constexpr int kRetiredMax = 4;
 
 std::string describe_death(int status) {
   return WIFEXITED(status) ? fmt::format("a call called exit({})", WEXITSTATUS(status))
@@ -52,6 +54,13 @@ struct ProcessHost::Child {
         process(spawner, its_tenancy) {}
 
   [[nodiscard]] bool is_ready() const { return process.has_started() && rehearsals == 0; }
+
+  Job finish_job() {
+    const Job job = jobs.front();
+    jobs.pop_front();
+    rehearsals -= job.is_rehearsal ? 1 : 0;
+    return job;
+  }
 
   [[nodiscard]] Tenant* running() const {
     if (tenancy != Tenancy::kShared) return jobs.empty() ? nullptr : jobs.front().tenant;
@@ -107,13 +116,32 @@ class ProcessHost::Tenant final : public Slot {
     if (!std::exchange(is_counted, true)) family.spawner.count_slot();
   }
 
-  void rehearse(ByteView calls) override { send({id, answer::kOverheadBytes, nullptr, true}, calls); }
+  /// One that keeps failing alone is left out, or the match could neither go on nor be convicted.
+  void rehearse(ByteView calls) override {
+    if (losses <= 2 * kLossesTolerated) send({id, answer::kOverheadBytes, nullptr, true}, calls);
+  }
 
-  void send(const Child::Job& job, ByteView calls) const {
+  bool salvage(std::uint64_t lost, ByteView calls, std::size_t answer_bytes_max, Receiver& to) override {
+    const auto found = std::ranges::find(family.children, lost >> 32, &Child::number);
+    if (found == family.children.end() || found->is_dismissed || !found->process.is_retired()) return false;
+    host.vacate(*this);
+    (child = &*found)->tenants.push_back(this);
+    receiver = &to;
+    send({id, static_cast<std::uint32_t>(answer_bytes_max), this}, calls, Kind::kSalvage);
+    return true;
+  }
+
+  void send(const Child::Job& job, ByteView calls, Kind kind = Kind::kJob) const {
     if (child->jobs.empty()) host.busy_.push_back(child);
     child->jobs.push_back(job);
     child->rehearsals += job.is_rehearsal ? 1 : 0;
-    child->process.send({.kind = Kind::kJob, .slot = id, .answer_bytes = job.answer_bytes_max}, calls);
+    // Play must resume within a second, even if the heir has lost its process too.
+    const Duration patience = job.is_rehearsal && host.on_wait_ ? 5 * kGameCallTimeMax : Duration{};
+    child->process.send({.kind = kind,
+                         .slot = id,
+                         .answer_bytes = job.answer_bytes_max,
+                         .took_ns = static_cast<std::uint32_t>(patience.count())},
+                        calls);
   }
 
   std::uint64_t memory() override {
@@ -139,14 +167,13 @@ class ProcessHost::Tenant final : public Slot {
   }
 
   void distrust() override {
-    if (child != nullptr) host.lose(*child, true);
+    if (child != nullptr) host.give_up(*child);
     suspect();
     host.tidy();
   }
 
   /// An authority stays until its child is lost, since a game that diverges might not bear the move.
-  void keep_alone(std::size_t bytes) override {
-    owners_bytes = bytes;
+  void keep_alone() override {
     note_kept_memory();
     if (child != nullptr && child->tenancy == Tenancy::kShared && group == kOffBeat) host.vacate(*this);
   }
@@ -197,7 +224,6 @@ class ProcessHost::Tenant final : public Slot {
   int losses = 0;  ///< In a row, by any game's fault.
   Duration alone_until{};
   Duration slow_at{};
-  std::size_t owners_bytes = 0;
 };
 
 /// While one lives the thread stays on its core, which it lends to its children. Otherwise the kernel would
@@ -245,6 +271,7 @@ ProcessHost::Child& ProcessHost::start_child(Family& family, Tenancy tenancy, Gr
 }
 
 void ProcessHost::place(Tenant& tenant) {
+  if (tenant.child != nullptr && tenant.child->process.is_retired()) vacate(tenant);
   if (tenant.child != nullptr && tenant.child->tenancy == Tenancy::kShared) return;
   Family& family = tenant.family;
   const bool is_usual = family.spawner.runs_matches_alone();
@@ -253,11 +280,13 @@ void ProcessHost::place(Tenant& tenant) {
     // Each return costs a restoration, so they are spread out.
     if (alone || now_ < next_return_) return;
     next_return_ = now_ + 2 * kProbation / kTenantsMax;
+    if (tenant.child->tenants.size() == 1) retire(*tenant.child);
     vacate(tenant);
   }
   if (tenant.stays_alone()) {
     const Tenant* const housed = tenant.find_sibling([](const Tenant& other) {
-      return other.child != nullptr && other.child->tenancy != Tenancy::kShared;
+      return other.child != nullptr && other.child->tenancy != Tenancy::kShared &&
+             !other.child->process.is_retired();
     });
     if (housed != nullptr) return (tenant.child = housed->child)->tenants.push_back(&tenant);
   }
@@ -267,7 +296,7 @@ void ProcessHost::place(Tenant& tenant) {
   // A restoration steps a window of ticks again, so that of a full child takes about two holds.
   const auto room = std::min<std::size_t>(kTenantsMax, kHoldMax / 5 / (family.job_time + 1ns));
   const auto has_room = [&](const Child& child) {
-    return !child.is_dismissed && child.tenancy == tenancy &&
+    return !child.is_dismissed && !child.process.is_retired() && child.tenancy == tenancy &&
            (alone ? child.tenants.empty()
                   : child.group / beats == tenant.group / beats && child.tenants.size() < room);
   };
@@ -282,7 +311,7 @@ void ProcessHost::vacate(Tenant& tenant) {
   Child* const child = std::exchange(tenant.child, nullptr);
   if (child == nullptr) return;
   std::erase(child->tenants, &tenant);
-  if (child->tenancy != Tenancy::kShared && child->tenants.empty()) {
+  if (child->tenancy != Tenancy::kShared && child->tenants.empty() && !child->process.is_retired()) {
     Tenant* const heir = tenant.find_sibling([](const Tenant& other) { return other.child == nullptr; });
     if (heir == nullptr || !tenant.stays_alone()) return dismiss(*child);
     (heir->child = child)->tenants.push_back(heir);
@@ -290,6 +319,7 @@ void ProcessHost::vacate(Tenant& tenant) {
   for (Child::Job& job : child->jobs) {
     if (job.tenant == &tenant) job.tenant = nullptr;
   }
+  if (child->process.is_retired()) return;
   child->process.send({.kind = Kind::kClose, .slot = tenant.id}, {});
   child->idle_since = now_;
 }
@@ -300,7 +330,8 @@ void ProcessHost::run() {
   for (Child* const child : busy_) child->family.held = {};
   for (Child* const child : busy_) {
     // One that is late already has the core no more, and one that delays only itself has less of it.
-    const bool is_doubted = (child->tenants.size() == 1 || child->tenancy != Tenancy::kShared) &&
+    const bool is_doubted = !child->tenants.empty() &&
+                            (child->tenants.size() == 1 || child->tenancy != Tenancy::kShared) &&
                             child->tenants.front()->is_doubted();
     const Duration share = child->is_late || (child->rehearsals > 0 && child->tenancy != Tenancy::kShared)
                                ? Duration{}
@@ -394,24 +425,26 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     if (tenant != nullptr && label.keeps_memory != 0) tenant->note_kept_memory();
     if (tenant != nullptr && tenant->keeps_memory && child.tenancy != Tenancy::kShared &&
         label.kind == Kind::kDone)
-      child.family.spawner.weigh(process.id(), tenant->owners_bytes, now_);
+      child.family.spawner.weigh(process.id(), now_);
     waited -= Duration{label.took_ns};
     Reply reply{.answers = parcel->content.first(label.answer_bytes),
                 .took = Duration{label.took_ns},
                 .alone = child.tenancy != Tenancy::kShared};
+    const bool is_last = label.kind != Kind::kDone && label.kind != Kind::kEmpty;
+    if (is_last && !reply.alone) {
+      child.finish_job();
+      return give_up(child, label.kind == Kind::kFailed ? tenant : nullptr);
+    }
     if (label.kind == Kind::kFailed) {
       reply.fate = Fate::kConvicted;
       reply.cause = text_of(parcel->content.subspan(label.answer_bytes));
       return lose(child, true, tenant, reply);
     }
-    if (label.kind != Kind::kDone && label.kind != Kind::kEmpty)
-      return reply.alone ? blame(child) : lose(child, true);
-    const bool was_rehearsal = child.jobs.front().is_rehearsal;
-    child.jobs.pop_front();
-    child.rehearsals -= was_rehearsal ? 1 : 0;
-    if (was_rehearsal) continue;
+    if (is_last) return blame(child);
+    if (child.finish_job().is_rehearsal) continue;
     Duration& mean = child.family.job_time;
-    if (child.group != kOffBeat) mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
+    if (child.group != kOffBeat && !process.is_retired())
+      mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
     // A shared child's hand-over costs no more for one more match.
     if (reply.alone) reply.took += std::max(waited, Duration{});
     if (tenant == nullptr) continue;
@@ -442,7 +475,9 @@ void ProcessHost::examine(Child& child) {
     // The others do not wait for the verdict. A call that is merely not being run has no charge.
     const bool delays_others =
         child.tenants.size() > 1 && times.seen > kHoldMax && times.charged > kHoldMax / 5;
-    if (delays_others || times.charged > kGameCallTimeMax) blame(child);
+    if (!delays_others && times.charged <= kGameCallTimeMax) return;
+    if (process.interrupt()) child.charged_when_interrupted = times.charged;
+    if (times.charged > child.charged_when_interrupted + kHoldMax) blame(child);
   } else if (times.charged >= kGameCallTimeMax) {
     if (process.interrupt()) child.charged_when_interrupted = times.charged;
     if (times.charged > child.charged_when_interrupted + kGameCallTimeMax)  // It has blocked the signal.
@@ -455,7 +490,18 @@ void ProcessHost::blame(Child& child, std::string_view cause) {
 }
 
 void ProcessHost::lose(Child& child, bool is_games_fault, Tenant* culprit, const Reply& conviction) {
-  ++counters_.lost;
+  child.process.is_retired() ? evict(child, false) : evict(child, is_games_fault, culprit, conviction);
+  dismiss(child);
+}
+
+void ProcessHost::give_up(Child& child, Tenant* culprit) {
+  if (child.process.is_retired()) return lose(child, false);
+  evict(child, true, culprit);
+  retire(child);
+}
+
+void ProcessHost::evict(Child& child, bool is_games_fault, Tenant* culprit, const Reply& conviction) {
+  counters_.lost += child.process.is_retired() ? 0 : 1;
   const bool was_shared = child.tenancy == Tenancy::kShared;
   if (is_games_fault) child.family.failed_at = now_;
   Duration& forgiven_at = child.family.forgiven_at;
@@ -471,7 +517,16 @@ void ProcessHost::lose(Child& child, bool is_games_fault, Tenant* culprit, const
       tenant->alone_until = std::max(tenant->alone_until, now_ + kProbation);
     tenant->reply(tenant == culprit && !was_shared ? conviction : Reply{Fate::kLost});
   }
-  dismiss(child);
+  for (Child::Job& job : child.jobs) job.tenant = nullptr;
+}
+
+void ProcessHost::retire(Child& child) {
+  std::list<Child>& children = child.family.children;
+  const auto is_retired = [](const Child& each) { return each.process.is_retired() && !each.is_dismissed; };
+  if (std::ranges::count_if(children, is_retired) >= kRetiredMax)
+    lose(*std::ranges::find_if(children, is_retired), false);
+  child.process.retire();
+  child.idle_since = now_;
 }
 
 void ProcessHost::dismiss(Child& child) {
@@ -485,7 +540,8 @@ void ProcessHost::tidy() {
   if (!has_dismissed_ && now_ < next_tidying_) return;
   for (auto& [spawner, family] : families_) {
     for (Child& child : family->children) {
-      if (child.tenants.empty() && child.jobs.empty() && child.tenancy == Tenancy::kShared &&
+      if (child.tenants.empty() && child.jobs.empty() &&
+          (child.tenancy == Tenancy::kShared || child.process.is_retired()) &&
           now_ > child.idle_since + kProbation)
         dismiss(child);
     }

@@ -57,6 +57,11 @@ class ProcessHost final : public GameHost {
   void blame(Child& child, std::string_view cause = "a call damaged its process");
   /// `culprit` is the slot that was running, if the fault may be its own.
   void lose(Child& child, bool is_games_fault, Tenant* culprit = nullptr, const Reply& conviction = {});
+  /// As lose(), for one that still answers.
+  void give_up(Child& child, Tenant* culprit = nullptr);
+  void evict(Child& child, bool is_games_fault, Tenant* culprit = nullptr, const Reply& conviction = {});
+  /// Keeps a child that has no tenants for a moment, in case one of them cannot make its states again.
+  void retire(Child& child);
   void dismiss(Child& child);
   void tidy();
 

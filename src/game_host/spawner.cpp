@@ -13,6 +13,7 @@
 #include "base/wire.h"
 #include "crypto/keys.h"
 #include "game/call_timer.h"
+#include "game/game_host.h"
 #include "game/guard.h"
 #include "game/loading.h"
 #include "game/module_copy.h"
@@ -178,9 +179,9 @@ void Spawner::end_if_stopped() {
   if (process_ != 0 && is_stopped(process_)) kill(process_, SIGKILL);
 }
 
-void Spawner::weigh(pid_t child, std::size_t bytes_beside, Duration now) {
+void Spawner::weigh(pid_t child, Duration now) {
   if (now < next_weighing_.load()) return;
-  const std::uint64_t bytes = net::private_memory_of(child) + bytes_beside;
+  const std::uint64_t bytes = net::private_memory_of(child);
   // The kernel walks all the child's pages for that, so it gets a thousandth of the time.
   next_weighing_ = now + 1000 * std::min(read_clock() - now, kGameCallTimeMax / 5);
   kept_bytes_ = std::max(bytes, (3 * kept_bytes_ + bytes) / 4);
@@ -202,7 +203,10 @@ void Spawner::count_slot_that_keeps_memory() {
 void Spawner::review_tenancy() {
   const bool alone =
       !greeting_.can_share || is_large_state(greeting_.state_bytes) || 8 * slots_that_keep_memory_ > slots_;
-  const std::uint64_t bytes = kChildBytes + std::max(greeting_.loading_bytes, kept_bytes_.load());
+  const std::uint64_t past_bytes =
+      slots_that_keep_memory_ > 0 ? greeting_.state_bytes + GameHost::kPastBytesMax : 0;
+  const std::uint64_t bytes =
+      kChildBytes + past_bytes + std::max(greeting_.loading_bytes, kept_bytes_.load());
   runs_matches_alone_ = alone;
   // By the same reckoning, this is the share of matches that keep memory.
   process_bytes = alone ? bytes : bytes * 8 * slots_that_keep_memory_ / (slots_ + 1);

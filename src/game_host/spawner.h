@@ -33,7 +33,7 @@ class Spawner : public Build {
   void count_slot();
   void count_slot_that_keeps_memory();
   /// Of a child whose game keeps memory. Now and then it reads how much, for the build's process_bytes.
-  void weigh(pid_t child, std::size_t bytes_beside, Duration now);
+  void weigh(pid_t child, Duration now);
 
  private:
   /// Returns an errno.

@@ -56,11 +56,17 @@ struct Condition {
   bool leaving = false;  ///< It wants to be replaced.
   std::uint8_t linked_players = 0;
   bool diverged = false;  ///< Its state differs from the log. Until its first snapshot it is neither.
+  bool has_lived_through = false;  ///< See CommittedState. It is rare, and takes one more byte.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(linked_players * 3 + (fit ? 1 : diverged ? 2 : 0));
-    with_flag(io, packed, leaving);
+    constexpr std::uint8_t kLived = 127;
+    std::uint8_t first = has_lived_through ? kLived : packed;
+    with_flag(io, first, leaving);
+    if (first == kLived) io(packed);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      has_lived_through = first == kLived;
+      if (!has_lived_through) packed = first;
       linked_players = packed / 3;
       fit = packed % 3 == 1;
       diverged = packed % 3 == 2;

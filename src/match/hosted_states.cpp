@@ -62,7 +62,8 @@ void HostedStates::run_in(const HostedGame& hosted) {
   if (hosted_ == hosted) return;
   if (!hosted_) history_.facts(made_).hash = StateHash::of_whole(*hosted.game, *history_.checkpoint().state);
   await();
-  if (hosted_ && hosted_->host != hosted.host) played_in_ = 0;
+  if (hosted_ && hosted_->host != hosted.host) common_ = std::make_shared<Common>(Common{primer()});
+  made_in_ = 0;
   hosted_ = hosted;
   if (game().table().shares_world != 0 && !recent_ticks_)
     recent_ticks_ = std::make_unique<RecentTicks>(game().table());
@@ -73,7 +74,7 @@ void HostedStates::run_in(const HostedGame& hosted) {
 HostedStates HostedStates::copy_of(std::size_t at) const {
   HostedStates copy(history_.of(number(at)));
   copy.hosted_ = hosted_;
-  copy.primer_ = primer_;
+  copy.common_ = common_;
   if (recent_ticks_) copy.recent_ticks_ = std::make_unique<RecentTicks>(*recent_ticks_);
   return copy;
 }
@@ -82,9 +83,9 @@ void HostedStates::keep_every_state() {
   if (!is_large_state(state_bytes())) history_.keep_all_saved();
 }
 
-bool HostedStates::has_every_state() const {
+bool HostedStates::has_every_state(StateNumber used) const {
   bool has = history_.keeps_all_saved();
-  for (StateNumber each = history_.oldest(); has && each <= made_; ++each)
+  for (StateNumber each = std::clamp(first_salvaged_, history_.oldest(), used); has && each <= made_; ++each)
     has = history_.saved(each) != nullptr;
   return has;
 }
@@ -99,9 +100,9 @@ HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
   is_resident_ &= used >= first_held_;
   if (!is_resident_) first_held_ = 0;
   JobWriter job((is_resident_ ? made_ : history_.checkpoint().number) + 1);
-  if (primer_->words() > 0 && (!is_resident_ || has_every_state()))
-    job.add(call::Prime{primer_->words(), is_primed_ ? ByteView{} : primer_->calls()});
-  if (has_every_state()) {
+  if (primer().words() > 0 && (!is_resident_ || has_every_state(used)))
+    job.add(call::Prime{primer().words(), is_primed_ ? ByteView{} : primer().calls()});
+  if (has_every_state(used)) {
     job.first_step = made_ + 1;
     job.holds_all = false;
     job.add(call::Load{used, *history_.saved(used), true});
@@ -123,7 +124,7 @@ void HostedStates::write_restoration(JobWriter& job, StateNumber first_kept) con
 
 void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* questions) const {
   const bool keeps_all = history_.keeps_all_saved();
-  const StateNumber oldest = std::max(history_.oldest(), first_held_);
+  const StateNumber oldest = std::max({history_.oldest(), first_held_, first_salvaged_});
   if (!keeps_all && wants_checkpoint()) job.add(call::Save{oldest}, state_bytes());
   for (StateNumber each = oldest; keeps_all && each <= made_ && job.has_room(); ++each) {
     if (history_.saved(each) == nullptr) job.add(call::Save{each}, state_bytes());
@@ -156,31 +157,62 @@ void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
     return take({GameHost::Fate::kLost});
   if (!slot_) slot_ = hosted_->open();
   if (std::exchange(is_distrusted_, false)) slot_->distrust();
-  if (history_.past().is_long()) slot_->keep_alone(history_.past().bytes());
-  if (lacks_the_past()) {
-    if (history_.past().is_overgrown()) return take({GameHost::Fate::kLost});
-    rehearse();
-  }
+  if (std::exchange(needs_salvage_, false)) return salvage();
+  if (past().is_long()) slot_->keep_alone();
+  if (lacks_the_past()) rehearse();
   slot_->queue(job.calls, job.answer_bytes_max, *this);
+}
+
+void HostedStates::salvage() {
+  job_->is_salvage = true;
+  Bytes calls;
+  JobWriter saves(0, calls);
+  for (StateNumber each = made_ + 1; each-- > history_.oldest() && saves.has_room();) {
+    if (history_.saved(each) == nullptr) saves.add(call::Save{each}, state_bytes());
+  }
+  if (!slot_->salvage(std::exchange(made_in_, 0), calls, saves.answer_bytes_max, *this))
+    take({GameHost::Fate::kLost});
+}
+
+void HostedStates::take_salvage(ByteView answers) {
+  keep_every_state();
+  for (Reader rest(answers); !rest.empty();) {
+    const auto given = rest.read<answer::Any>();
+    if (rest.ok() && std::holds_alternative<answer::Saved>(given)) accept(given, false);
+  }
+  if (history_.saved(made_) == nullptr) return fail({Failure::Kind::kDiverged});
+  first_salvaged_ = made_;
+  while (first_salvaged_ > history_.oldest() && history_.saved(first_salvaged_ - 1) != nullptr)
+    --first_salvaged_;
 }
 
 bool HostedStates::is_ready(Patience patience) {
   if (!slot_) slot_ = hosted_->open();
   for (int tries = 0; tries < GameHost::kLossesMax && slot_->is_ready(patience); ++tries) {
     if (is_busy() || !lacks_the_past()) return true;
-    if (history_.past().is_overgrown()) break;
     rehearse();
   }
+  // Its caller may try again with another copy, and only in a process of its own would that not begin again.
+  if (patience != Patience::kNone && past().is_kept() && !is_busy()) slot_->keep_alone();
   return false;
 }
 
 bool HostedStates::lacks_the_past() {
-  return history_.past().is_kept() && slot_->memory() != played_in_;
+  if (!past().is_kept()) return false;
+  const std::uint64_t memory = slot_->memory();
+  return memory != made_in_ &&
+         (memory != common_->played_in || common_->played_until < history_.checkpoint().number);
+}
+
+void HostedStates::note_played(std::uint64_t memory, StateNumber until) {
+  if (std::exchange(common_->played_in, memory) != memory || until > common_->played_until)
+    common_->played_until = until;
 }
 
 void HostedStates::rehearse() {
-  played_in_ = slot_->memory();
-  history_.past().rehearse_in(*slot_, {primer_->words(), primer_->calls()});
+  note_played(slot_->memory(), history_.checkpoint().number);
+  is_rehearsing_ = past().is_long();
+  past().rehearse_in(*slot_, {primer().words(), primer().calls()});
 }
 
 void HostedStates::queue_steps(Questions questions, bool in_place) {
@@ -220,7 +252,7 @@ bool HostedStates::make_planned(bool in_place) {
   const StateNumber goal = history_.newest();
   const bool stepped = ask(
       made_, [&](JobWriter& job) { write_steps(job, in_place, nullptr); }, [&] { return made_ == goal; },
-      in_place ? Wait::kEvenForAStart : Wait::kAlways);
+      in_place && !past().is_long() ? Wait::kEvenForAStart : Wait::kAlways);
   history_.drop_after(made_);
   return stepped;
 }
@@ -276,6 +308,10 @@ std::optional<std::string> HostedStates::outcome(std::size_t at, Wait wait) {
 }
 
 void HostedStates::take(const GameHost::Reply& reply) {
+  if (std::exchange(job_->is_salvage, false)) {
+    take({GameHost::Fate::kLost});  // The job whose place it took.
+    return take_salvage(reply.answers);
+  }
   const StateNumber made_before = made_;
   took_ = reply.took;
   since_saved_ += reply.took;
@@ -294,24 +330,25 @@ void HostedStates::take(const GameHost::Reply& reply) {
 
   last_job_failed_ = false;
   if (in_priming) {
-    *primer_ = {};
+    common_->primer = {};
   } else if (reply.fate == GameHost::Fate::kConvicted) {
     fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
     history_.past() = {};  // It may have led to the fault, and the match must still be ended.
   } else if (reply.alone && verdict == Verdict::kMalformed) {
     fail({Failure::Kind::kFault, "the game wrote over memory that is not its own"});
   } else if (reply.alone && verdict == Verdict::kDiffers) {
-    fail({Failure::Kind::kDiverged});
+    needs_salvage_ = made_in_ != 0 && made_in_ != reply.memory && !is_large_state(state_bytes());
+    if (!needs_salvage_) fail({Failure::Kind::kDiverged});
   }
   is_distrusted_ = verdict != Verdict::kSound && !reply.alone;
   const bool is_done = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
   is_resident_ = is_done && job_->holds_all;
   is_primed_ = is_done;
+  if (is_done) made_in_ = reply.memory;
   if (is_done && changed.words > 0) extend_primer(reply.answers, changed.words);
-  if (is_done && (changed.hides_more || (changed.words > 0 && primer_->is_full()))) {
-    history_.past().keep();
-    played_in_ = reply.memory;
-  }
+  if (is_done && (changed.hides_more || (changed.words > 0 && primer().is_full()))) history_.past().keep();
+  if (is_done && past().is_kept()) note_played(reply.memory, made_);
+  is_rehearsing_ &= !is_done && !last_job_failed_;
   losses_ = is_done || last_job_failed_ ? 0 : losses_ + 1;
   if (verdict != Verdict::kSound) history_.unsave_after(made_);
   if (!job_->keeps_plan) history_.drop_after(made_);
@@ -402,7 +439,7 @@ void HostedStates::extend_primer(ByteView answers, std::uint32_t words) {
   JobWriter passage(0, calls);
   write_restoration(passage, first_asked);
   calls.insert(calls.end(), questions.begin(), questions.end());
-  primer_->add(calls, words, state_bytes());
+  common_->primer.add(calls, words, state_bytes());
 }
 
 /// The first that says something of the game stands until it is taken.

@@ -37,7 +37,7 @@ class HostedStates final : GameHost::Receiver {
 
   // NOLINTNEXTLINE(google-explicit-constructor)
   HostedStates(Bytes state, Primer primer = {})
-      : history_(std::move(state)), primer_(std::make_shared<Primer>(std::move(primer))) {}
+      : history_(std::move(state)), common_(std::make_shared<Common>(Common{std::move(primer)})) {}
   HostedStates() : HostedStates(Bytes()) {}
   /// A copy has the newest state alone, and takes nothing of the host until it is used.
   HostedStates(const HostedStates& other) : HostedStates(other.copy_of(other.newest())) {}
@@ -54,8 +54,13 @@ class HostedStates final : GameHost::Receiver {
   /// and each job brings the one that it uses. A large state would cost too much, and has a process to
   /// itself.
   void keep_every_state();
+  /// It also does once it has seen the game diverge.
+  [[nodiscard]] bool keeps_every_state() const { return history_.keeps_all_saved(); }
   /// It goes with any state that is sent elsewhere.
-  [[nodiscard]] const Primer& primer() const { return *primer_; }
+  [[nodiscard]] const Primer& primer() const { return common_->primer; }
+  [[nodiscard]] const PastPlay& past() const { return history_.past(); }
+  /// A new process has been asked to step a long past, and no job has been done since.
+  [[nodiscard]] bool is_rehearsing() const { return is_rehearsing_; }
 
   /// Of those that have been made.
   [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
@@ -72,7 +77,7 @@ class HostedStates final : GameHost::Receiver {
   [[nodiscard]] const RecentTicks& recent_ticks() const { return *recent_ticks_; }
   [[nodiscard]] bool step();
   /// Of the states before the newest, only the hashes and events are left. Forget them before the next job.
-  /// Its caller cannot try again, so it waits even for a process to start. Ask is_ready() first.
+  /// It waits even for a process to start, unless that would have a long past to step. Ask is_ready() first.
   [[nodiscard]] bool step_in_place();
   /// Puts that job in the host's next batch. step_in_place() must follow.
   void queue_in_place();
@@ -114,6 +119,14 @@ class HostedStates final : GameHost::Receiver {
     StateNumber next_step = 0;
     bool keeps_plan = false;  ///< If it is lost.
     bool holds_all = true;    ///< It leaves the slot with all the states.
+    bool is_salvage = false;
+  };
+
+  /// To all copies, since they may share a process, where only one of them sees a change or rehearses.
+  struct Common {
+    Primer primer;
+    std::uint64_t played_in = 0;  ///< A Slot::memory() that has stepped the past, or has been asked to.
+    StateNumber played_until = 0;
   };
 
   explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}
@@ -132,10 +145,14 @@ class HostedStates final : GameHost::Receiver {
   void write_restoration(JobWriter& job, StateNumber first_kept) const;
   void write_steps(JobWriter& job, bool in_place, const Questions* questions) const;
   [[nodiscard]] bool wants_checkpoint() const;
-  [[nodiscard]] bool has_every_state() const;
+  [[nodiscard]] bool has_every_state(StateNumber used) const;
   /// The slot's process has not stepped the past play, nor been asked to.
   [[nodiscard]] bool lacks_the_past();
   void rehearse();
+  void note_played(std::uint64_t memory, StateNumber until);
+  /// Fetches states that came out differently from the process that first made them.
+  void salvage();
+  void take_salvage(ByteView answers);
   void queue(const JobWriter& job, bool keeps_plan);
   /// Runs a job that uses that state, and again while it is lost, until `is_answered`.
   bool ask(StateNumber used, const auto& write, const auto& is_answered, Wait wait = Wait::kAlways);
@@ -152,11 +169,15 @@ class HostedStates final : GameHost::Receiver {
   std::unique_ptr<GameHost::Slot> slot_;
   std::unique_ptr<RecentTicks> recent_ticks_;
   StateHistory history_;
-  StateNumber made_ = 0;        ///< Later states in the history are only planned.
-  StateNumber first_held_ = 0;  ///< The slot has stepped earlier ones in place.
-  std::optional<Job> job_;      ///< Until its reply.
-  bool is_resident_ = false;    ///< The slot is thought to hold the states.
-  bool is_distrusted_ = false;  ///< The slot has yet to be told that its last answers were wrong.
+  StateNumber made_ = 0;            ///< Later states in the history are only planned.
+  StateNumber first_held_ = 0;      ///< The slot has stepped earlier ones in place.
+  StateNumber first_salvaged_ = 0;  ///< Earlier ones cannot be had again.
+  std::uint64_t made_in_ = 0;       ///< The Slot::memory() of the last job that was done.
+  std::optional<Job> job_;          ///< Until its reply.
+  bool is_resident_ = false;        ///< The slot is thought to hold the states.
+  bool is_distrusted_ = false;      ///< The slot has yet to be told that its last answers were wrong.
+  bool needs_salvage_ = false;
+  bool is_rehearsing_ = false;
   bool last_job_failed_ = false;
   bool was_left_asking_ = false;  ///< The last job is a question that nobody waited for.
   bool is_primed_ = false;        ///< The slot is thought to need none of the primer's calls.
@@ -164,9 +185,7 @@ class HostedStates final : GameHost::Receiver {
   Duration took_{};
   Duration since_saved_{};  ///< What jobs have taken.
   std::optional<Failure> failure_;
-  /// Copies share it, since they may share a process, where only one of them sees a change.
-  std::shared_ptr<Primer> primer_;
-  std::uint64_t played_in_ = 0;  ///< The Slot::memory() that has stepped the past play.
+  std::shared_ptr<Common> common_;
   StateNumber outcome_of_ = 0;
   std::optional<std::string> outcome_;  ///< On its way from a reply to whoever asked.
 };

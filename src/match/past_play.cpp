@@ -5,19 +5,22 @@ namespace tw {
 void PastPlay::add(StateNumber from, const std::shared_ptr<const Bytes>& state, ByteView ticks,
                    StateNumber to) {
   constexpr std::size_t kStretchBytes = 64 << 10;
-  if (!is_kept_ || is_overgrown() || from == to) return;
+  if (!is_kept_ || from == to) return;
   if (!first_state_) {
     first_state_ = state;
     first_ = from;
-    bytes_ = state->size();
   }
   last_ = to;
-  ticks_.insert(ticks_.end(), ticks.begin(), ticks.end());
-  if (ticks_.size() < kStretchBytes) return;
-  stretches_.push_back(std::make_shared<const Stretch>(Stretch{to, pack_ticks(ticks_)}));
-  bytes_ += stretches_.back()->packed_ticks.size();
-  ticks_.clear();
-  if (is_overgrown()) stretches_.clear();
+  Bytes plain = ticks_ ? *ticks_ : Bytes();
+  plain.insert(plain.end(), ticks.begin(), ticks.end());
+  if (plain.size() >= kStretchBytes) {
+    stretches_.push_back(std::make_shared<const Stretch>(Stretch{to, pack_ticks(std::exchange(plain, {}))}));
+    bytes_ += stretches_.back()->packed_ticks.size();
+  }
+  ticks_ = std::make_shared<const Bytes>(std::move(plain));
+  if (bytes_ <= GameHost::kPastBytesMax) return;
+  *this = {};
+  keep();
 }
 
 void PastPlay::rehearse_in(GameHost::Slot& slot, const call::Prime& first) const {
@@ -28,7 +31,7 @@ void PastPlay::rehearse_in(GameHost::Slot& slot, const call::Prime& first) const
     slot.rehearse(encode(call::Any{call::Rehearse{reached, false, stretch->packed_ticks}}));
     reached = stretch->last;
   }
-  slot.rehearse(encode(call::Any{call::Rehearse{reached, true, pack_ticks(ticks_)}}));
+  slot.rehearse(encode(call::Any{call::Rehearse{reached, true, pack_ticks(*ticks_)}}));
 }
 
 }  // namespace tw

@@ -15,22 +15,18 @@ class PastPlay {
   /// From the next add() on.
   void keep() { is_kept_ = true; }
   [[nodiscard]] bool is_kept() const { return is_kept_; }
-  /// Those ticks lead from state `from` to state `to`, where the next add() begins.
+  /// Those ticks lead from state `from` to state `to`, where the next add() begins. Beyond kPastBytesMax it
+  /// starts afresh, as if the state had just come from another relay.
   void add(StateNumber from, const std::shared_ptr<const Bytes>& state, ByteView ticks, StateNumber to);
 
   /// Neighbours should not wait while it is stepped again.
   [[nodiscard]] bool is_long() const { return last_ - first_ > kShortTicksMax; }
-  /// It has been dropped, so no other process of this relay can take the match over.
-  [[nodiscard]] bool is_overgrown() const { return bytes_ > kBytesMax; }
-  [[nodiscard]] std::size_t bytes() const { return is_overgrown() ? 0 : bytes_; }
 
   /// Leaves the slot with no states.
   void rehearse_in(GameHost::Slot& slot, const call::Prime& first) const;
 
  private:
   static constexpr StateNumber kShortTicksMax = 256;
-  /// Some hours of ten players.
-  static constexpr std::size_t kBytesMax = 64 << 20;
 
   struct Stretch {
     StateNumber last = 0;
@@ -43,7 +39,7 @@ class PastPlay {
   std::size_t bytes_ = 0;
   std::shared_ptr<const Bytes> first_state_;
   std::vector<std::shared_ptr<const Stretch>> stretches_;
-  Bytes ticks_;  ///< After the last stretch.
+  std::shared_ptr<const Bytes> ticks_;  ///< After the last stretch.
 };
 
 }  // namespace tw

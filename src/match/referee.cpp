@@ -187,6 +187,7 @@ void Referee::end(EndReason reason) {
 bool Referee::begin_turn(Instant heard_until) {
   keep_time(heard_until);
   if (ledger_.diverged()) rollback_.keep_every_state();
+  if (rollback_.keeps_every_state()) note_divergence();
   if (has_backlog()) admit_backlog();
   // A later successor would take the windows that a new head had ended for closed.
   const bool plays = fit_ && !has_backlog();

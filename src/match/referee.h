@@ -158,6 +158,8 @@ class Referee {
   [[nodiscard]] const Primer& primer() const { return rollback_.primer(); }
   /// Its host keeps losing the states, so the match stands still here.
   [[nodiscard]] bool cannot_run_game() const { return rollback_.is_unavailable(); }
+  /// See HostedStates.
+  [[nodiscard]] bool is_rehearsing() const { return fit_ && rollback_.is_rehearsing(); }
   /// The player's last join, leave or command is committed.
   [[nodiscard]] bool is_settled(PlayerIndex player) const {
     return ((draft_.seated | gate_.unsettled()) >> player & 1) == 0;

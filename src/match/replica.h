@@ -45,6 +45,7 @@ class RecordBatch {
   [[nodiscard]] bool read(ByteView payload, const std::function<void()>& stepped = {});
   /// After the last record, puts the steps in the host's next batch. It need not be called.
   void queue();
+  [[nodiscard]] Replica& replica() const { return replica_; }
   [[nodiscard]] bool finish() { return step({}); }
   [[nodiscard]] std::int64_t steps() const { return replica_.ledger.sealed() - first_; }
 

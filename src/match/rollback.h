@@ -29,6 +29,8 @@ class Rollback {
 
   /// See HostedStates.
   void keep_every_state() { states_.keep_every_state(); }
+  [[nodiscard]] bool keeps_every_state() const { return states_.keeps_every_state(); }
+  [[nodiscard]] bool is_rehearsing() const { return states_.is_rehearsing() && !is_unavailable(); }
   [[nodiscard]] const Primer& primer() const { return states_.primer(); }
 
   [[nodiscard]] Tick oldest() const { return oldest_; }

@@ -61,6 +61,7 @@ class StateHistory {
 
   /// What led to the checkpoint.
   [[nodiscard]] PastPlay& past() { return past_; }
+  [[nodiscard]] const PastPlay& past() const { return past_; }
 
   /// What the next step will touch.
   void trace(Footprint& footprint) const;

@@ -418,6 +418,40 @@ TEST(ProcessHost, CopiesOfAMatchInheritItsProcessAndItsPast) {
   EXPECT_EQ(match.fault, std::nullopt);
 }
 
+TEST(ProcessHost, ARelayCutsALongRehearsalShort) {
+  const auto game = load_build(VANDAL_MODULE, "1036").game;
+  ProcessHost host([] {});
+  Batch batch(host);
+  const ByteView first = *batch.add(*game, 1, "slow 1").states.state();
+  Encoder written;
+  Bytes ticks;
+  for (int tick = 0; tick < 10'000; ++tick) append_with_length(ticks, write_tick({1}, written));
+  const auto slot = host.open(*game, 0);
+  ASSERT_TRUE(slot->is_ready(GameHost::Patience::kFull));
+  slot->rehearse(
+      encode(call::Any{call::Load{0, first}}, call::Any{call::Rehearse{0, true, pack_ticks(ticks)}}));
+  EXPECT_TRUE(slot->may_hang());
+  EXPECT_TRUE(slot->is_ready(GameHost::Patience::kFull)) << "It waits 10 s, and those ticks take 50";
+}
+
+/// As when a candidate tries again and again to take office.
+TEST(ProcessHost, ACopyDoesNotBeginAgainWhatAnotherIsRehearsing) {
+  const auto game = load_build(VANDAL_MODULE, "1035 runtime").game;
+  ProcessHost host;
+  Batch batch(host);
+  HostedStates& states = batch.add(*game, 1, "slow 1").states;
+  states.run_in({*game, host, 0, MatchId{{1}}});
+  for (std::uint32_t tick = 1; tick <= 20; ++tick) states.plan({.number = tick});
+  ASSERT_TRUE(states.step());
+  ASSERT_TRUE(states.state(states.newest()));
+  ASSERT_TRUE(states.past().is_kept());
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  const auto is_ready_again = [&] { return HostedStates(states).is_ready() && host.counters().lost > 0; };
+  int tries = 3000;
+  while (--tries > 0 && !is_ready_again()) std::this_thread::sleep_for(10ms);
+  EXPECT_GT(tries, 0);
+}
+
 TEST(ProcessHost, AMatchIsNotBlamedForItsPrimer) {
   const auto game = load_build(VANDAL_MODULE, "1011").game;
   ProcessHost host;
@@ -459,14 +493,20 @@ TEST(ProcessHost, AGameThatDivergesOutlivesAChildThatIsKilled) {
 }
 
 TEST(ProcessHost, AGameThatDivergesOutlivesANeighboursFault) {
-  const auto game = load_build(VANDAL_MODULE, "1031").game;
-  ProcessHost host;
-  Batch batch(host);
-  const Batch::Match& match = batch.add(*game, 1, "clock 1");
-  const Batch::Match& faulty = batch.add(*game, 2, "crash 10");
-  batch.play_until(15);
-  EXPECT_NE(faulty.fault, std::nullopt);
-  KNOWN_BUG("F311") EXPECT_EQ(match.fault, std::nullopt);
+  for (const char* const size : {"1031", "20031 marks"}) {
+    for (const std::string deed : {"crash", "exit", "locked-hang", "scratch"}) {
+      const auto game = load_build(VANDAL_MODULE, size).game;
+      ProcessHost host;
+      Batch batch(host);
+      batch.add(*game, 1, "clock 1");
+      const Batch::Match& faulty = batch.add(*game, 2, deed + " 10");
+      batch.add(*game, 3, "clock 1");
+      batch.play_until(15);
+      EXPECT_GT(host.counters().lost, 0U);
+      for (const Batch::Match& match : batch.matches)
+        EXPECT_EQ(match.fault.has_value(), &match == &faulty && deed != "scratch") << size << ", " << deed;
+    }
+  }
 }
 
 TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {

@@ -166,7 +166,7 @@ TEST_P(HostedRun, HasTheStatesOfAPlainRunWheneverItsHostLosesOrDelaysThem) {
   }
 }
 
-TEST(PastPlay, IsSteppedInEachNewProcessUntilItIsTooLargeAndThenNoneIsTrusted) {
+TEST(PastPlay, IsSteppedInEachNewProcessAndBeginsAgainWhenItIsTooLarge) {
   struct Hiding final : Executor::Globals {
     Hiding() { hides_more = true; }
     std::uint32_t count_first_changes() override { return 0; }
@@ -178,13 +178,12 @@ TEST(PastPlay, IsSteppedInEachNewProcessUntilItIsTooLargeAndThenNoneIsTrusted) {
   const Game game = make_game(false);
   HostedStates states{Bytes(kRunStateBytes)};
   states.run_in({game, host});
-  std::vector<tw_command> mebibyte((1 << 20) / TW_COMMAND_BYTES_MAX, {.size = TW_COMMAND_BYTES_MAX});
-  for (std::minstd_rand dice(1); tw_command & command : mebibyte)
+  std::vector<tw_command> noise((256 << 10) / TW_COMMAND_BYTES_MAX, {.size = TW_COMMAND_BYTES_MAX});
+  for (std::minstd_rand dice(1); tw_command & command : noise)
     std::ranges::generate(command.bytes, std::ref(dice));
   const auto play = [&](int ticks) {
     for (steps_made = 0; ticks-- > 0; states.forget(1)) {
-      states.plan(
-          {.command_count = static_cast<std::uint32_t>(mebibyte.size()), .commands = mebibyte.data()});
+      states.plan({.command_count = static_cast<std::uint32_t>(noise.size()), .commands = noise.data()});
       if (!states.step()) return false;
     }
     return true;
@@ -193,11 +192,11 @@ TEST(PastPlay, IsSteppedInEachNewProcessUntilItIsTooLargeAndThenNoneIsTrusted) {
   ++processes.deaths;
   ASSERT_TRUE(play(1));
   EXPECT_EQ(steps_made, 6);
-  ASSERT_TRUE(play(64));
-  EXPECT_EQ(steps_made, 64);
+  ASSERT_TRUE(play(8));
+  EXPECT_EQ(steps_made, 8);
   ++processes.deaths;
-  EXPECT_FALSE(play(1));
-  EXPECT_EQ(states.take_failure().kind, HostedStates::Failure::Kind::kUnavailable);
+  EXPECT_TRUE(play(1));
+  EXPECT_LT(steps_made, 10);
 }
 
 TEST_P(HostedRun, RestoresAStateThatItSteppedInPlaceOnlyIfThatIsAskedFor) {

@@ -51,6 +51,38 @@ TEST(LostGames, FindWhatTheyHidInTheirProcessesEvenIfEverySeatLosesItsOwn) {
   EXPECT_TRUE(match.result().value().checked);
 }
 
+TEST(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {
+  const QuirkyGame hiding({.hides_table = true});
+  for (const bool are_crowded : {false, true}) {
+    Story story;
+    Fixture& match = story.play(with_rewinds());
+    const Node first = match.authority();
+    for (const auto& machine : story.machines) {
+      if (are_crowded && machine->node() != first) fault::crowd(story, machine->node(), 10s);
+    }
+    story.run_for(7s);
+    fault::kill_games(story, first, 300ms);
+    EXPECT_LE(story.during(2500ms, *match.players[0]).longest_gap, are_crowded ? 400ms : 250ms);
+    EXPECT_EQ(story.tally.handoffs, are_crowded ? 0 : 1);
+    story.conclude();
+    EXPECT_FALSE(game_broke(match.result().value().reason));
+  }
+}
+
+TEST(LostGames, WithALongPastCostAStandbyNoSeatThoughItWasAmidABatch) {
+  const QuirkyGame hiding({.hides_table = true});
+  Story story;
+  Fixture& match = story.play(with_rewinds());
+  story.run_for(7s);
+  for (const auto& machine : story.machines)
+    machine->game_processes.cannot_start = machine->node() != match.authority();
+  story.run_for(400ms);
+  fault::crash(story, match.authority(), kForGood);
+  for (const auto& machine : story.machines) machine->game_processes.cannot_start = false;
+  EXPECT_LE(story.during(2s, *match.players[0]).longest_gap, 1s);
+  expect_an_ordinary_end(story, match);
+}
+
 TEST(LostGames, ThatAreSlowToStartAgainHoldBackNoInputFromItsTick) {
   Story story;
   Fixture& match = story.play(with_rewinds());

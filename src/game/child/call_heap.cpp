@@ -61,7 +61,7 @@ constinit Heap heap;
 constinit thread_local bool serves = false;
 
 void give_up() {
-  serves = heap.is_open = false;
+  close();
   heap.outgrown();
 }
 
@@ -130,6 +130,10 @@ void end_call() {
   if (heap.blocks != 0) return give_up();
   heap.dirty = std::max(heap.dirty, std::exchange(heap.used, 0));
   heap.freed = {};
+}
+
+void close() {
+  serves = heap.is_open = false;
 }
 
 void hide_blocks(bool hidden) {

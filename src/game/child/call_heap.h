@@ -12,6 +12,8 @@ namespace tw::child::call_heap {
 void open(void (*outgrown)());
 void begin_call();
 void end_call();
+/// For a call that will never end.
+void close();
 /// No block that is allocated afterwards holds anything that earlier calls wrote.
 void wipe();
 

@@ -59,20 +59,24 @@ Worker::Worker(const Game& game, GameMemory& memory, bool seals, spawning::Tenan
 
 void Worker::serve() {
   notify(Notice::Kind::kStarted, gettid());
-  for (ByteView stream;;) {
-    std::uint8_t* const inbox = inbox_.bytes().data();
-    if (!stream.empty() && stream.data() != inbox) std::memmove(inbox, stream.data(), stream.size());
-    stream = {inbox, copy_bytes(ByteView(shared_.bytes).first(await_bell()), inbox + stream.size())};
-    while (const std::optional<mailbox::Parcel> parcel = unpacker_.take(stream)) {
+  run_jobs();
+}
+
+void Worker::run_jobs() {
+  for (bool is_rung = has_failed_;; is_rung = true) {
+    while (const std::optional<mailbox::Parcel> parcel = unpacker_.take(unread_)) {
       if (parcel->label.kind == Kind::kClose) {
-        slots_.erase(parcel->label.slot);
+        if (!has_failed_) slots_.erase(parcel->label.slot);
         continue;
       }
       if (outbox_size_ >= mailbox::kBytes) deliver(Notice::Kind::kPart);
       run_job(*parcel);
     }
     if (unpacker_.found_damage()) give_last_answer(Kind::kDamaged);
-    deliver(Notice::Kind::kAll);
+    if (is_rung) deliver(Notice::Kind::kAll);
+    std::uint8_t* const inbox = inbox_.bytes().data();
+    if (!unread_.empty() && unread_.data() != inbox) std::memmove(inbox, unread_.data(), unread_.size());
+    unread_ = {inbox, copy_bytes(ByteView(shared_.bytes).first(await_bell()), inbox + unread_.size())};
   }
 }
 
@@ -83,19 +87,24 @@ void Worker::run_job(const mailbox::Parcel& job) {
   slot_ = job.label.slot;
   shared_.running.store(*slot_, std::memory_order_relaxed);
   Slot& slot = slots_.try_emplace(*slot_, game_, globals_).first->second;
+  const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
+  const ByteSpan answers =
+      outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
+  if (job.label.kind == Kind::kSalvage) {
+    std::ignore = slot.executor.execute({job.content, answers, answered_, now});
+    return answer(Kind::kDone);
+  }
+  if (has_failed_ || shared_.is_retired != 0) return answer(Kind::kEmpty);
   if (is_shared_) {
     memory_->enter(slot.thread_locals);
     call_heap::wipe();
   }
-  const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
-  const ByteSpan answers =
-      outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
   Executor::Globals* globals = &with_locals_;
   if (is_shared_)
     globals = slot.with_locals ? &*slot.with_locals
                                : &slot.with_locals.emplace(slot.globals, *memory_, keeps_memory_);
-  const Executor::Result result =
-      slot.executor.execute({job.content, answers, answered_, now, is_shared_, is_hidden, globals});
+  const Executor::Result result = slot.executor.execute(
+      {job.content, answers, answered_, now, is_shared_, is_hidden, globals, Duration{job.label.took_ns}});
   if (is_shared_ && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {
     memory_->leave(slot.thread_locals);
     slot.globals.leave();
@@ -130,6 +139,11 @@ void Worker::answer(Kind kind, std::string_view cause) {
 
 void Worker::give_last_answer(Kind kind, std::string_view cause) {
   answer(kind, cause);
+  if (is_shared_ && !std::exchange(has_failed_, true)) {
+    deliver(Notice::Kind::kPart);
+    call_heap::close();
+    run_jobs();
+  }
   deliver(Notice::Kind::kAll);
   await_death();
 }

@@ -1,5 +1,4 @@
-// A child's whole life: it takes jobs from its mailbox and answers them, until one fails or the relay ends
-// it.
+// A child's whole life: it takes jobs from its mailbox and answers them, until the relay ends it.
 #pragma once
 
 #include <unordered_map>
@@ -61,6 +60,7 @@ class Worker final : private Supervisor {
   void keep_memory();
   /// The game may now have threads, and they may block the signals of faults.
   void give_up_process();
+  [[noreturn]] void run_jobs();
   void run_job(const mailbox::Parcel& job);
   void answer(mailbox::Kind kind, std::string_view cause = {});
   [[noreturn]] void give_last_answer(mailbox::Kind kind, std::string_view cause = {});
@@ -73,10 +73,12 @@ class Worker final : private Supervisor {
   WatchedGlobals globals_;
   const bool is_shared_;
   bool keeps_memory_;
+  bool has_failed_ = false;
   WithLocals with_locals_;
   const spawning::ChildFiles files_;
   mailbox::Shared& shared_;
   Fenced inbox_;
+  ByteView unread_;  ///< In the inbox.
   Fenced outbox_;
   std::size_t outbox_size_ = 0;
   mailbox::Unpacker unpacker_;

@@ -26,9 +26,10 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   line_ = grade_line();
   losing_ = std::ranges::any_of(leader_.standbys(), is_losing);
   stalling_ = is_line_stalling();
-  restless_ = is_line_poor() || stalling_ || referee_.needs_heir();
+  restless_ = is_line_poor() || stalling_ || referee_.needs_heir() || referee_.is_rehearsing();
   end_if_heirless(now_);
-  const bool troubled = is_in_trouble(moment, behind) || referee_.cannot_run_game();
+  const bool troubled =
+      is_in_trouble(moment, behind) || referee_.cannot_run_game() || referee_.is_rehearsing();
   const Ledger& ledger = referee_.ledger();
   const bool passes_its_state = context_.draining && !membership_.lacks_a_third() && ledger.diverged() &&
                                 !referee_.aborted() && !ledger.outcome();
@@ -44,6 +45,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
 
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
+    // Waiting for our own process only costs time, where any other heir might lack what the game hid.
+    if (referee_.is_rehearsing() && !best->condition.has_lived_through) return std::nullopt;
     if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
       return StepDown{Cause::kTrouble, best->id};
   }
@@ -59,6 +62,7 @@ const Standby* HandoffPolicy::heir(RelayId preferred) const {
   const auto drawbacks = [&](const Standby& standby) {
     return std::tuple{is_cut_off(standby),
                       standby.condition.leaving,
+                      referee_.is_rehearsing() && !standby.condition.has_lived_through,
                       standby.peer->is_queued(),
                       membership_.avoids(standby.id.relay),
                       !leader_.is_caught_up(standby),

@@ -181,7 +181,9 @@ bool CommittedState::can_step(Replica& replica, GameHost::Patience patience) {
     static_cast<void>(own_process_->is_ready(GameHost::Patience::kNone));  // The last may have died.
   if (!seeded_ || !replica.fit) return true;
   replica.state.run_in(hosted_game());
-  return replica.state.is_ready(patience);
+  const bool is_ready = replica.state.is_ready(patience);
+  has_lived_through_ &= is_ready;
+  return is_ready;
 }
 
 bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
@@ -192,8 +194,9 @@ bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
     return false;
   }
   const auto records = std::clamp<std::int64_t>(kJobTime / step_time_, 1, records_max);
+  const LogIndex from = index_;
   advance_to(std::min(log().committed(), index_ + records), now);
-  return !broken_ && index_ < log().committed();
+  return from < index_ && index_ < log().committed();
 }
 
 void CommittedState::catch_up_fully(Instant now) {
@@ -305,6 +308,7 @@ void CommittedState::advance_diverged_copy() {
 std::optional<Replica> CommittedState::inherit(Instant now) {
   catch_up_fully(now);
   if (index_ < log().committed()) return std::nullopt;
+  if (replica_.state.past().is_kept() && !can_step(replica_, GameHost::Patience::kBrief)) return std::nullopt;
   follow_newcomers(charter_.spec, replica_.ledger.orders());
   // Each state is fetched so that its next slot has no ticks to step again.
   static_cast<void>(replica_.state.state());
@@ -318,6 +322,7 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
 CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through) {
   const Instant start = context_.host.now();
   Reading reading{{replica, hosted_game()}, through, replica.fit, is_verified()};
+  if (replica.state.past().is_long()) reading.before = std::make_unique<Replica>(replica);
   for (LogIndex index = index_ + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
     if (record.kind == Record::Kind::kPlay && !record.payload.empty())
@@ -331,6 +336,13 @@ CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through)
 bool CommittedState::step(Reading& reading) {
   const Instant start = context_.host.now() - reading.took;
   broken_ = broken_ || !reading.batch.finish();
+  Replica& replica = reading.batch.replica();
+  has_lived_through_ = !broken_ && reading.before && checked_after_ == Tick{};
+  if (broken_ && reading.before && replica.state.failure()) {
+    replica = std::move(*reading.before);
+    next_turn_ = log().committed() + 1;
+    return broken_ = false;
+  }
   const std::int64_t steps = reading.batch.steps();
   context_.counters.standby_steps += steps;
   reading.took = context_.host.now() - start;

@@ -28,6 +28,8 @@ class CommittedState {
     bool was_fit = false;
     bool was_verified = false;
     Duration took{};
+    /// To go back to, if the process is lost and the next would take too long to wait for.
+    std::unique_ptr<Replica> before{};
   };
 
   /// Empty until found() or adopt(). The latter fills in the charter's spec.
@@ -41,6 +43,8 @@ class CommittedState {
 
   [[nodiscard]] bool seeded() const { return seeded_; }
   /// The log made no sense, or this relay cannot run the game. The group will replace this seat.
+  /// Its process has stepped every tick of a long match, and so has whatever the game hides there.
+  [[nodiscard]] bool has_lived_through() const { return has_lived_through_; }
   [[nodiscard]] bool broken() const { return broken_; }
   /// It has a state, which has matched every hash that it was compared with.
   [[nodiscard]] bool fit() const { return seeded_ && replica_.fit; }
@@ -118,7 +122,10 @@ class CommittedState {
   /// The last so many steps have left its state wrong.
   void keep_diverged_copy(std::int64_t steps);
   void advance_diverged_copy();
-  void begin_checking_after(Tick tick) { checked_after_ = std::max(checked_after_, tick); }
+  void begin_checking_after(Tick tick) {
+    checked_after_ = std::max(checked_after_, tick);
+    has_lived_through_ = false;
+  }
   void verify(Tick final_tick, Instant now);
   /// Tells the authority how far it agrees.
   void testify();
@@ -126,7 +133,7 @@ class CommittedState {
   [[nodiscard]] bool is_verified() const { return final_tick_ == replica_.ledger.sealed(); }
   /// The records after index().
   [[nodiscard]] Reading read(Replica& replica, LogIndex through);
-  /// False if it is left broken().
+  /// False if it is left broken(), or as it was before the reading.
   [[nodiscard]] bool step(Reading& reading);
   [[nodiscard]] bool may_replay() const;
 
@@ -140,6 +147,7 @@ class CommittedState {
   std::unique_ptr<CheckpointSource> source_;  ///< While it leads, and a standby is warm.
   bool seeded_ = false;
   bool broken_ = false;
+  bool has_lived_through_ = false;
   Replica replica_;
   Instant hot_until_ = kLongAgo;
   Instant adopted_at_ = kLongAgo;

@@ -70,6 +70,7 @@ void Seat::wanted_again(Instant now) {
 void Seat::note_condition() {
   group_.condition.fit = state_.fit();
   group_.condition.diverged = state_.seeded() && !state_.fit();
+  group_.condition.has_lived_through = state_.has_lived_through();
   group_.condition.leaving = context_.draining || state_.is_overwhelmed(now_);
 }
 
