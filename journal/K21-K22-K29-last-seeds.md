@@ -176,5 +176,5 @@ The client would ask for `FewerConfirmed`, but only once such a frame has *arriv
 | The client also asks after a large settled frame | 0 of 16 | 5 of 16 |
 | Four dear confirmations that are missed in a row bring a settled frame | 8 of 32 | 4 of 32 |
 
-None is in. With all three, `LargeViews.KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer` waits 2.4 s where it may wait one, and a line that cannot buffer even one view waits over a second on 2 seeds of 8, where none did.
-The cure must leave such lines alone.
+With all three, `LargeViews.KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer` waits 2.4 s where it may wait one, and a line that cannot buffer even one view waits over a second on 2 seeds of 8, where none did.
+[The next attempt](K29-one-view-and-not-two.md) found why.

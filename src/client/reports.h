@@ -33,7 +33,9 @@ class Reports {
   void take_frame(const down::Frame& frame, Instant arrived) {
     const auto& [body, tail] = frame;
     crowded_ = crowded_ || (tail.events && tail.events->events.size() >= down::EventBatch::kUsualCount);
-    dear_ = body.confirmed_delta.size() > down::FrameBody::kCheapConfirmedBytes;
+    // Where frames of two large views never arrive, the only sign of them is one whose head is confirmed.
+    dear_ = body.confirmed_delta.size() > down::FrameBody::kCheapConfirmedBytes ||
+            (body.head == body.confirmed && body.head_delta.size() > kDatagramBytesMax);
     if (body.confirms_nothing()) fewer_at_ = arrived + kFewerGap;
   }
 

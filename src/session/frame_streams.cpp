@@ -42,6 +42,8 @@ constexpr Duration kFirstFramesGap = 45ms;
 /// less loss, the frames may as well be waiting in a long queue.
 constexpr float kLossOfOverflow = 0.3F;
 constexpr Duration kOverflowStands = 2s;
+/// So does a paced frame tell of it, if it comes within so many rounds where bursts did not come at all.
+constexpr std::uint8_t kPromptRounds = 2;
 /// A fresh frame is the better one, where it is likely to arrive.
 constexpr std::uint8_t kTriesBeforeRepeats = 2;
 constexpr Duration kLeaningInVainAfter = 400ms;
@@ -79,6 +81,10 @@ std::uint8_t pieces_of(std::uint32_t bytes) {
 
 [[gnu::noinline]] Bytes joined(ByteView body, ByteView tail) {
   return encode(Rest{body}, Rest{tail});
+}
+
+std::uint32_t bit_of(FrameNumber number) {
+  return 1U << number.value % kFramesRemembered;
 }
 
 std::uint32_t wrapped_us(Instant time) {
@@ -144,6 +150,7 @@ void FrameStreams::reroute(PlayerIndex player, Instant now) {
     return true;
   }
   stream.acked = sent.numbers;
+  if (stream.confirms_less && (stream.cheap_frames & bit_of(number)) == 0) stream.confirming_since = kNever;
 
   const std::uint8_t pieces = pieces_of(stream.last_bytes);
   for (stream.unreported += pieces; stream.unreported >= kDatagramsWithoutLoss;
@@ -154,6 +161,7 @@ void FrameStreams::reroute(PlayerIndex player, Instant now) {
   if (stream.came_by_repeats) {
     // There is no telling which copy completed it.
     stream.controller.progressed(arrival);
+    if (stream.rounds <= kPromptRounds) stream.overflowed_at = arrival;
   } else {
     stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
     if (stream.alone_took == Duration{}) stream.alone_took = age;
@@ -306,6 +314,20 @@ bool FrameStreams::leans_in_vain(PlayerIndex player, Instant now) const {
                  (lives_on_repeats(stream, now) ? Duration{} : kLeaningInVainAfter);
 }
 
+/// Frames of one view arrive, and none that also confirms one.
+bool FrameStreams::confirms_in_vain(const Stream& stream, Instant now) {
+  return stream.proven && stream.controller.loss() > 0 &&
+         stream.confirming_since < now - 2 * stream.controller.round_trip() - kLeaningInVainAfter;
+}
+
+bool FrameStreams::is_stuck(PlayerIndex player, const Terms& terms, Instant now) const {
+  const Stream& stream = streams_[player];
+  if (!leans_in_vain(player, now) && !confirms_in_vain(stream, now)) return false;
+  // While the relay itself is full, frames go missing whatever the player's line, though not all for long.
+  return !terms.one_path || lives_on_repeats(stream, now) ||
+         unacknowledged_for(player, now) > kOverflowStands || stream.confirming_since < now - kOverflowStands;
+}
+
 bool FrameStreams::may_lean_on_key(const Stream& stream) const {
   return stream.proven && stream.key.own > stream.baseline.own && !stream.rerouted &&
          bodies_.remembers(stream.key.frame) && stream.controller.loss() < kLossWhileLeaning &&
@@ -339,8 +361,11 @@ bool FrameStreams::follows_key(const Stream& stream) const {
 
 /// By the match's ticks, so that players who keep step still share a body.
 bool FrameStreams::must_confirm(const Stream& stream, std::int64_t stride) const {
+  if (bodies_.head() == stream.last_head) return true;
+  // A line that needed a settled frame for one view will not take two, and their baseline would stay old.
+  if (stream.baseline.frame == FrameNumber{}) return false;
   const std::int64_t ticks = ticks_per(kDearConfirmedPerS) * std::min(stride, kDearConfirmedStrideMax);
-  return bodies_.head() == stream.last_head || bodies_.head().value / ticks != stream.last_head.value / ticks;
+  return bodies_.head().value / ticks != stream.last_head.value / ticks;
 }
 
 /// Nothing in its past or on its path sets it apart from others, but for its baseline.
@@ -394,8 +419,7 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   // The gate holds some ticks' frames back, and those count among the ones that are skipped.
   const std::int64_t ticks =
       std::max((frame - stream.last.frame) * terms.stride, terms.head - stream.last_head);
-  // While the relay itself is full, frames go missing whatever the player's line.
-  const bool stuck = (!terms.one_path || lives_on_repeats(stream, now)) && leans_in_vain(player, now);
+  const bool stuck = is_stuck(player, terms, now);
   if (!first && (ticks < stride || !(stuck || may_send(stream, now)))) return std::nullopt;
 
   const std::int64_t rate = stream.controller.rate_limit();
@@ -470,6 +494,14 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
     stream.leaning_is_dear = bytes > std::max(kDatagramBytesMax, std::size_t{stream.alone_bytes} / 3);
   sent_[place_of(player, shape.number)] = {numbers, stream.controller.sent(bytes, now).bytes,
                                            wrapped_us(now)};
+  if (stream.confirms_less) [[unlikely]] {
+    stream.cheap_frames &= ~bit_of(shape.number);
+    if (shape.confirms_only_cheaply) {
+      stream.cheap_frames |= bit_of(shape.number);
+    } else {
+      stream.confirming_since = std::min(stream.confirming_since, now);
+    }
+  }
   if (shape.baseline_age == 0 || shape.settled) [[unlikely]]
     take_as_baseline(player, shape, numbers, now);
 }

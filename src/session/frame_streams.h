@@ -148,7 +148,10 @@ class FrameStreams {
     bool last_was_large = false;   ///< Its view made it several datagrams.
     bool repeated_in_vain = false;
     bool came_by_repeats = false;      ///< The last frame that it acknowledged had to go more than once.
-    Instant overflowed_at = kLongAgo;  ///< When it last reported heavy loss.
+    Instant overflowed_at = kLongAgo;  ///< When its line last showed that it cannot buffer a frame.
+    /// These two are kept if it `confirms_less`. A bit for each remembered frame that may confirm nothing.
+    std::uint32_t cheap_frames = 0;
+    Instant confirming_since = kNever;  ///< None of the other frames has been acknowledged since.
   };
 
   /// What it takes to keep step at the newest frame, and the plan for those who do.
@@ -173,6 +176,9 @@ class FrameStreams {
   [[nodiscard]] Duration unacknowledged_for(PlayerIndex player, Instant now) const;
   [[nodiscard]] bool leans_in_vain(PlayerIndex player, Instant now) const;
   [[nodiscard]] std::int64_t ticks_per(std::int64_t per_s) const { return (tick_rate_ + per_s - 1) / per_s; }
+  [[nodiscard]] static bool confirms_in_vain(const Stream& stream, Instant now);
+  /// Only a settled frame, which can be paced and repeated, is likely to help.
+  [[nodiscard]] bool is_stuck(PlayerIndex player, const Terms& terms, Instant now) const;
   [[nodiscard]] bool may_lean_on_key(const Stream& stream) const;
   [[nodiscard]] bool follows_key(const Stream& stream) const;
   void lean(PlayerIndex player, Numbers baseline, FrameBodies::Shape& shape) const;
