@@ -270,6 +270,7 @@ struct Status {
   std::optional<double> disk_days_left;  ///< At the last day's rate. None unless results are growing.
   bool disk_low = false;                 ///< It keeps what is left for the matches that are running.
   Duration calendar_error{};             ///< How far its calendar is ahead of the mesh's.
+  bool dates_fixed = false;              ///< Its disk has no open copy. See results/tidying.h.
   std::uint64_t seat_memory_bytes = 0;   ///< What its seats may book.
   std::vector<std::string> games;
   std::vector<report::Load> shards;

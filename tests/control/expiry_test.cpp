@@ -495,6 +495,17 @@ TEST(Expiry, F487ItStaysGoneThoughTheCalendarThatDatedItWasAhead) {
   }
 }
 
+/// Or its results would need all their homes.
+TEST(Expiry, AJoinedRelayHasTheAgreedDateThoughAListedOneIsDown) {
+  Plan plan = cities(0, kCities.size());
+  Aging world(plan);
+  world.stop({"paris"});
+  plan.back().joined = 1;
+  world.rewrite_mesh(plan);
+  world.run_for(5s);
+  EXPECT_TRUE(world.shards().date_at(world.mesh().joined().front().id).agreed);
+}
+
 TEST(Expiry, AHomeThatIsCutOffBringsNoResultBackThoughItsCalendarIsBehind) {
   Aging world;
   world.age(24h);
@@ -644,6 +655,15 @@ TEST(Expiry, WaitsForEveryHomeUntilTheDateIsFixed) {
   }
   world.run_for(5s);
   EXPECT_TRUE(is<reply::Expired>(world.ask(world.homes[0], request::ReadResult{world.match})));
+}
+
+TEST(Expiry, TheStatusSaysWhenTheDatesAreFixed) {
+  DatedApart world(12h);
+  world.run_for(10s);
+  EXPECT_FALSE(world.status(world.homes.back()).dates_fixed);
+  for (const RelayId home : world.homes) world.machine(home).cut_off = false;
+  world.run_for(10s);
+  for (const RelayId home : world.homes) EXPECT_TRUE(world.status(home).dates_fixed);
 }
 
 TEST(Expiry, OneHomeAloneGivesAYoungResultOnceItsDateIsFixed) {

@@ -76,6 +76,7 @@ void Upkeep::take_stock() {
     const auto* const summary = std::get_if<store::Summary>(&answer);
     if (summary == nullptr) return;
     count_ = summary->count;
+    dates_fixed_ = !summary->may_have_open;
     if (summary->space.low && !space_.low) {
       context_.host.log(ControlHost::Severity::kWarning,
                         fmt::format("disk_low free_bytes={}", summary->space.free_bytes));
@@ -103,6 +104,7 @@ void Upkeep::scrub() {
 
 void Upkeep::describe(reply::Status& status) const {
   status.results_stored = count_;
+  status.dates_fixed = dates_fixed_;
   status.disk_free_bytes = space_.free_bytes + status.recordings.usage.bytes;
   status.disk_low = space_.low;
   if (const double rate = growth_.bytes_per_day(); rate > 0)

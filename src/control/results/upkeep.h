@@ -36,6 +36,7 @@ class Upkeep {
   store::Space space_;
   Growth growth_;
   std::vector<Slot> to_scrub_;
+  bool dates_fixed_ = false;
   bool busy_ = false;  ///< Taking stock, or scrubbing.
   Instant count_at_ = kLongAgo;
   Instant scrub_at_ = kLongAgo;
