@@ -49,3 +49,22 @@ The list also missed that repair copies marks as it does dates ([F485](F485-a-co
 **A miss of mine.** At first a block with open copies never asked for another turn, so a store that had fixed them emptied only one block a second. `SqliteStore.ExpiryFreesTheRoom...` showed it.
 
 **Tests.** `Expiry.*`. In one churn seed of nine, every backup now lacks its dates. Seed 3520 holds, and so do the 200 seeds up to 600 that begin with undated results, with `--keys`.
+
+## A large store
+
+The first trials had 410 results. Here 0.5.0's own store code wrote 1,000,000 copies of a ten-player result and 200,000 marks, which took 1.5 GB on each of three relays.
+They ran on loopback, with a retention, on four cores of a busy machine and with the files in the kernel's cache.
+
+| What | Measured |
+|---|---|
+| From the start until all are ready, migration included | 0.14, 0.18 and 0.27 s. Release 0.5.0 took 0.26 to 0.31 s on the same files. |
+| Fixing every date and mark | About 120 s, or 10,000 rows a second. A run that was stopped after 73 s had the same rate. |
+| Until every block has been looked at again and closed | 157 s |
+| Each relay's cost | 76 s of CPU and 3.6 GB written. The file grew by 1 MiB. |
+| Reads meanwhile | All of 4,100 were answered. The median rose from 2 ms to 4 to 8, and the slowest took 212 ms. |
+| From ending a match to reading its result | At most 266 ms, and 220 ms afterwards |
+| 100,000 results, with a tenth of each disk's dates a second late | Between 11 and 21 s |
+
+A round has 256 rows and waits for the farthest home. So homes that are 100 ms apart should fix 2,000 a second, and take 8 minutes for a million. That is calculated, and was not run.
+A relay with 100 million would take 14 hours, in which any restart hides the old results that are still open. Several rounds at once would shorten that, and were not built.
+Nothing showed when the work was done, so there is now the metric `tidewater_results_dates_fixed`.

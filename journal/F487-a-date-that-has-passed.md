@@ -33,6 +33,9 @@ date in `layout`, which was there already for `expired_through`.
 **Costs,** all with a retention. A relay that has never had an agreement knows no such date: one that joined in the outage, or began it with a new disk.
 The results that it ends then are saved, but `unavailable` until all their homes are back. So are those of one that was down for most of a retention.
 
+**A miss of mine.** At first every date that is not agreed gained the five bytes, and results.db gained a column within version 4. But a commit with those formats had been published.
+So a flag marks the new field, the file is version 5, and the tests open what that commit's relays stored.
+
 **What no design removes.** A relay is off while a result expires, and starts again with its calendar set back and without most sites. Its disk and clocks are those of a short restart in an outage.
 
 **Tests.** `Expiry.F487...`, `Expiry.AHomeThatIsCutOff...` and `Expiry.AResultOfAnOutage...`.

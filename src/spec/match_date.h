@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <type_traits>
 
 #include "base/time.h"
 
@@ -16,9 +17,15 @@ struct MatchDate {
   std::int64_t passed_s = 0;
 
   bool operator==(const MatchDate&) const = default;
+  /// Stored results fix these bytes.
   void fields(auto& io) {
-    io(date_s, agreed);
-    if (date_s != 0 && !agreed) io(passed_s);
+    constexpr unsigned kAgreed = 1;
+    constexpr unsigned kPassed = 2;
+    auto flags = static_cast<std::uint8_t>(agreed ? kAgreed : passed_s != 0 ? kPassed : 0);
+    io(date_s, flags);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) *this = {date_s, flags == kAgreed};
+    if (flags == kPassed) io(passed_s);
+    io.require(flags <= kAgreed || (flags == kPassed && passed_s != 0));
   }
 };
 

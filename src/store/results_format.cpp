@@ -9,7 +9,7 @@ namespace tw::results_format {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
-constexpr std::int64_t kFormatVersion = 4;
+constexpr std::int64_t kFormatVersion = 5;
 
 /// Rows are appended in the order that they come, and only the small index is in the random order of ids.
 /// `slots` holds what repair compares, so that a start reads no results.
@@ -37,9 +37,9 @@ constexpr const char* kFrom2To3 = R"(
   CREATE TABLE probe(number INTEGER PRIMARY KEY, noise BLOB NOT NULL);
 )";
 
-/// Version 4 has kDateFixedFlag, and gives no date to a block that may hold an open copy. So all of
-/// an earlier version are due at once, and their rows get checksums that cover the dates.
-constexpr const char* kFrom3To4 = R"(
+/// Version 4 has kDateFixedFlag, and gives no date to a block that may hold an open copy. In version 5 old
+/// marks are open too. So all blocks are due at once, and their rows get checksums that cover the dates.
+constexpr const char* kFrom3Or4To5 = R"(
   DELETE FROM blocks;
   WITH RECURSIVE next(row) AS (
     SELECT min(rowid) FROM results UNION ALL
@@ -90,7 +90,7 @@ void bring_up_to_date(sqlite::Database& database) {
   std::string steps = empty ? kSchemaOf1 : "";
   if (empty || version < 2) steps += std::string(kFrom1To2) + EndingsTables::kSchema;
   if (empty || version < 3) steps += kFrom2To3;
-  steps += fmt::format(kFrom3To4, kRowsPerBlock);
+  steps += fmt::format(kFrom3Or4To5, kRowsPerBlock);
   // Expiry overwrites what it deletes. A dropped index is not worth the room that this takes in the log.
   database.run_script(
       fmt::format("PRAGMA secure_delete = OFF; BEGIN; {} PRAGMA application_id = {}; "

@@ -81,11 +81,13 @@ TEST_P(Upgrade, ServesTheResultsFeedAndRecordingsThatTheReleaseStored) {
   EXPECT_THAT(ended, testing::UnorderedElementsAre(matches[2], matches[3]));
 }
 
-INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "0.6.0"), [](const auto& test) {
-  std::string name = test.param;
-  std::ranges::replace(name, '.', '_');
-  return name;
-});
+// The commit was published between two releases, and its results.db is version 4.
+INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "e3251b80", "0.6.0"),
+                         [](const auto& test) {
+                           std::string name = test.param;
+                           std::ranges::replace(name, '.', '_');
+                           return name;
+                         });
 
 }  // namespace
 }  // namespace tw::cli

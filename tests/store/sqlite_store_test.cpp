@@ -442,21 +442,28 @@ TEST_F(SqliteStore, OpensTheFileOfRelease050WholeAndListsEveryRowAsOpen) {
   EXPECT_THAT(std::get<store::Tidied>(run(store::Tidy{})).due, testing::Contains(before[0].match));
 }
 
-TEST_F(SqliteStore, OpensTheFileOfRelease060Whole) {
-  constexpr std::int64_t kEndedS = 1'799'441'321;
-  const std::vector<store::Copy> before = restore("released_results_4.sql");
-  ASSERT_EQ(before.size(), 3U);
-  for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
-  EXPECT_EQ(dating_of(held(before[0].match)), store::Dating::kEmptied);
-  EXPECT_EQ(held(before[1].match).stored_at_s, kEndedS);
-  EXPECT_EQ(end_date_of(before[1].result), (MatchDate{kEndedS, true}));
-  EXPECT_EQ(dating_of(held(before[2].match)), store::Dating::kOpen);
-  EXPECT_GT(end_date_of(before[2].result).passed_s, kEndedS);
-  EXPECT_THAT(
-      std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings,
-      testing::AllOf(testing::SizeIs(3), testing::Each(testing::Field(&MatchEnding::game_name, "lantern"))));
-  EXPECT_THAT(std::get<store::Unfinished>(run(store::ListUnfinished{})).games,
-              testing::ElementsAre(testing::Pair(testing::_, "lantern")));
+TEST_F(SqliteStore, OpensTheFileOfRelease060WholeAndThatOfVersion4) {
+  constexpr std::int64_t kEndedS = 1'799'441'989;
+  for (const bool older : {true, false}) {
+    const std::vector<store::Copy> before =
+        restore(older ? "released_results_4.sql" : "released_results_5.sql");
+    ASSERT_EQ(before.size(), 3U);
+    for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
+    EXPECT_EQ(dating_of(held(before[0].match)), store::Dating::kEmptied);
+    EXPECT_EQ(held(before[1].match).stored_at_s, kEndedS);
+    EXPECT_EQ(end_date_of(before[1].result), (MatchDate{kEndedS, true}));
+    EXPECT_EQ(dating_of(held(before[2].match)), store::Dating::kOpen);
+    const MatchResult unagreed = control::unpack_result(before[2].result).value();
+    EXPECT_GT(unagreed.begun.date_s, kEndedS);
+    EXPECT_GE(unagreed.ended.date_s, unagreed.begun.date_s);
+    EXPECT_TRUE(older ? unagreed.ended.passed_s == 0 : unagreed.ended.passed_s > kEndedS);
+    EXPECT_EQ(control::pack_result(unagreed), before[2].result);
+    EXPECT_THAT(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings,
+                testing::AllOf(testing::SizeIs(3),
+                               testing::Each(testing::Field(&MatchEnding::game_name, "lantern"))));
+    EXPECT_THAT(std::get<store::Unfinished>(run(store::ListUnfinished{})).games,
+                testing::ElementsAre(testing::Pair(testing::_, older ? "" : "lantern")));
+  }
   EXPECT_FALSE(damaged);
 }
 
@@ -729,8 +736,8 @@ TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
   EXPECT_THAT(std::get<std::string>(open_sqlite_store(file / "inside")),
               HasSubstr("cannot keep results there"));
   store.reset();
-  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 5");
-  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 5"));
+  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 6");
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 6"));
 }
 
 TEST_F(SqliteStore, ATailOutlivesARestartUntilItIsDropped) {
