@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kPatience = 30s;
 /// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
 constexpr Duration kRespite = 5s;
-/// A relay that has come back takes the matches that it serves best before any others.
-constexpr Duration kHomecoming = 2s;
+/// A relay that has come back takes the matches that it serves best before any others. It seems to have room
+/// until they have arrived, and their states take over a second to cross a full link.
+constexpr Duration kHomecoming = 4s;
 /// Others may be sending it matches too.
 constexpr double kMatchesOfRoomMin = 2;
 /// The most lag that players are given to get away from a machine that stalls.

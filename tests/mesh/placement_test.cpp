@@ -273,6 +273,15 @@ TEST_F(Placement, AMatchGoesHomeFromAPressedRelayThoughTheMeshHasNoRoomForMore) 
   EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Key(kEast)));
 }
 
+/// Its own take up to three seconds to come back over full links, and it seems to have room for others too.
+TEST_F(Placement, ARelayThatIsBackRelievesNobodyWhileItsOwnMatchesMayBeOnTheirWay) {
+  view.shedding.short_of_link.set(1);
+  for (RelayCondition& each : view.relays) each.steady_at = now - 3s;
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
+  now += 1s;
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Key(kEast)));
+}
+
 TEST_F(Placement, AFullLinkIsRelievedByAPressedRelayThatHasRoom) {
   for (RelayCondition& each : view.relays) each.pressed_at = now;
   view.shedding.overloaded.set(1);
