@@ -263,6 +263,18 @@ TEST(Links, APlayerWhoHasClosedIsNotToldTheOutcomeAgain) {
   story.conclude();
 }
 
+TEST(Links, FramesThatOnlyRepeatTheLastTickMakeWayForTheOutcome) {
+  Story story(far_flung());
+  Fixture& match = story.play(wired(2));
+  const Player& player = *match.players[0];
+  const std::uint32_t frames = player.experience().frames;
+  std::uint32_t ticks = 0;
+  for (match.end(); !player.experience().saw_final && ticks < 120; ++ticks) story.run_for(16'667us);
+  EXPECT_TRUE(player.experience().saw_final);
+  EXPECT_LT(player.experience().frames - frames, ticks * 3 / 4);
+  story.conclude();
+}
+
 /// Four relays, each with the matches of the players beside it.
 class FullMesh : public Story {
  public:

@@ -13,7 +13,16 @@ constexpr Duration kViewsTimeMax = 10ms;
 /// The next frame then waits this long, or such turns would follow each other with no room between them.
 constexpr Duration kViewsRest = 30ms;
 
+/// Frames that only repeat the last tick make way for the outcome, which is as large as many of them. A
+/// relay's matches may all end at once.
+constexpr std::uint8_t kStrideAtTheEnd = 3;
+
 }  // namespace
+
+bool Publisher::awaits_conclusion(Tick head) const {
+  const auto& ending = referee_.ledger().ending();
+  return ending && head == ending->final_tick && !referee_.gate().committed().concluded;
+}
 
 void Publisher::publish(Tick due, bool again) {
   if (!referee_.gate().open() || !referee_.may_publish()) return;
@@ -23,6 +32,8 @@ void Publisher::publish(Tick due, bool again) {
   if (head <= sessions_.published() && !repeats) return;
   // The predecessor's last head is no news, and the next frame could overtake it and so be of no use.
   if (head <= released_head_ && !repeats) return;
+  const bool has_news = head > sessions_.published() || referee_.gate().committed().sealed > sealed_;
+  if (!has_news && due < frame_due_ && awaits_conclusion(head)) return;
   send_frames(due, head, Sessions::To::kAll);
 }
 
@@ -51,10 +62,13 @@ void Publisher::send_frames(Tick due, Tick head, Sessions::To to) {
       (turns > 1 ? due < frame_due_ : !context_.egress.admits_frames(now - referee_.clock().due(owed_from_))))
     return;
   will_.note_head(head);
-  frame_due_ = due + pace_.stride;
+  const std::uint8_t stride =
+      awaits_conclusion(head) ? std::max(pace_.stride, kStrideAtTheEnd) : pace_.stride;
+  sealed_ = referee_.gate().committed().sealed;
+  frame_due_ = due + stride;
   owed_from_ = owed_from_ == Tick{} ? frame_due_ : owed_from_ + (frame_due_ - owed_from_) / turns;
   const std::size_t bytes = sessions_.publish(
-      {head, pace_.stride, context_.one_path, lease_end, line_is_poor_, turns}, to, now, time_for_views(now));
+      {head, stride, context_.one_path, lease_end, line_is_poor_, turns}, to, now, time_for_views(now));
   if (sessions_.ran_out_of_time()) rests_until_ = context_.host.now() + kViewsRest;
   if (to == Sessions::To::kAll) pace_.sent(bytes * turns);
   context_.egress.frame_bytes += bytes;

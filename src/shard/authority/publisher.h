@@ -51,6 +51,8 @@ class Publisher {
   }
 
  private:
+  /// Its last tick has been played, and its standbys have yet to take the outcome.
+  [[nodiscard]] bool awaits_conclusion(Tick head) const;
   void send_frames(Tick due, Tick head, Sessions::To to);
 
   ShardContext& context_;
@@ -62,6 +64,7 @@ class Publisher {
   Tick released_head_;
   Tick frame_due_;  ///< By then its players expect a frame.
   Tick owed_from_;  ///< The mean over its players, since a frame may have gone to only some of them.
+  Tick sealed_;     ///< As committed when the last frame went.
   Instant rests_until_ = kLongAgo;  ///< After a frame whose views took too long.
   Instant held_at_ = kLongAgo;
   bool line_is_poor_ = false;
