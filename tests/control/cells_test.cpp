@@ -2,6 +2,7 @@
 #include "mesh/cells.h"
 
 #include "lab/mock_mesh/cell_bounds.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -133,6 +134,72 @@ TEST(CellBounds, HoldAmongUnequalSitesThroughTheLossOfARelayAndOfTheLargestSite)
     EXPECT_LE(bounds.peers, kPartnersMax) << bounds.most_peers_at;
     EXPECT_LE(bounds.standbys_ratio, 1.5) << bounds.most_standbys_at;
   }
+}
+
+/// Frankfurt has four times the relays of its neighbours, and five times their matches.
+class LargeSite : public World {
+ public:
+  /// Each match is limited to so many of its nearest sites, if not 0.
+  LargeSite(std::size_t in_amsterdam, std::size_t allowed, std::uint64_t seed = 1)
+      : World(plan_for(in_amsterdam), seed) {
+    for (int round = 0; round < 20; ++round) {
+      for (const Site& site : mesh().sites) {
+        request::Create lobby = lobby_in(site.name);
+        for (const Site& each : mesh().sites) lobby.sites.push_back(each.name);
+        std::ranges::stable_sort(lobby.sites, {},
+                                 [&](const std::string& name) { return lobby.players[0].rtt_ms[name]; });
+        lobby.sites.resize(allowed);
+        for (int count = 0; count < (site.name == "frankfurt" ? 25 : 5); ++count)
+          ask(relay_at(site.name), lobby, [](const Reply&) {});
+      }
+      run_for(100ms);
+    }
+    run_for(2s);
+  }
+
+  void lose_it() {
+    for (std::size_t nth = 0; nth < 4; ++nth) kill(relay_at("frankfurt", nth));
+    for (int step = 0; step < 4; ++step) {
+      run_for(500ms);
+      bounds.measure(*this);
+      for (const Relay& relay : mesh().relays) busiest = std::max(busiest, shards().demand(relay.id));
+    }
+  }
+
+  lab::CellBounds bounds;
+  double busiest = 0;
+
+ private:
+  static Plan plan_for(std::size_t in_amsterdam) {
+    Plan plan = europe(8);
+    plan.at(1).relays = in_amsterdam;
+    plan.at(3).relays = 4;
+    return plan;
+  }
+};
+
+TEST(CellBounds, F312MatchesWithSitesDoNotOverbookTheNeighboursOfALargeOne) {
+  LargeSite world(1, 4);
+  world.lose_it();
+  KNOWN_BUG("F312") EXPECT_LT(world.busiest, 0.8);
+}
+
+TEST(CellBounds, F410StandbysStaySpreadAfterTheLossOfALargeSite) {
+  LargeSite world(2, 0);
+  world.lose_it();
+  EXPECT_LT(world.busiest, 0.8);
+  KNOWN_BUG("F410") EXPECT_LE(world.bounds.standbys_ratio, 1.5);
+}
+
+TEST(CellBounds, F312AThreadHasFourPeersForEntryRelaysAtMost) {
+  World world(europe(8));
+  std::map<RelayId, std::set<std::string>> peers;
+  for (const MockMesh::SitePlan& site : europe(8)) {
+    request::Create lobby = world.lobby_in("frankfurt");
+    lobby.entry_sites = {site.city};
+    peers[std::get<reply::Created>(world.ask(world.any(), lobby)).seats.front().id].insert(site.city);
+  }
+  KNOWN_BUG("F312") EXPECT_LE(peers[world.relay_at("frankfurt")].size(), 4);
 }
 
 TEST(CellBounds, ACellWithASitesOddRelayGetsNoMoreMatchesThanTheOthers) {
