@@ -64,11 +64,12 @@ TEST(Guests, F422ASitesDeathCostsOtherRegionsNoMatchAndItsReturnRestoresTheLoad)
   make_matches_dear(world);
   world.shards().far_factor = 2;
   const lab::Turnover turnover{
-      .matches = 220, .length = 9s, .dies_at = 6s, .returns_at = 12s, .ends_at = 18s, .sample_period = 2s};
+      .matches = 240, .length = 9s, .dies_at = 6s, .returns_at = 12s, .ends_at = 18s, .sample_period = 2s};
   lab::turn_over(world, turnover, [&](const lab::TurnoverSample& got) {
     SCOPED_TRACE(to_seconds(got.at));
     EXPECT_EQ(got.others.refused + got.others.abroad, 0);
     if (got.at == turnover.returns_at) {
+      EXPECT_GT(got.struck.refused, 0);
       EXPECT_LT(got.struck.live, got.struck.wanted * 9 / 10);
     } else if (got.at == turnover.ends_at) {
       EXPECT_EQ(got.struck.refused, 0);
