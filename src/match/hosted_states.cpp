@@ -180,7 +180,10 @@ void HostedStates::take_salvage(ByteView answers) {
     const auto given = rest.read<answer::Any>();
     if (rest.ok() && std::holds_alternative<answer::Saved>(given)) accept(given, false);
   }
-  if (history_.saved(made_) == nullptr) return fail({Failure::Kind::kDiverged});
+  if (history_.saved(made_) == nullptr) {
+    losses_ = 0;
+    return fail({Failure::Kind::kDiverged});
+  }
   first_salvaged_ = made_;
   while (first_salvaged_ > history_.oldest() && history_.saved(first_salvaged_ - 1) != nullptr)
     --first_salvaged_;
@@ -337,7 +340,9 @@ void HostedStates::take(const GameHost::Reply& reply) {
   } else if (reply.alone && verdict == Verdict::kMalformed) {
     fail({Failure::Kind::kFault, "the game wrote over memory that is not its own"});
   } else if (reply.alone && verdict == Verdict::kDiffers) {
-    needs_salvage_ = made_in_ != 0 && made_in_ != reply.memory && !is_large_state(state_bytes());
+    // A process whose rehearsal was cut short must not carry on, if a standby can.
+    needs_salvage_ =
+        !past().is_long() && made_in_ != 0 && made_in_ != reply.memory && !is_large_state(state_bytes());
     if (!needs_salvage_) fail({Failure::Kind::kDiverged});
   }
   is_distrusted_ = verdict != Verdict::kSound && !reply.alone;

@@ -481,6 +481,7 @@ bool outlives_its_child(const char* size, bool is_known_to_diverge) {
   for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
   batch.play_until(15);
   EXPECT_TRUE(!match.fault || match.states.failure()->kind == HostedStates::Failure::Kind::kDiverged);
+  EXPECT_EQ(match.states.losses(), 0) << "Or its referee would wait, and never see the failure";
   return !match.fault;
 }
 

@@ -46,7 +46,10 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
     // Waiting for our own process only costs time, where any other heir might lack what the game hid.
-    if (referee_.is_rehearsing() && !best->condition.has_lived_through) return std::nullopt;
+    if (referee_.is_rehearsing())
+      return best->condition.has_lived_through && !best->condition.leaving
+                 ? std::optional(StepDown{Cause::kTrouble, best->id})
+                 : std::nullopt;
     if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
       return StepDown{Cause::kTrouble, best->id};
   }
