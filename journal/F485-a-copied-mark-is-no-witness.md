@@ -40,7 +40,10 @@ At first that disk kept its mark, which was listed as a stall (F488). But digest
 
 **Cost.** After the upgrade each old mark is asked about and rewritten once, as each old result is.
 
-**Left.** Until that work is done, a wrong mark still passes for a copy, as it did in 0.5. And two disks restored from one such backup are, byte for byte, two that rightly emptied the result.
+**Left.** Until that work is done, a wrong mark still passes for a copy, as it did in 0.5. So a mesh that shrinks to that one relay loses the result, which is what is left of F611.
+To refuse removals meanwhile would keep a dead relay in the file for good, since the work waits for it.
+
+And two disks restored from one such backup are, byte for byte, two that rightly emptied the result.
 So it reads as expired until they reach a home with its fixed date, and for good if it had none yet.
 
 **Tests.** `OldMarks.*`, `SqliteStore.ACopiedMark...`, and `mesh_scale churn --old-marks`.

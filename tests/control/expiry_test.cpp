@@ -1,4 +1,5 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -721,12 +722,12 @@ constexpr RelayId kFirst{1};
 constexpr RelayId kSecond{2};
 constexpr RelayId kThird{3};
 
-/// Three sites that have just been upgraded. Their results are young, but were emptied on the marked disks.
+/// Sites that have just been upgraded. Their results are young, but were emptied on the marked disks.
 class Marked : public Aging {
  public:
   static constexpr std::ptrdiff_t kResults = 20;
 
-  explicit Marked(const std::set<RelayId>& marked) : Aging(cities(0, 3)) {
+  explicit Marked(const std::set<RelayId>& marked, std::size_t sites = 3) : Aging(cities(0, sites)) {
     shards().dates_results = false;
     save(kResults);
     run_for(5s);
@@ -817,6 +818,15 @@ TEST(OldMarks, AWrongOneCostsNoResultWhenTheOtherRelaysAreRemoved) {
   }
   ASSERT_TRUE(world.all_catch_up());
   EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, NorWhenTheyAreRemovedBeforeTheDatesAreFixed) {
+  Marked world({kFirst}, 2);
+  world.kill(kSecond);
+  const bool refused = world.roll_out(cities(0, 1)) > 0;
+  world.run_for(5s);
+  const std::ptrdiff_t given = world.answered<reply::Saved>();
+  KNOWN_BUG("F611") EXPECT_TRUE(refused || given == Marked::kResults);
 }
 
 TEST(OldMarks, NorWhenItsBackupIsRestoredOnTwoRelays) {
