@@ -23,6 +23,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
 | [full-links.md](full-links.md) | How a relay finds its own link's limit, and where it still fails |
 | [false-limits.md](false-limits.md) | Why a stall passed for a full link, and how probes kept frames out |
+| [narrow-links-again.md](narrow-links-again.md) | A herd on a relay that came back, and a stall as all matches end |
 | [datagrams.md](datagrams.md) | Keeping within an allowance of packets, and finding one |
 | [one-client-and-another.md](one-client-and-another.md) | What one client can do to another, and forwarded frames' leases |
 
@@ -137,3 +138,4 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
 | [figures-of-0.3.0.md](figures-of-0.3.0.md) | What release 0.3.0 measured, beside 0.2.1 and the baseline |
 | [holding-the-launch.md](holding-the-launch.md) | A region and the launch, on real machines |
+| [F422-guests.md](F422-guests.md) | Why one full region drained the others |
