@@ -90,6 +90,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | File | Decision |
 |---|---|
 | [density-beside-0.5.0.md](density-beside-0.5.0.md) | Every run behind the manual's densities |
+| [the-gap-to-0.5.0.md](the-gap-to-0.5.0.md) | Both builds profiled side by side |
 | [full-house-on-xdp.md](full-house-on-xdp.md) | Why a full mesh on AF_XDP was late |
 | [io-auto.md](io-auto.md) | A fast path that has to prove itself |
 | [idle-threads.md](idle-threads.md) | Sleep for idle threads, and why it was taken out |

@@ -99,6 +99,13 @@ class Links {
   void prefetch_slot(std::uint32_t handle) const {
     if (handle % kCountMax < slots_.size()) prefetch_object(slots_[handle % kCountMax]);
   }
+  /// What frames for them will touch, but for their keys.
+  void prefetch_heads(std::span<Link* const> links) const {
+    for (const Link* const link : links)
+      prefetch_bytes(link,
+                     reinterpret_cast<const char*>(&link->opener) - reinterpret_cast<const char*>(link));
+    for (const Link* const link : links) prefetch_slot(link->handle);
+  }
   /// What a datagram from it will touch.
   void trace(const Link& link, Footprint& footprint) const {
     footprint.add_object(slots_[link.handle % kCountMax]);

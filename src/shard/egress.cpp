@@ -71,10 +71,11 @@ void Egress::send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message) 
 }
 
 void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
+  // Before the sip, or these loads would queue behind its misses.
+  Link* const link = path.direct() ? links.find(path.handle) : nullptr;
+  if (path.direct() && (link == nullptr || link->ticket != path.ticket)) return;
   lookahead.sip();
-  if (!path.direct()) return add_to_bundle(path, shared, own, not_after);
-  Link* const link = links.find(path.handle);
-  if (link == nullptr || link->ticket != path.ticket) return;
+  if (link == nullptr) return add_to_bundle(path, shared, own, not_after);
   if (!is_route(shared)) return links.send(*link, shared, own, not_after);
   links.send(*link, with_numbers(shared), own, not_after);
 }
