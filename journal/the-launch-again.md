@@ -17,3 +17,8 @@ The second try's summaries say when matches moved, but not why. One machine has 
 
 **With F422, F421 and F631 mended, do 48 sites carry 61,440 matches through every fault, on the launch's terms?** Only a fleet of several regions can show that the others are spared a site's death.
 The mock would admit 107,500, but it has no tunnels or hosts. Today's 20 machines admitted only 332 each, and were free of refusals at 240, which is this load. Fewer machines would only hold a smaller launch.
+
+## The third question, for 28 machines
+
+At that load no region was ever full, so F422's mend has run only in the mock, which has no entry relays and guesses what a far match costs. **When Frankfurt's death overfills Europe, does another region keep its load, and does Europe get its own back?**
+It takes `region.toml`'s 20 machines and the smallest second region, of four sites with two each. They are asked for 380 matches a machine.
