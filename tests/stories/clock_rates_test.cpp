@@ -1,4 +1,5 @@
 // Relays' clocks may differ in rate by 3%. A successor must not make up for that at once.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -57,6 +58,16 @@ TEST(AClockThatHasJumped, F652IsSoonNoLongerAheadOfItsAuthoritys) {
   EXPECT_NE(match.authority(), first);
   EXPECT_EQ(since.on_tick, since.verdicts);
   EXPECT_GT(since.verdicts, 100U);
+}
+
+/// The relay cannot tell that from a pause of its machine, in which they would not have arrived.
+TEST(AClockThatHasJumped, AtTheAuthorityCostsNoInputItsTick) {
+  Story story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}}});
+  Fixture& match = story.play(wired(2));
+  fault::jump_clock(story, match.authority(), 500ms);
+  const Player::Experience since = story.during(2s, *match.players[0]);
+  ASSERT_GT(since.verdicts, 100U);
+  KNOWN_BUG("F653") EXPECT_EQ(since.on_tick, since.verdicts);
 }
 
 TEST(TrueClocks, ASlipMakesNoInputThatCameBeforeItLessLate) {

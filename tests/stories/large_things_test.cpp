@@ -1,4 +1,5 @@
 // Inputs, commands, views and states that are large for the narrow, lossy or long path that they must cross.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -114,6 +115,18 @@ TEST(LargeViews, KeepComingThoughTheLineBuffersAFifthOfOne) {
   stage.run_for(5s);
   const std::int64_t wait_ms = stage.longest_wait_ms(15s);
   EXPECT_LT(wait_ms, 1000);
+}
+
+TEST(LargeViews, KeepComingThoughSuchALineIsAlsoThin) {
+  Stage stage(prop_region({.tick_rate = 20, .view_bytes = TW_VIEW_BYTES_MAX}));
+  const reply::Created created = stage.create(stage.lobby(2, {.churn_bytes = 16'000}));
+  stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{});
+  stage.guests.emplace_back(stage, created.tickets[1],
+                            Visitor::Line{.access = {.delay = 2ms, .down_kbit_s = 128, .buffer_kb = 4}});
+  stage.run_for(5s);
+  const std::int64_t wait_ms = stage.longest_wait_ms(15s);
+  ASSERT_GT(stage.guests.back().frames, 0U);
+  KNOWN_BUG("K28") EXPECT_LT(wait_ms, 2500) << "The line carries a frame in half that";
 }
 
 TEST(LargeViews, OfTwoDatagramsComeOverALineThatBuffersOne) {

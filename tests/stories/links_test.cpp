@@ -301,9 +301,9 @@ class FullMesh : public Story {
     return all;
   }
 
-  void lose_a_third() {
+  void lose_a_third(Duration buffer = 100ms) {
     for (const auto& machine : machines)
-      fault::throttle(*this, machine->node(), {8 * usual.bytes_per_s[machine->node()] * 2 / 3, 100ms}, 5s);
+      fault::throttle(*this, machine->node(), {8 * usual.bytes_per_s[machine->node()] * 2 / 3, buffer}, 5s);
   }
 
   Service usual;
@@ -328,6 +328,16 @@ TEST(Links, F465NorWhereAFrameWentToOnlySomeOfItsPlayers) {
   story.lose_a_third();
   story.run_for(1500ms);
   EXPECT_LT(story.everybody().longest_gap, 1s);
+}
+
+/// With the usual buffers, one seed in fifty fails.
+TEST(Links, NorWhereTheirBuffersAreShallow) {
+  if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
+  FullMesh story;
+  story.lose_a_third(10ms);
+  story.run_for(2s);
+  const std::int64_t gap_ms = to_ms(story.everybody().longest_gap);
+  KNOWN_BUG("F465") EXPECT_LT(gap_ms, 1000);
 }
 
 /// Far apart, and half of its matches are played through an entry relay.

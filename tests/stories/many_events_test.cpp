@@ -192,11 +192,12 @@ TEST(ManyEvents, AllComeToASpectatorWhoseRelayDies) {
 }
 
 /// For its next state, in a game whose steps take 3 ms.
-std::int64_t wait_of_a_spectator_whose_relay_dies_ms(const Quirks& quirks) {
+std::int64_t wait_of_a_spectator_whose_relay_dies_ms(const Quirks& quirks, const Layout& layout = region(),
+                                                     const Visitor::Line& line = {}, std::uint64_t seed = 1) {
   const QuirkyGame game(quirks);
-  Stage stage(region());
+  Stage stage(layout, seed);
   for (const auto& machine : stage.machines) machine->step_cost = 3ms;
-  Viewer viewer(stage, stage.open(stage.lobby(1)));
+  Viewer viewer(stage, stage.open(stage.lobby(1)), line);
   stage.run_for(13s);
   viewer.on_event = [](const tw_event& event) { EXPECT_NE(event.kind, TW_EVENT_GAP); };
   viewer.forget_waits();
@@ -209,6 +210,20 @@ TEST(ManyEvents, KeepNoSpectatorWaitingForAReplay) {
   EXPECT_LT(wait_of_a_spectator_whose_relay_dies_ms({.events_per_tick = 4, .event_bytes = 64}), 2600);
   const std::int64_t in_the_busiest_game = wait_of_a_spectator_whose_relay_dies_ms(kBusiest);
   KNOWN_BUG("F206") EXPECT_LT(in_the_busiest_game, 2600);
+}
+
+TEST(ManyEvents, KeepNoSpectatorWaitingForAKeyToCrossLossyTrunks) {
+  constexpr Quirks kBusy{.events_per_tick = 6, .event_bytes = 64};
+  Layout layout = region();
+  const Visitor::Line far_from_the_seats{.place = {60, 0}};
+  layout.sites[3].place = {60, 0};
+  layout.sites[4].place = {64, 0};
+  EXPECT_LT(wait_of_a_spectator_whose_relay_dies_ms(kBusy, layout, far_from_the_seats), 2600);
+  layout.backbone.loss_pct = 10;
+  std::int64_t wait_ms = 0;
+  for (std::uint64_t seed = 1; seed <= 16 && wait_ms < 2600; ++seed)
+    wait_ms = wait_of_a_spectator_whose_relay_dies_ms(kBusy, layout, far_from_the_seats, seed);
+  KNOWN_BUG("F229") EXPECT_LT(wait_ms, 2600);
 }
 
 /// It speaks as the libraries up to 0.4 do: it takes events from frames alone, and acknowledges them late.
