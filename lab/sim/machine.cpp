@@ -110,15 +110,20 @@ class Machine::Thread {
     next_turn_ = when;
     timeline_.at(when, [this] {
       if (process_.ended || timeline_.now() != next_turn_) return;
+      // An idle thread is woken by a datagram, and may since have been stopped inside its turn.
+      if (turning_) return turn_at(timeline_.now() + 1ms);
       held_back_ = timeline_.now() < process_.paused_until;
       if (held_back_) return turn_at(process_.paused_until);
       next_turn_ = kNever;
       worked_ = {};
+      turning_ = true;
       turn();
+      turning_ = false;
     });
   }
 
   Instant next_turn_ = kNever;
+  bool turning_ = false;
   bool held_back_ = false;  ///< Its turn has come during a pause.
   std::vector<std::pair<Datagram, Instant>> inbox_;
   std::vector<std::pair<Datagram, Instant>> reading_;
