@@ -321,7 +321,7 @@ bool Auditor::hear(const Appeal& appeal) {
   const bool inherited = vote != first_vote_.end() && run->at < vote->second;
   const Epoch epoch = appeal.loss.epoch;
   std::optional<Duration> late = lateness(epoch, submission.input.stamp, run->clock);
-  if (late && appeal.loss.before_first_clock) {
+  if (late && appeal.loss.later_slip && clocks_.precedes_readings({epoch, *appeal.loss.later_slip})) {
     const Duration gain = clocks_.gain(epoch, successions_.inherited_by(epoch).value()).value_or(Duration{});
     *late += std::max(-gain, Duration{});  // The slip. keeps_time() judges a clock that is ahead.
   }

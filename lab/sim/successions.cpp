@@ -27,7 +27,9 @@ void Successions::overhear(const seat::Append& append) {
       Reader payload(record.payload);
       const auto summary = payload.read<Summary>();
       closed = std::max(summary.sealed, summary.head - std::int64_t{window_ticks_});
-      if (record.slipped && before.first < record.epoch) office.closed_before_first_clock = *closed;
+      // An epoch's first record closes what had ended while nobody led.
+      if (record.slipped && known != closed_.end())
+        office.slips.emplace(before.first < record.epoch ? *closed : known->second, position.second);
       if (in_turn) read_entries(payload, summary.head + record.lag, office);
     }
     if (closed) closed_[position] = *closed;
@@ -63,8 +65,10 @@ std::optional<Successions::Loss> Successions::find_loss(PlayerIndex player, Inpu
     if (epoch > told_by || found == office.late.end()) continue;
     // A stray stamp may be used twice, and then its entry does not say which input it is.
     if (!office.inherited_closed || std::count_if(found, office.late.end(), is_this) > 1) break;
-    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due,
-                stamp <= office.closed_before_first_clock};
+    Loss loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due};
+    if (const auto slip = office.slips.lower_bound(stamp); slip != office.slips.end())
+      loss.later_slip = slip->second;
+    return loss;
   }
   return std::nullopt;
 }

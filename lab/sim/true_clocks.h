@@ -24,6 +24,11 @@ class TrueClocks {
   /// How long after `tick` was due something came to the epoch's authority, by the clock that it had then, or
   /// by its first.
   [[nodiscard]] std::optional<Duration> lateness(Epoch epoch, Tick tick, Instant arrival) const;
+  /// Whether a slip that this record tells of can have come before its epoch's clock was first read.
+  [[nodiscard]] bool precedes_readings(Position record) const {
+    return readings_.contains(record.epoch) &&
+           record.index <= readings_.at(record.epoch).front().kept.last_record.index + 1;
+  }
   /// How far an epoch's first clock is ahead of the one by which a record was written, had that run on.
   [[nodiscard]] std::optional<Duration> gain(Epoch epoch, Position record) const;
 
