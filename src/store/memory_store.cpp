@@ -89,7 +89,9 @@ store::Answer MemoryStore::perform(const store::Summarize& /*summarize*/) {
 store::Answer MemoryStore::perform(const store::List& list) {
   store::Ids held{ids_in(list.range)};
   for (const MatchId& match : held.ids) {
-    if (list.with_open && by_age_.contains({store::kUndated, match})) held.open.push_back(match);
+    if (!(list.with_open || list.with_old_marks) || !by_age_.contains({store::kUndated, match})) continue;
+    if (list.with_open) held.open.push_back(match);
+    if (list.with_old_marks && copies_.at(match).expired()) held.old_marks.push_back(match);
   }
   return held;
 }

@@ -213,6 +213,7 @@ store::Answer ResultsFile::perform(const store::List& list) {
   if (list.range.bits == kSlotBits && found != tallies_[list.range.slot()])
     fail_as_corrupt("a slot does not match its tally");
   if (list.with_open) held.open = open_among(held.ids);
+  if (list.with_old_marks) held.old_marks = old_marks_in(list.range);
   return held;
 }
 

@@ -66,6 +66,7 @@ class ResultsFile : public Refuge {
 
   bool log_older_results();
   bool may_have_open();
+  std::vector<MatchId> old_marks_in(const IdRange& range);
   std::vector<MatchId> open_among(const std::vector<MatchId>& ids);
   bool tidy_open_blocks(std::uint32_t retention_s, std::int64_t changed, std::vector<MatchId>& due);
   std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s,

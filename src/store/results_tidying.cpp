@@ -87,6 +87,24 @@ std::vector<MatchId> ResultsFile::open_among(const std::vector<MatchId>& ids) {
   return open;
 }
 
+std::vector<MatchId> ResultsFile::old_marks_in(const IdRange& range) {
+  std::vector<MatchId> marks;
+  if (!may_have_open()) return marks;
+  const MatchId first = range.first();
+  const MatchId last = range.last();
+  // The index of ids gives the block, and CASE keeps the rows of other blocks from being read.
+  for (sqlite::Rows rows = database_.query(
+           "SELECT id, settled, checksum, result, stored_at FROM results WHERE id BETWEEN ? AND ? AND CASE "
+           "WHEN EXISTS(SELECT 1 FROM blocks WHERE number = results.rowid / ? AND oldest = 0) "
+           "THEN length(result) = 0 END ORDER BY id",
+           ByteView(first.bytes), ByteView(last.bytes), kRowsPerBlock);
+       rows.next();) {
+    if (const std::optional<store::Copy> copy = copy_in(rows); copy && store::is_open(*copy))
+      marks.push_back(copy->match);
+  }
+  return marks;
+}
+
 /// Returns whether there may be more to do.
 bool ResultsFile::log_older_results() {
   std::int64_t count = 0;

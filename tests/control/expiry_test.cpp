@@ -1,5 +1,4 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -749,6 +748,15 @@ class Marked : public Aging {
     });
   }
 
+  /// Returns whether it would exit with 0.
+  bool drain(RelayId id, Duration limit) {
+    ask(id, request::Drain{});
+    EXPECT_TRUE(run_until([&] { return machine(id).plane->drained(); }, limit));
+    const bool owes_nothing = status(id).drain_debt.empty();
+    kill(id);
+    return owes_nothing;
+  }
+
   /// Over all disks.
   std::ptrdiff_t copies_that_are(store::Dating dating) {
     std::ptrdiff_t count = 0;
@@ -822,11 +830,29 @@ TEST(OldMarks, AWrongOneCostsNoResultWhenTheOtherRelaysAreRemoved) {
 
 TEST(OldMarks, NorWhenTheyAreRemovedBeforeTheDatesAreFixed) {
   Marked world({kFirst}, 2);
-  world.kill(kSecond);
-  const bool refused = world.roll_out(cities(0, 1)) > 0;
+  ASSERT_EQ(world.copies_that_are(store::Dating::kFixed), 0);
+  EXPECT_TRUE(world.drain(kSecond, 10s));
+  ASSERT_EQ(world.roll_out(cities(0, 1)), 0);
   world.run_for(5s);
-  const std::ptrdiff_t given = world.answered<reply::Saved>();
-  KNOWN_BUG("F611") EXPECT_TRUE(refused || given == Marked::kResults);
+  EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, ADrainFailsIfItWouldLeaveOnlyAWrongOneAndNoDateCanBeFixed) {
+  Marked world({kFirst});
+  world.kill(kThird);
+  EXPECT_FALSE(world.drain(kSecond, 70s));
+  for (const RelayId id : {kSecond, kThird}) world.start(id);
+  world.run_for(10s);
+  EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 3 * Marked::kResults);
+}
+
+TEST(OldMarks, ADrainWaitsForNoDateIfAHomeThatStaysHasAsMuch) {
+  for (const std::set<RelayId>& marked : {std::set<RelayId>{}, {kFirst}, {kFirst, kSecond, kThird}}) {
+    Marked world(marked, 4);
+    world.kill(RelayId{4});
+    EXPECT_TRUE(world.drain(kSecond, 3s));
+    EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 0);
+  }
 }
 
 TEST(OldMarks, NorWhenItsBackupIsRestoredOnTwoRelays) {

@@ -40,7 +40,7 @@ Bytes flatten(const store::Answer& answer) {
                    return bytes;
                  },
                  [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
-                 [](const store::Ids& held) { return encode(4, held.ids, held.open); },
+                 [](const store::Ids& held) { return encode(4, held.ids, held.open, held.old_marks); },
                  [](const store::Unfinished& found) {
                    Bytes bytes = encode(8, found.tails);
                    for (const auto& [match, game] : found.games) Writer{bytes}(match, game);
@@ -180,7 +180,7 @@ TEST_F(SqliteStore, AgreesWithTheReferenceAcrossRestarts) {
       case 2:
         return store::Summarize{};
       case 3:
-        return store::List{{slot}, true};
+        return store::List{{slot}, true, true};
       case 4:
         return store::List{IdRange{slot}.part(random() % IdRange::kParts)};
       case 5:
@@ -256,6 +256,11 @@ TEST_F(SqliteStore, ACopiedMarkIsListedUntilItMeetsADatedCopyOrASecondWitness) {
   EXPECT_EQ(dating_of(held(real_copy(1).match)), store::Dating::kEmptied);
   for (int turn = 0; turn < 2; ++turn)
     EXPECT_EQ(std::get<store::Tidied>(run(store::Tidy{})).due, std::vector{undated.match});
+  for (std::uint64_t number = 0; number < 3; ++number) {
+    const MatchId match = real_copy(number).match;
+    const auto listed = std::get<store::Ids>(run(store::List{{slot_of(match)}, false, true}));
+    EXPECT_EQ(std::ranges::count(listed.old_marks, match), match == undated.match ? 1 : 0);
+  }
   run(store::Expire{undated.match});
   EXPECT_TRUE(std::get<store::Tidied>(run(store::Tidy{})).due.empty());
   EXPECT_FALSE(damaged);

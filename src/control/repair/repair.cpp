@@ -261,6 +261,20 @@ void Repair::fetch_open_again(RelayId peer, Slot slot) {
   hurry(peer);
 }
 
+/// An old mark may be wrong, and must not pass for a copy. So a relay that drains is asked for each of ours.
+bool Repair::is_taking_over(RelayId peer) const {
+  const auto taken = takes_.find(peer);
+  return taken != takes_.end() && taken->second.question != 0 && !taken->second.done;
+}
+
+void Repair::add_fetches(Pass& pass, const Claim& claim, std::span<const MatchId> ids, bool marked) {
+  while (!ids.empty()) {
+    const std::span some = ids.first(std::min(ids.size(), Fetch::kIdsMax));
+    pass.chores.push_back({claim, std::nullopt, {some.begin(), some.end()}, marked});
+    ids = ids.subspan(some.size());
+  }
+}
+
 /// Begins on the next slot that differs, unless there is enough to do. Returns whether it did.
 bool Repair::open_slot(RelayId peer, Pass& pass) {
   release_claims(pass);
@@ -278,18 +292,15 @@ bool Repair::open_slot(RelayId peer, Pass& pass) {
   claimed_.insert(claim->slot);
 
   ++listing_;
-  context_.on_disk(store::List{{claim->slot}, needs_dates_from(peer, claim->slot)},
+  context_.on_disk(store::List{{claim->slot}, needs_dates_from(peer, claim->slot), is_taking_over(peer)},
                    [this, peer, claim](store::Answer answer) {
                      --listing_;
                      const auto same = passes_.find(peer);
                      if (same == passes_.end() || std::ranges::count(same->second.claims, claim) == 0) return;
                      auto* const held = std::get_if<store::Ids>(&answer);
                      if (held == nullptr) return end_pass(peer, false);
-                     for (std::span left(held->open); !left.empty();) {
-                       const std::span some = left.first(std::min(left.size(), Fetch::kIdsMax));
-                       same->second.chores.push_back({claim, std::nullopt, {some.begin(), some.end()}});
-                       left = left.subspan(some.size());
-                     }
+                     add_fetches(same->second, claim, held->open, false);
+                     add_fetches(same->second, claim, held->old_marks, true);
                      // Another pass may have brought it all since the survey.
                      Digest ours = 0;
                      for (const MatchId& id : held->ids) ours ^= digest_of(id);
@@ -336,7 +347,8 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
           const store::SlotDigest own =
               held != ours.slots.end() && held->slot == theirs.slot ? *held : store::SlotDigest{};
           if (own.digest != theirs.digest ||
-              (ours.may_have_open && needs_dates_from(errand.peer, theirs.slot)))
+              (ours.may_have_open &&
+               (needs_dates_from(errand.peer, theirs.slot) || is_taking_over(errand.peer))))
             same.differing.push_back(theirs);
           same.lacking += theirs.count - std::min(own.count, theirs.count);
           if (!context_.homes.includes(theirs.slot, errand.peer)) same.strays.push_back(theirs);
@@ -368,9 +380,11 @@ void Repair::on(RelayId from, const Compared& compared, Instant arrival) {
 void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
   if (!answered<Fetch>(from, fetched, arrival)) return;
   Claim claim = errands_.at(fetched.question).chore.claim;
+  const bool marked = errands_.at(fetched.question).chore.marked;
   if (!fetched.copies.empty() && !fetched.left_out.empty())
-    passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out)});
+    passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out), marked});
   for (store::Copy& copy : fetched.copies) {
+    if (marked && store::dating_of(copy) == store::Dating::kOpen) passes_.at(from).disputed = true;
     // Only homes' copies count: it is they who could deny the result.
     const Slot slot = slot_of(copy.match);
     copy.settled |= context_.homes.includes(slot, from) && context_.homes.includes(slot, context_.self);
@@ -468,6 +482,10 @@ void Repair::end_pass(RelayId peer, bool complete) {
   if (complete && second_passes_due_ && needs_second_pass(peer)) hurry(peer);
   Taken& taken = takes_[peer];
   if (!complete || taken.question == 0 || taken.done) return;
+  if (pass.disputed) {
+    disputed_[peer] = std::exchange(taken.question, 0);  // If the peer asks again, we look again.
+    return;
+  }
   taken.done = pass.take == taken.question;
   taken.done ? answer_take(peer) : hurry(peer);
 }
@@ -488,6 +506,7 @@ void Repair::answer_take(RelayId peer) {
   taken.done = taken.done && !feed_.needs_log_of(peer);
   taken.fetched =
       context_.counters.results_repaired + (feed_.needs_log_of(peer) ? feed_.pulled_from(peer) : 0);
+  if (disputed_[peer] == taken.question) taken.fetched = 0;  // To fetch the same again is no progress.
   context_.send(peer, taken);
 }
 

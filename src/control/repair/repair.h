@@ -68,6 +68,7 @@ class Repair {
     std::optional<IdRange>
         range;  ///< To compare, with `ids` as ours in it. If none, `ids` are to be fetched.
     std::vector<MatchId> ids;
+    bool marked = false;  ///< We have only old marks of them.
   };
 
   struct Pass {
@@ -78,6 +79,7 @@ class Repair {
     bool settled = false;      ///< Custody has been, since before that.
     std::uint16_t span = kSlotCount;
     bool surveying = false;
+    bool disputed = false;  ///< The peer has a result that our old mark keeps out until its date is fixed.
     std::deque<store::SlotDigest> differing;  ///< The peer's, and not yet claimed.
     std::uint64_t lacking = 0;                ///< At least so many results, in the slots surveyed so far.
     std::vector<Claim> claims;
@@ -116,6 +118,8 @@ class Repair {
   void advance(RelayId peer);
   void release_claims(Pass& pass);
   [[nodiscard]] bool needs_dates_from(RelayId peer, Slot slot) const;
+  [[nodiscard]] bool is_taking_over(RelayId peer) const;
+  static void add_fetches(Pass& pass, const Claim& claim, std::span<const MatchId> ids, bool marked);
   bool open_slot(RelayId peer, Pass& pass);
   void begin(RelayId peer, Chore chore);
   void write_batch();
@@ -145,7 +149,8 @@ class Repair {
   bool holders_behind_ = true;  ///< Any but entry relays.
   bool said_caught_up_ = false;
   std::map<RelayId, Pass> passes_;
-  std::map<RelayId, Taken> takes_;  ///< How far we are with each peer's last Take.
+  std::map<RelayId, Taken> takes_;        ///< How far we are with each peer's last Take.
+  std::map<RelayId, Question> disputed_;  ///< Each peer's last Take whose pass was Pass::disputed.
   std::map<Question, Errand> errands_;
   std::set<Slot> claimed_;
   std::set<std::pair<RelayId, Slot>> wanted_;  ///< By fetch_open_again().

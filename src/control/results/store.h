@@ -123,7 +123,8 @@ struct Summarize {};
 /// Ids: all that it holds in the range, in rising order.
 struct List {
   IdRange range;
-  bool with_open = false;  ///< This may have to read every row.
+  bool with_open = false;       ///< This may have to read every row.
+  bool with_old_marks = false;  ///< This reads only rows that were stored near an open one.
 };
 
 /// Done. Reads the whole slot, and throws out what is damaged.
@@ -243,7 +244,8 @@ struct Summary {
 
 struct Ids {
   std::vector<MatchId> ids;
-  std::vector<MatchId> open{};  ///< Among those, if they were asked for.
+  std::vector<MatchId> open{};       ///< Among those, if they were asked for.
+  std::vector<MatchId> old_marks{};  ///< Likewise: those that are both open and emptied.
 };
 
 /// Both in rising order.
