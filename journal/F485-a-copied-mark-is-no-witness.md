@@ -40,8 +40,26 @@ At first that disk kept its mark, which was listed as a stall (F488). But digest
 
 **Cost.** After the upgrade each old mark is asked about and rewritten once, as each old result is.
 
-**Left.** Until that work is done, a wrong mark still passes for a copy, as it did in 0.5. So a mesh that shrinks to that one relay loses the result, which is what is left of F611.
-To refuse removals meanwhile would keep a dead relay in the file for good, since the work waits for it.
+## A drain before the dates are fixed (the rest of F611)
+
+Until that work was done, a wrong mark still passed for a copy. On the mock mesh, the only other relay drained with status 0 and was removed, and all 20 results were lost.
+
+| Option | Outcome |
+|---|---|
+| Refuse removals meanwhile | Dropped on paper. A dead relay would stay in the file for good, since the work waits for it. |
+| A relay with open copies drains only once they are fixed | Dropped on paper. Every restart after the upgrade would take minutes, and fail while any home is dead. |
+| The relay that stays fetches all its open copies again | Dropped on paper. That copies the store, and its own mark yields to none of them. |
+| **It fetches only those of which it has an old mark** | Built. |
+
+If the leaver has a mark too, or a fixed date, the matter is settled. If it has an open copy, the marked relay does not say that it has everything.
+So the drain ends through another home, or when the date is fixed, or after a minute with status 1. Neither a message nor a stored format changes.
+
+**Cost.** Three real relays were restarted in turn, from 3 s after the upgrade: one run of each store, with a warm cache, on a busy machine. With 300,000 open results the drains took
+1.7 to 1.8 s, and with 300,000 right marks besides, 4.7 to 5.6 s. They were not timed without the change. Stopping all three took 0.3 s. A disk with nothing open does no more than before.
+A right mark cannot be told from a wrong one, so a drain also waits if 0.5 had emptied a result on every home that stays, and not yet on the leaver.
+
+**Left.** A relay that is dead, or whose disk fails, hands nothing over, and nor does one that the others have already dropped from their file.
+If it had the last sound copy, to remove it gives that result up, as it did in 0.5.
 
 And two disks restored from one such backup are, byte for byte, two that rightly emptied the result.
 So it reads as expired until they reach a home with its fixed date, and for good if it had none yet.
