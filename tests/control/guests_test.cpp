@@ -1,5 +1,6 @@
 // Matches that their own region has no room for.
 #include "lab/mock_mesh/turnover.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -57,6 +58,34 @@ TEST(Guests, BringAThreadTheEntryRelaysOfThreeSitesAtMost) {
   for (const auto& [created, lobby] : taken) peers[created.seats.front().id].insert(lobby.reference);
   EXPECT_GT(taken.size(), 50);
   EXPECT_THAT(peers, testing::Each(testing::Pair(testing::_, testing::SizeIs(testing::Le(3)))));
+}
+
+TEST(Guests, F690AMatchWhoseWholeRegionIsDownBelongsToTheNext) {
+  World world(with_japan(europe(1)));
+  world.kill(world.relay_at("london"));
+  world.run_for(5s);
+  for (int turn = 0; turn < 16; ++turn) {
+    request::Create lobby = world.lobby_in("london");
+    lobby.entry_sites = {std::to_string(turn), std::to_string(turn + 16)};
+    EXPECT_TRUE(is<reply::Created>(world.ask(world.any(), lobby))) << turn;
+  }
+}
+
+TEST(Guests, F691AnIdleRegionTakesThemWhateverTheirEntryRelays) {
+  World world(with_japan(europe(8)));
+  make_matches_dear(world);
+  world.shards().meddle = [&](RelayId id, report::Load& load) {
+    if (id < world.relay_at("tokyo")) load.busy = 0.8;
+  };
+  world.run_for(2s);
+  int refused = 0;
+  for (int turn = 0; turn < 16; ++turn) {
+    request::Create lobby = world.lobby_in("london");
+    lobby.entry_sites = {std::to_string(turn), std::to_string(turn + 16)};
+    refused += is<reply::Created>(world.ask(world.any(), lobby)) ? 0 : 1;
+  }
+  EXPECT_LT(refused, 16);
+  KNOWN_BUG("F691") EXPECT_EQ(refused, 0);
 }
 
 TEST(Guests, F422ASitesDeathCostsOtherRegionsNoMatchAndItsReturnRestoresTheLoad) {

@@ -146,14 +146,15 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     answer.why = "the relay is sending the large states of other new matches";
     return context_.send(from, answer);
   }
-  const auto [port, soon, burst, shortage] = admit(found, pinned);
+  const auto [port, soon, burst, shortage, barred] = admit(found, pinned);
   if (!port) {
     // An offer that is left under way comes again.
     using enum Found::Patience;
     if (soon && found.patience >= (burst ? kForABurst : kForAnyDoubt)) return context_.send(from, answer);
     answer.state = Founding::State::kNoRoom;
     answer.shortage = shortage;
-    answer.why = capacity_.explain(shortage, found.spec);
+    answer.why = barred ? "its threads take no more matches, or entry relays, of other regions"
+                        : capacity_.explain(shortage, found.spec);
     return context_.send(from, answer);
   }
   const MatchId match =

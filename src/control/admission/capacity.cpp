@@ -357,7 +357,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
                       -spare.worth(price.leading));
   });
   // A thread's datagrams are what bounds its peers.
-  if (is_barred(*lane)) return {.shortage = Shortage::kDatagrams};
+  if (is_barred(*lane)) return {.shortage = Shortage::kDatagrams, .barred = true};
   ++lane->ordered;
   lane->ordered_price += price_of(spec.game, costs_.of(spec.game), players).leading;
   fresh_[spec.game] += size;

@@ -25,6 +25,7 @@ class Capacity {
     bool soon = false;   ///< If none does: it may yet fit, once the latest matches have shown what they cost.
     bool burst = false;  ///< Those are more than would come to replace matches that have ended.
     Shortage shortage{};
+    bool barred = false;  ///< It has room, but no thread takes this guest.
   };
 
   Capacity(const Context& context, const Watch& watch);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/admission/entries.h"
+#include "mesh/cells.h"
 #include "mesh/placement.h"
 #include "mesh/player_trips.h"
 #include "mesh/ways_back.h"
@@ -109,6 +110,23 @@ void list_detours(Ticket& ticket, std::size_t player, std::span<const SiteLag> l
   ticket.detour_count = static_cast<std::uint8_t>(ticket.relays.size() - ticket.seat_count);
 }
 
+std::string own_site(const Lobby& lobby, const MeshView& view) {
+  const auto index = [&](const SiteLag& lag) { return *view.mesh->find_site(lag.site); };
+  const auto has = [&](const SiteLag& lag, auto condition) {
+    return std::ranges::any_of(view.site_relays[index(lag)], [&](const Relay* relay) {
+      return (view.of(*relay).*condition)(lobby.spec.game);
+    });
+  };
+  for (const SiteLag& best : lobby.sites) {
+    const auto serves_its_region = [&](const SiteLag& lag) {
+      return has(lag, &RelayCondition::can_host) && view.cells->share_a_region(index(best), index(lag));
+    };
+    if (has(best, &RelayCondition::offers) && std::ranges::any_of(lobby.sites, serves_its_region))
+      return best.site;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,
@@ -136,11 +154,7 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   for (const SiteLag& lag : lobby.sites) {
     if (spec.sites.size() < Lobby::kSpecSitesMax || lag.site == request.pin) spec.sites.push_back(lag);
   }
-  const auto own = std::ranges::find_if(lobby.sites, [&](const SiteLag& lag) {
-    return std::ranges::any_of(view.site_relays[*view.mesh->find_site(lag.site)],
-                               [&](const Relay* relay) { return view.of(*relay).offers(spec.game); });
-  });
-  if (own != lobby.sites.end()) lobby.own_site = own->site;
+  lobby.own_site = own_site(lobby, view);
   lobby.entry_sites.assign(request.entry_sites.begin(), request.entry_sites.end());
   spec.pinned_site = request.pin;
   return lobby;

@@ -16,7 +16,8 @@ struct Lobby {
   MatchSpec spec;
   std::shared_ptr<const Game> game;
   std::vector<SiteLag> sites;  ///< All that are allowed, the lowest worst-player lag first.
-  /// The best of them that has the game, even if it is down. Outside its region the match is a guest.
+  /// The best of them that has the game, even if it is down, unless its whole region is. Outside that region
+  /// the match is a guest.
   std::string own_site;
   std::vector<std::string> entry_sites;
   std::string preferred_relay;
