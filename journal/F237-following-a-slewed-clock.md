@@ -33,4 +33,4 @@ In one, a standby's monotonic clock had jumped by 532 ms. A second later it inhe
 **Test.** `AClockThatHasJumped.F652...`, which lost an input's tick before.
 
 **The mend that found it.** In seed 2796 with `--world`, an input came 1.5 s after its tick was due, and was refused. The simulator called it 2 s early, since the successor's clock had slipped before it was first read.
-A tick that such an epoch's first record closes is now judged by the predecessor's clock.
+A tick that was closed before such a slip is now judged by the predecessor's clock.

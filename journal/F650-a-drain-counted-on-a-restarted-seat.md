@@ -30,3 +30,18 @@ The second condition is for an authority that is far behind in its reading, and 
 
 In seed 610016998 a draining seat ignored a stale dismissal, as it should, and left 18 s after the match had lost both other seats. The simulator judged it as of its last acknowledgement, when there was still a majority.
 It still asks as of then whether the others could do without the seat. But it asks as of the exit whether there was a majority to take.
+
+## Looking for more
+
+The simulator was changed, for this search only, so that every run had drains and crashes, in small matches. In 40,000 such seeds no other drain took a majority. These came up.
+
+| What | Judgement |
+|---|---|
+| A crash | The simulator's. A datagram woke an idle thread that was stopped inside its turn, and it began another. Mended |
+| An input called late though it seemed early | The simulator's, like [seed 2796](F237-following-a-slewed-clock.md). Mended |
+| Two waits of 1.3 and 1.6 s | K21, just after starvation |
+| A creation that was never answered | All three relays drained at once, and waited for a match whose id the backend never learned |
+| Traffic that stayed high | Not traced |
+
+With `--entries`, one run lost a match that the simulator thought had kept its majority. No relay was in reach, so a leaver's place went to a seat that had been dropped unheard. That one had been turned away 40 ms before,
+and the authority then crashed. Two live seats cannot outlive one of them, and the simulator does not know that the third had gone. Its check is unchanged.
