@@ -40,7 +40,10 @@ bool came_with_the_result(const Verdict& verdict, const Connection& connection) 
   if (verdict.frames_seen != connection.frames.size()) return false;
   if (saw_the_final_state(connection)) {
     const auto& last = connection.confirmed.back();
-    return verdict.at >= last.at && connection.frames.back().head < last.tick;
+    const Frame& frame = connection.frames.back();
+    // A successor can end a broken game on the last frame's own tick, with more inputs.
+    const bool is_newer = frame.head < last.tick || (frame.head == last.tick && frame.node != last.node);
+    return verdict.at >= last.at && is_newer;
   }
   return closed_as_saved(connection) &&
          connection.closing.at - verdict.at < verdict.at - connection.frames.back().at;

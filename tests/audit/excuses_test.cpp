@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "audit/judge/case.h"
 #include "audit/judge/judge.h"
 #include "tests/base/known_bug.h"
 
@@ -106,6 +107,21 @@ TEST_F(Excuses, AStarvedAuthorityOwesItsLease) {
   KNOWN_BUG("W6") EXPECT_TRUE(caught);
   frames[198].arrived = due(210);
   EXPECT_TRUE(breaks(kLeaseCheck));
+}
+
+TEST_F(Excuses, AVerdictBelongsToTheLastFrameUnlessAnotherFinalStateCameFirst) {
+  Connection& player = match_.connections.front();
+  const auto belongs_to_it = [&] {
+    Report report;
+    return Case(record_, match_, report).fates.back().told_with == &player.frames.back();
+  };
+  player.confirmed = {{.at = due(kTicks), .tick = kTicks, .final = true}};
+  EXPECT_TRUE(belongs_to_it());
+  match_.nodes.resize(2);
+  player.confirmed.back().node = 1;
+  EXPECT_FALSE(belongs_to_it());
+  player.confirmed.back().at += 1ms;
+  EXPECT_TRUE(belongs_to_it());
 }
 
 TEST_F(Excuses, ADrainingAuthorityOwesTheWindow) {
