@@ -215,6 +215,7 @@ void HostedStates::note_played(std::uint64_t memory, StateNumber until) {
 void HostedStates::rehearse() {
   note_played(slot_->memory(), history_.checkpoint().number);
   is_rehearsing_ = past().is_long();
+  common_->may_lack_the_past |= past().may_be_rehearsed_in_part();
   past().rehearse_in(*slot_, {primer().words(), primer().calls()});
 }
 

@@ -61,6 +61,8 @@ class HostedStates final : GameHost::Receiver {
   [[nodiscard]] const PastPlay& past() const { return history_.past(); }
   /// A new process has been asked to step a long past, and no job has been done since.
   [[nodiscard]] bool is_rehearsing() const { return is_rehearsing_; }
+  /// Some rehearsal may not have been whole.
+  [[nodiscard]] bool may_lack_the_past() const { return common_->may_lack_the_past; }
 
   /// Of those that have been made.
   [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
@@ -127,6 +129,7 @@ class HostedStates final : GameHost::Receiver {
     Primer primer;
     std::uint64_t played_in = 0;  ///< A Slot::memory() that has stepped the past, or has been asked to.
     StateNumber played_until = 0;
+    bool may_lack_the_past = false;
   };
 
   explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}

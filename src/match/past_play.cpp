@@ -20,7 +20,7 @@ void PastPlay::add(StateNumber from, const std::shared_ptr<const Bytes>& state, 
   ticks_ = std::make_shared<const Bytes>(std::move(plain));
   if (bytes_ <= GameHost::kPastBytesMax) return;
   *this = {};
-  keep();
+  is_kept_ = has_restarted_ = true;
 }
 
 void PastPlay::rehearse_in(GameHost::Slot& slot, const call::Prime& first) const {

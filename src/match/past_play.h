@@ -21,6 +21,10 @@ class PastPlay {
 
   /// Neighbours should not wait while it is stepped again.
   [[nodiscard]] bool is_long() const { return last_ - first_ > kShortTicksMax; }
+  /// A rehearsal may be cut short, or lack the beginning. One that has only just become long is not.
+  [[nodiscard]] bool may_be_rehearsed_in_part() const {
+    return has_restarted_ || last_ - first_ > 2 * kShortTicksMax;
+  }
 
   /// Leaves the slot with no states.
   void rehearse_in(GameHost::Slot& slot, const call::Prime& first) const;
@@ -34,6 +38,7 @@ class PastPlay {
   };
 
   bool is_kept_ = false;
+  bool has_restarted_ = false;
   StateNumber first_ = 0;
   StateNumber last_ = 0;
   std::size_t bytes_ = 0;

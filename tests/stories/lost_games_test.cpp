@@ -69,6 +69,21 @@ TEST(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {
   }
 }
 
+TEST(LostGames, WithALongPastDoNotGiveWayToASeatThatHasLostItsOwn) {
+  const QuirkyGame hiding({.hides_table = true});
+  Story story;
+  Fixture& match = story.play(with_rewinds());
+  story.run_for(12s);
+  for (const auto& machine : story.machines) {
+    if (machine->node() != match.authority()) fault::kill_games(story, machine->node(), 20ms);
+  }
+  story.run_for(1s);
+  fault::kill_games(story, match.authority(), 300ms);
+  story.run_for(1s);
+  EXPECT_EQ(story.tally.handoffs, 0);
+  expect_an_ordinary_end(story, match);
+}
+
 TEST(LostGames, WithALongPastCostAStandbyNoSeatThoughItWasAmidABatch) {
   const QuirkyGame hiding({.hides_table = true});
   Story story;

@@ -322,7 +322,9 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
 CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through) {
   const Instant start = context_.host.now();
   Reading reading{{replica, hosted_game()}, through, replica.fit, is_verified()};
-  if (replica.state.past().is_long()) reading.before = std::make_unique<Replica>(replica);
+  // Over several jobs, a past may come to be kept and grow long.
+  if (replica.state.past().is_kept() || through - index_ > RecordBatch::kStepsPerJob)
+    reading.before = std::make_unique<Replica>(replica);
   for (LogIndex index = index_ + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
     if (record.kind == Record::Kind::kPlay && !record.payload.empty())
@@ -337,8 +339,9 @@ bool CommittedState::step(Reading& reading) {
   const Instant start = context_.host.now() - reading.took;
   broken_ = broken_ || !reading.batch.finish();
   Replica& replica = reading.batch.replica();
-  has_lived_through_ = !broken_ && reading.before && checked_after_ == Tick{};
-  if (broken_ && reading.before && replica.state.failure()) {
+  const bool has_past = replica.state.past().is_kept();
+  has_lived_through_ = has_past && !broken_ && checked_after_ == Tick{} && !replica.state.may_lack_the_past();
+  if (broken_ && has_past && reading.before && replica.state.failure()) {
     replica = std::move(*reading.before);
     next_turn_ = log().committed() + 1;
     return broken_ = false;
