@@ -49,5 +49,43 @@ If a process dies in a primer, the primer is dropped and nobody is blamed.
 | 256 bytes of global scratch spend the 16 passages before the table is filled | 29 of 48 diverged | A match whose primer is full has its own process | 0 of 46 |
 | The table is thread-local | 25 of 48 saved a wrong outcome | Thread-local words count too, and games with a heap clear theirs after each call | 0 of 47 |
 
-**Left.** A game that uses its globals as scratch memory keeps changing new words, so there are limits: 16 passages, three states' worth or 1 MiB, and 32 pages. A table that is first filled after those are spent is missed, and so is a
+**What that left.** A game that uses its globals as scratch memory keeps changing new words, so there are limits: 16 passages, three states' worth or 1 MiB, and 32 pages. A table that is first filled after those are spent is missed, and so is a
 thread-local one in a module that starts threads as it loads. That can give a wrong outcome with no crash: amid 813 killed children, 4 of 60 matches with a full primer saved one, marked as diverged. 0.5.0 missed every table on a relay where no match had yet filled it.
+
+## When the primer cannot be shown to be enough
+
+Each mend so far had watched one more kind of memory. Reading showed more holes of the same kind: a table of bytes changes one word twice, and a table on the heap changes no global at all.
+So the child now answers the opposite question. It says that the game *hides more* unless it can show that the primer has everything: no word has changed twice, and nothing unwatched was ever writable. A full primer counts too.
+
+| What to do then | Result |
+|---|---|
+| Keep the globals in memory that outlives the child | Not built. It misses the heap and threads, a kill tears it amid a step, and a new spawner moves every address. |
+| Never trust a new process | Not built. Every recruit is one, so a harmless counter would lose its match after three drains. |
+| **Keep the seat's ticks, and step them in a new process** (`PastPlay`) | Built. It needs to know nothing of where the game hides things. Amid 471 killed children, none of 60 short matches with a full primer saved a wrong outcome, where 4 had. |
+| **Meanwhile, give way to a standby that has stepped the whole match** | Built. Its acknowledgements say so. With no such standby the authority waits, since another heir has less than it will. |
+
+A seat's copies of a match now share one process and one primer, or each takeover would have had to step the past.
+
+**The first version lost matches (F660).** It kept up to 64 MiB and stepped it all. A game that keeps the rules, but allocates 2 MiB in a step, cannot be told from one that hides a table. With every child killed, 6 of its 8 matches never resumed.
+I had tried only matches of 5 s, whose rehearsal fits in the 50 ms that a thread waits.
+
+| Cause | Mend |
+|---|---|
+| Each try at taking office made a new copy, which began the rehearsal again | Copies share what a process has been asked to step |
+| A standby that lost its child amid a batch held up its thread, and then gave up its seat | It goes back to before the batch |
+| The pause grew with the match's age: 1 to 2 s after a minute or two | A rehearsal is cut off after 250 ms. With every child killed, players now wait 0.3 to 0.4 s, where it was 0.1 s with no rehearsal. |
+| Admission booked the ticks only as they grew | They are 2 MiB at most, booked whole once a build shows the need |
+
+## The limit
+
+A table is missing on a seat if the primer missed it, and also:
+
+- the seat was given its state after the table was filled, by a snapshot or a checkpoint; or
+- it lost its process, and the table was filled beyond the first 250 ms of stepping, or before the 2 MiB of ticks last began again; or
+- it lost its process, and only a view or a rewound tick had filled the table.
+
+If that seat leads, the outcome can be wrong. With a table filled after 350 ms of steps, a neighbour's crash and then the loss of the authority's children left 8 of 8 outcomes right. Killing all three seats' children made 8 of 8 wrong. Both were marked as diverged.
+0.5.0 has the first case too, unless another match has filled the table on that relay.
+
+**It is a choice, and not an impossibility.** What a process hides is any function of all its calls, so only making them all again restores it. That takes time in proportion to the match's age, about 4 s for 45 minutes of Box2D, and rules out
+snapshots and checkpoints. Play must resume within a second, also for the games that keep the rules and merely look the same from outside. So the game that breaks them bears the risk. `tidewater-heap-game` removes it, by putting globals and heap in the state.

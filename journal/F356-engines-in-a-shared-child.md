@@ -59,8 +59,29 @@ A takeover forks up to three processes for a match, and primes each. Modules tha
 | Now | **27.8, 28.6, 28.7** | **99.81, 99.70, 99.82** | 491, 276, 393 |
 | One process for a seat | 28.5, 28.4, 28.5 | 99.94, 99.92, 100 | 175, 246, 254 |
 
-So it is the takeovers that miss the service level. The change is on the branch `one-process-a-seat`, and not merged, because reading it shows a hole. A process reports a global's first change once. If the copy that
-made it is dropped, as when an authority steps down, another replays that tick unnoticed, and its [primer](F355-tables-filled-on-first-use.md) lacks the passage. The primer must first belong to the seat.
+So it is the takeovers that miss the service level. The change was held back at first, because reading it showed a hole. A process reports a global's first change once. If the copy that
+made it is dropped, as when an authority steps down, another replays that tick unnoticed, and its [primer](F355-tables-filled-on-first-use.md) lacks the passage. A seat's copies now share their primer, and it is merged.
+
+**It holds in four runs of six.** Nearly all the late frames come in the second after the kill, when the heirs' cores are full for 0.4 s. In 300 ms of that, on one heir, the game took 67 ms, sending 36, forks and the children's
+kernel time about 50, and compressing states 19. Most of those forks are for recruits, so I put their processes off by 0.5 to 1.5 s (branch `late-recruit-processes`). In turn, two meshes at a time:
+
+| | A paid core | On time, % |
+|---|---|---|
+| Merged | **26.0**, 25.8, 30.0, 28.5, 29.1, **27.6** | **99.83**, 99.93, 99.90, 99.94, 99.95, **99.86** |
+| Recruits' processes put off | 26.2, **28.2**, **30.2**, 29.5, 26.2, 26.6 | 99.93, **99.88**, **99.86**, 99.91, 99.98, 99.98 |
+
+Each turn waited 2 to 7 s for its host. That shows no gain, so it is not merged. Not tried: each of a takeover's copies still sends the whole primer to a process that has played it.
+
+## Why AF_XDP adds nothing
+
+One run of each, on a busy machine. Admission is short of cores, and not of memory or datagrams: a match is priced at 1.5% of one, a quarter of the core is in reserve, and the limit for a heavy game in real time is about 64%.
+
+| | A paid core | On time, % | Its shard runs | A match's game, copies and hashes, % of a core | Its shard and packets |
+|---|---|---|---|---|---|
+| 0.5.0 | 60.6 | **94.85** | As an ordinary thread | 0.51 | 0.44 |
+| Now | 27.2 | **99.84** | In real time | 0.94 | 0.75 |
+
+So 0.5.0 does not hold what it admits there. The rest is that packets are the smaller part of this game. The two costs are not like for like: with half the matches, wake-ups are shared by fewer, and standbys use the spare time to replay.
 
 ## `game check`
 
