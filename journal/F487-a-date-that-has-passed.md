@@ -1,8 +1,8 @@
-# F487, F610: a date that is known to have passed
+# F487, F610, F692: a date that is known to have passed
 
 **Problem.** One [open copy](F360-homes-fix-one-date.md) could answer a read while its result's own date was young. Without most sites, that date is one relay's.
 If it is 12 hours ahead, the homes fix today's date instead, and the result expires 12 hours before an old copy stops calling it young.
-This was known from reading. A test on the mock mesh then showed it, and two more of its kind:
+Reading found this. The mock mesh showed it, and two more:
 
 - A copy with a date of its own is no safer, since a read that completes a save dates the new copy today.
 - **F610** needs no old disk. A home that was cut off, with its calendar behind, went on giving a result that the others had called expired.
@@ -30,12 +30,13 @@ date in `layout`, which was there already for `expired_through`.
 
 **Gone:** `is_to_come`, and the three cases of a copy's earliest date.
 
-**Costs,** all with a retention. A relay that has never had an agreement knows no such date: one that joined in the outage, or began it with a new disk.
+**Costs,** all with a retention. A relay that joined in the outage, or began it with a new disk, knows no such date unless a peer does.
 The results that it ends then are saved, but `unavailable` until all their homes are back. So are those of one that was down for most of a retention.
 
 **A miss of mine.** At first every date that is not agreed gained the five bytes, and results.db gained a column within version 4. But a commit with those formats had been published.
 So a flag marks the new field, the file is version 5, and the tests open what that commit's relays stored.
 
-**What no design removes.** A relay is off while a result expires, and starts again with its calendar set back and without most sites. Its disk and clocks are those of a short restart in an outage.
+**F692, wrongly called a limit.** A relay that slept through an expiry, and started alone with its calendar set back, gave the result. A short restart looks the same,
+so nothing is young until an agreement, or a peer's date. Minorities restarted together wait for most sites.
 
-**Tests.** `Expiry.F487...`, `Expiry.AHomeThatIsCutOff...` and `Expiry.AResultOfAnOutage...`.
+**Tests.** `Expiry.F487...`, `Expiry.F692...`, `Expiry.AHomeThatIsCutOff...` and `Expiry.AResultOfAnOutage...`.

@@ -463,14 +463,36 @@ class Outage : public Aging {
   const std::span<const RelayId> others = std::span(homes).subspan(2);
 };
 
-TEST(Expiry, AResultOfAnOutageIsGivenInItThoughItsRelaysRestart) {
+TEST(Expiry, AResultOfAnOutageIsGivenInItThoughItsRelaysRestartInTurn) {
   Outage world;
-  for (const RelayId home : world.survivors) world.restart(home, world.machine(home).disk);
+  const auto restart_in_turn = [&] {
+    for (const RelayId home : world.survivors) {
+      world.restart(home, world.machine(home).disk);
+      world.run_for(3s);
+    }
+  };
+  restart_in_turn();
   world.end_match();
   EXPECT_EQ(world.relays_that_give(world.match), 2U);
+  restart_in_turn();
+  EXPECT_EQ(world.relays_that_give(world.match), 2U);
+}
+
+/// They cannot tell how long they were off.
+TEST(Expiry, AResultOfAnOutageWaitsForMostSitesIfItsRelaysRestartTogether) {
+  Outage world;
+  const auto is_unavailable_at = [&](RelayId id) {
+    return is<reply::Unavailable>(world.ask(id, request::ReadResult{world.match}));
+  };
+  for (const RelayId home : world.survivors) world.restart(home, world.machine(home).disk);
+  world.end_match();
+  EXPECT_TRUE(std::ranges::all_of(world.survivors, is_unavailable_at));
   for (const RelayId home : world.survivors) world.restart(home, world.machine(home).disk);
   world.run_for(3s);
-  EXPECT_EQ(world.relays_that_give(world.match), 2U);
+  EXPECT_TRUE(std::ranges::all_of(world.survivors, is_unavailable_at));
+  world.start(world.others[0]);
+  world.run_for(3s);
+  EXPECT_EQ(world.relays_that_give(world.match), 3U);
 }
 
 TEST(Expiry, F487ItStaysGoneThoughTheCalendarThatDatedItWasAhead) {
@@ -517,6 +539,53 @@ TEST(Expiry, AHomeThatIsCutOffBringsNoResultBackThoughItsCalendarIsBehind) {
   world.run_for(80s);
   ASSERT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
   EXPECT_TRUE(is<reply::Unavailable>(world.ask(behind, request::ReadResult{match})));
+}
+
+TEST(Expiry, F692AHomeThatWasOffBringsNoResultBackThoughItsCalendarIsSetBack) {
+  Aging world(cities(0, 3));
+  world.age(24h);
+  world.set_retention(16h);
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  world.kill(homes[0]);
+  world.age(18h);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[1], request::ReadResult{match})));
+  for (const RelayId home : std::span(homes).subspan(1)) world.kill(home);
+  world.machine(homes[0]).calendar_error -= 18h;
+  world.start(homes[0]);
+  world.run_for(5s);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[0], request::ReadResult{match})));
+}
+
+TEST(Expiry, F692NorDoTwoSuchHomesWithAResultOfAnOutage) {
+  Outage world;
+  world.end_match();
+  const std::array disks{world.machine(world.homes[0]).disk, world.machine(world.homes[1]).disk};
+  for (const RelayId home : world.others) world.start(home);
+  world.run_for(10s);
+  world.age(18h);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(world.homes[0], request::ReadResult{world.match})));
+  for (const RelayId home : world.homes) world.kill(home);
+  for (std::size_t nth = 0; nth < disks.size(); ++nth) {
+    world.machine(world.homes[nth]).calendar_error -= 18h;
+    world.restart(world.homes[nth], disks[nth]);
+  }
+  world.run_for(5s);
+  for (const RelayId home : world.survivors)
+    EXPECT_TRUE(is<reply::Unavailable>(world.ask(home, request::ReadResult{world.match})));
+}
+
+TEST(Expiry, AReadJustAfterEveryRelayHasRestartedWaitsForTheDate) {
+  for (const std::size_t sites : {1, 3}) {
+    Aging world(cities(0, sites));
+    world.age(24h);
+    world.set_retention(16h);
+    const MatchId match = world.play();
+    for (const RelayId id : world.running()) world.restart(id, world.machine(id).disk);
+    const Instant asked_at = world.now();
+    EXPECT_TRUE(is<reply::Saved>(world.ask(world.any(), request::ReadResult{match}))) << sites;
+    EXPECT_LT(to_ms(world.now() - asked_at), 1000) << sites;
+  }
 }
 
 /// A result with no date of its own, whose first two homes dated it later than the other three.

@@ -26,7 +26,8 @@ std::int64_t clock_ms(Instant instant) {
 }
 
 bool is_readable(const Calendar::Reading& reading) {
-  return reading.calendar_ms > 0 && reading.calendar_ms < kCalendarMaxMs;
+  return reading.calendar_ms > 0 && reading.calendar_ms < kCalendarMaxMs &&
+         reading.passed_s < kCalendarMaxMs / 1000;
 }
 
 std::int64_t length_of(std::uint32_t retention_s) {
@@ -67,11 +68,17 @@ void Calendar::set_own(std::int64_t calendar_ms, Instant now) {
 }
 
 Calendar::Reading Calendar::own(Instant now) const {
-  return own_ ? Reading{own_->offset_ms + clock_ms(now), own_->terms} : Reading{};
+  if (!own_) return {};
+  return {own_->offset_ms + clock_ms(now), own_->terms,
+          kept_time_ && terms_.retention_s != 0 ? passed_s(now) : store::kUndated};
 }
 
 void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
   if (!is_readable(reading)) return;
+  if (!kept_time_ && reading.passed_s > store::kUndated) {
+    last_agreed_ = {std::max(reading.passed_s, passed_s(arrival)), arrival};
+    kept_time_ = true;
+  }
   const Vote vote = vote_of(reading, arrival);
   const auto [known, fresh] = votes_.try_emplace(from, vote);
   if (fresh ? !agreed_ || !agreed_->is_like(vote) : !known->second.is_like(vote)) review_at_ = kLongAgo;
@@ -81,7 +88,10 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
     agreed_ = agree(poll(view));
-    if (agreed_) last_agreed_ = {date_s(now), now};
+    if (agreed_) {
+      last_agreed_ = {date_s(now), now};
+      kept_time_ = true;
+    }
     review_at_ = now + (agreed_ || votes_.empty() ? kReviewPeriod : kReviewPeriod / 10);
   }
   return std::exchange(jumped_, false);
@@ -145,6 +155,11 @@ std::int64_t Calendar::passed_s(Instant now) const {
   if (last_agreed_.date_s == store::kUndated) return store::kUndated;
   const Duration since = now - last_agreed_.at;
   return last_agreed_.date_s + (since - drift_in(since)) / 1s;
+}
+
+std::int64_t Calendar::latest_guess_s(Instant now) const {
+  if (!kept_time_) return kCalendarMaxMs / 1000 + kForEver;
+  return std::max(own(now).calendar_ms / 1000, passed_s(now));
 }
 
 WallClock Calendar::wall_clock(Instant now) const {

@@ -29,8 +29,9 @@ class Calendar {
   struct Reading {
     std::int64_t calendar_ms = 0;  ///< Since 1970. 0 if it has yet to read one.
     Terms terms{};
+    std::int64_t passed_s = store::kUndated;  ///< With a retention, if it has kept time since an agreement.
 
-    void fields(auto& io) { io(calendar_ms, terms); }
+    void fields(auto& io) { io(calendar_ms, terms, passed_s); }
   };
 
   /// If ours has jumped, the others' may have too, so there is no agreement until they are heard again.
@@ -38,7 +39,7 @@ class Calendar {
   void set_own(const Terms& terms, Instant now);
   [[nodiscard]] Reading own(Instant now) const;
   void hear(RelayId from, const Reading& reading, Instant arrival);
-  /// What an earlier run had agreed.
+  /// What an earlier run had agreed. Any time may have gone by since.
   void recall(std::int64_t date_s, Instant now) { last_agreed_ = {date_s, now}; }
   /// Another set of sites votes from now on.
   void mesh_changed() { review_at_ = kLongAgo; }
@@ -98,10 +99,8 @@ class Calendar {
   [[nodiscard]] static Vote vote_of(const Reading& reading, Instant at);
   /// The last agreed date, and the least time that can have gone by since. No one calendar has a part in it.
   [[nodiscard]] std::int64_t passed_s(Instant now) const;
-  /// For want of an agreement.
-  [[nodiscard]] std::int64_t latest_guess_s(Instant now) const {
-    return std::max(own(now).calendar_ms / 1000, passed_s(now));
-  }
+  /// For want of an agreement. If we have not kept time since one, it is so late that no result is young.
+  [[nodiscard]] std::int64_t latest_guess_s(Instant now) const;
   [[nodiscard]] Poll poll(const MeshView& view) const;
   [[nodiscard]] std::optional<Vote> agree(const Poll& poll) const;
 
@@ -110,6 +109,7 @@ class Calendar {
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
   Moment last_agreed_;
+  bool kept_time_ = false;  ///< Since that agreement, by our monotonic clock or that of a peer who told us.
   Instant review_at_ = kLongAgo;
   Instant doubted_until_ = kLongAgo;
   bool jumped_ = false;
