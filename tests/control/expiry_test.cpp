@@ -1,4 +1,5 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -904,6 +905,15 @@ TEST(OldMarks, NorWhenTheyAreRemovedBeforeTheDatesAreFixed) {
   ASSERT_EQ(world.roll_out(cities(0, 1)), 0);
   world.run_for(5s);
   EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, NorWhenADeadOneIsRemovedThen) {
+  Marked world({kFirst}, 2);
+  world.kill(kSecond);
+  const bool refused = world.roll_out(cities(0, 1)) > 0;
+  world.run_for(5s);
+  const std::ptrdiff_t given = world.answered<reply::Saved>();
+  KNOWN_BUG("F611") EXPECT_TRUE(refused || given == Marked::kResults);
 }
 
 TEST(OldMarks, ADrainFailsIfItWouldLeaveOnlyAWrongOneAndNoDateCanBeFixed) {

@@ -1,5 +1,6 @@
 // The processes that run a relay's games die, are slow to start again, or cannot start at all.
 #include "lab/sim/onlooker.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -49,6 +50,26 @@ TEST(LostGames, FindWhatTheyHidInTheirProcessesEvenIfEverySeatLosesItsOwn) {
   story.run_for(1s);
   expect_an_ordinary_end(story, match);
   EXPECT_TRUE(match.result().value().checked);
+}
+
+TEST(LostGames, FindWhatTheyHidAtASuccessorThatWasGivenItsState) {
+  const QuirkyGame lazy({.fills_table_at = 300, .hides_table = true});
+  World world(region(), 1, nullptr);  // A Story would fail on its auditor's findings.
+  world.run_for(1s);
+  Fixture& match = world.host(with_rewinds());
+  world.run_for(2s);
+  const Node first = match.authority();
+  for (const auto& machine : world.machines) {
+    if (machine->node() != first) fault::crowd(world, machine->node(), 10s);
+  }
+  world.run_for(10s);
+  ASSERT_EQ(match.authority(), first);
+  ASSERT_THAT(world.failures.lines(), testing::IsEmpty());
+  fault::crash(world, first, kForGood);
+  world.run_for(2s);
+  world.conclude();
+  const EndReason reason = match.result().value().reason;
+  KNOWN_BUG("F355") EXPECT_FALSE(game_broke(reason));
 }
 
 TEST(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {
