@@ -1,7 +1,7 @@
 # Density beside 0.5.0
 
 **Problem.** The manual's densities were those of 0.4.0, with advice to take a quarter off for games' processes. Nothing had shown that one factor fits every case. It does not.
-The manual now has the figures of [the second measurement](#again-at-76b2e775).
+The manual now has the figures of [the last measurement](#the-release-at-aebf6d5f).
 
 **Method.** Release 0.5.0 (dfc599d) and b6083c5e took three turns each, 0.5.0 first, on an otherwise idle 32-core virtual EPYC (Zen 3). A turn was three
 [full houses](full-house.md), all with seed 1, and two benchmarks. No run was dropped, and none of the full houses reported a violation.
@@ -122,3 +122,36 @@ For the narrow links, four relays play 160 matches, the kernel limits each link 
 - A burst is refused more than in 0.5.0, and narrow links cost more frames and moves in every turn.
 - The third `elastic` probably met the host's stall. But the wait is known only for the whole turn, so that is not shown, and it was not run again.
 - The manual plans for 80, 130 and 25. No run asked for just those loads, so **25 of Crates is not shown to hold**. ENet and the floor were again not run.
+
+## The release, at aebf6d5f
+
+[The manual](../docs/performance.md) has these runs. To fit half an hour, full houses and loopback benchmarks ran two at a time on 16 cores each, and the failover scenarios three at a time on ten.
+So they are not comparable with the tables above. `launch-relay` was not run on AF_XDP, nor for 0.5.0. Two small mends followed this commit.
+
+| Medians of three | 0.5.0 | aebf6d5f | Over 0.5.0's sockets | Goal |
+|---|---|---|---|---|
+| Skyline Brawl, a paid core | 97.8 | 84.7 | 0.87 | 1.2 |
+| On AF_XDP | 225.7, never held | 128.5 | 1.31, all from the change of I/O | 3 |
+| Crates | 34.2 | 28.5 | 0.83 | 1.5 |
+| On AF_XDP | 54.8, never held | 28.9 | 0.85 | 2 |
+| Skyline Brawl, a busy core of that full house | 172.7 | 147.6 | 0.85 | |
+
+Eight of the release's twelve full houses held, and five of 0.5.0's. [The gap is the process boundary](the-gap-to-0.5.0.md). The manual plans for 75, 115 and 25, just under the least that was admitted. No run asked for just those loads.
+
+**The third turn met a busy host.** The machine's CPUs waited 59 s for it during the release's densities, 421 s during 0.5.0's scenarios, and 1,634 s during the release's. No other part waited over 7 s.
+
+| That turn | On time, % | Refused | Gap p99, ms | Unprovoked takeovers |
+|---|---|---|---|---|
+| 0.5.0: `entries` without faults; and without entry relays | 56; 62 | 4,834; 4,359 | | |
+| The release, the same | 52; 57 | 4,405; 4,116 | | |
+| `burst`: 0.5.0; the release | 79; 31 | 3,974; 1,841 | | |
+| `crashes` | 36 | 11,320 | 1,272 | 0 |
+| `restarts` | 36 | 8,513 | 258 | 0 |
+| `elastic` | 20 | 9,946 | 882 | 2 |
+| `entries` | 86 | 6,548 | 275 | 0 |
+| `failover` | 80 | 6,188 | 563 | 0 |
+| `launch-relay` | 2 | 24 | 24,310 | 5,294 |
+
+None of those had a violation or lost a result.
+
+A rehearsal of the method, one turn on another machine before the last two speed changes, was worse for a paid core: 76.2 against 0.5.0's 97.0 on sockets, and 118.0 on AF_XDP with 99.70% on time.
