@@ -12,7 +12,7 @@ Every figure is one run on virtual EPYCs of 8 cores, whose hosts differ more tha
 | 9,201 waits as all matches ended together | 7,000 had their players or their first authority on the 48 machines that store results, of 256. The fleet saved about 9,000 results a second then | A fleet ends its matches at 4,000 a second, ten times a launch's rate. That is a lighter test and no mend, so the stall is listed as **F630**. I suspect those machines' tunnels, but have not reproduced it |
 | 16 takeovers took over a second | Eight were from one relay, which shared a cell with the machine that had the most waits. Six more had their players on two machines that lost about a core | Nothing. They went with the lower load, below |
 | 15 summaries were cut | The limit was one launcher's, and no studio's | It is gone. A part also prints its long waits, takeovers, handoffs and late ticks every 5 s |
-| Waits on starved machines | They lasted 3 to 8 s, where no bot was ever 2 s late | Each wait now says how long its bots were not run, which is taken off a wait for a verdict only. **That explained almost nothing**: the waits are for confirmed ticks too, so it is the tunnel that starves |
+| Waits on starved machines | They lasted 3 to 8 s, where no bot was ever 2 s late | Each wait now says how long its bots were not run, which is taken off a wait for a verdict only. **That explained 8 waits in all the runs below.** The others are for confirmed ticks too, so it is probably the tunnel that starves |
 
 A second way in would be truer to life, but costs 1,200 datagrams a second for each match, on the same starved tunnel.
 I also weighed dropping the worst hosts after a trial load. Without its worst 48, the second try would still have had 11 of its 24 machines that lost three cores for 3 s. So no host was chosen or dropped.
@@ -34,12 +34,12 @@ These were slow machines, on which a match cost 0.3 to 1.2% of a core. Their hos
 
 | Asked for, a machine | Real time | Live | Waits of a second; unexplained | Handoffs before any fault | `own_late_pct` |
 |---|---|---|---|---|---|
-| 420 | Forced | 6,632 | About 600; 468 | 1,822 | 0.23 |
+| 420 | Forced | 6,632 | 596; 468 | 1,822 | 0.23 |
 | 300 | Forced | 6,111 | 191; 29 | 209 | 0.078 |
 | 240, with six deaths | Default | 4,797 | 1,577; 13, and 14 takeovers over a second | 98 | 0.076 |
 | 300, with F631 mended and bots that give way | Default | 6,116 | 658; 24 | 328 | 0.22 |
 
-**The handoffs.** I had expected relays that shed matches because they keep stalling. That rule made 51 of 17,000. Nearly all were one of two things: `is_line_stalling`, and the match's way home afterwards.
+**The handoffs.** I had expected relays that shed matches because they keep stalling. That rule made 51 of 17,000. Nearly all were by `is_line_stalling`, or took a match home after that or after a fault.
 That rule takes one slow trunk and one silent player for a line that stalls. At 300, it made 620 handoffs while another trunk was sound, and 604 of those were on six *healthy* machines.
 A starved machine gives its partners both signs, since it has a standby and the players' entry relay. The heir needs the same entry relay, so nothing is gained.
 
