@@ -10,9 +10,9 @@ Every figure is one run on virtual EPYCs of 8 cores, whose hosts differ more tha
 |---|---|---|
 | Relays led 6,000 more matches than were live | The surplus was 350 until Frankfurt died, and 15,300 at the end. A minute after the death, relays began to save results that nobody had played. They had answered about 33,000 creations that the lab never took | **It was the lab's fault.** It gave up after 4 s, though a relay may take 8, and asked again with no `creation_id`. It now waits 9 s. Those orphans held room, so they were part of what we called F422 |
 | 9,201 waits as all matches ended together | 7,000 had their players or their first authority on the 48 machines that store results, of 256. The fleet saved about 9,000 results a second then | A fleet ends its matches at 4,000 a second, ten times a launch's rate. That is a lighter test and no mend, so the stall is listed as **F630**. I suspect those machines' tunnels, but have not reproduced it |
-| 16 takeovers took over a second | Eight were from one relay, which shared a cell with the machine that had the most waits. Six more had their players on two machines that lost about a core | Nothing. They went with the lower load, below |
+| 16 takeovers took over a second | Eight were from one relay, which shared a cell with the machine that had the most waits. Six more had their players on two machines that lost about a core | Nothing. There were none at 61,440 matches, and more at 107,520 |
 | 15 summaries were cut | The limit was one launcher's, and no studio's | It is gone. A part also prints its long waits, takeovers, handoffs and late ticks every 5 s |
-| Waits on starved machines | They lasted 3 to 8 s, where no bot was ever 2 s late | Each wait now says how long its bots were not run, which is taken off a wait for a verdict only. **That explained 8 waits in all the runs below.** The others are for confirmed ticks too, so it is probably the tunnel that starves |
+| Waits on starved machines | They lasted 3 to 8 s, where no bot was ever 2 s late | Each wait now says how long its bots were not run, which is taken off a wait for a verdict only. **That explained about 150 waits in all the runs below, and left 47,000.** Those are for confirmed ticks too, so it is probably the tunnel that starves |
 
 A second way in would be truer to life, but costs 1,200 datagrams a second for each match, on the same starved tunnel.
 I also weighed dropping the worst hosts after a trial load. Without its worst 48, the second try would still have had 11 of its 24 machines that lost three cores for 3 s. So no host was chosen or dropped.
@@ -82,7 +82,7 @@ I saw the first such takeovers at 64 s and let the run go on, since only the sum
 Of the other handoffs, some 230 took a match to its players' own site. It had probably fled in the warm-up, whose moves are not recorded. Another 130 left one relay in Brasília while a partner's host took 3.6 cores, and I cannot say by which rule.
 
 Partners went from 8 to 13. Frankfurt's joined relays had been forgotten after a minute, and came back in other cells: 130 of the 146 new pairs date from those 3 s.
-The first start came too late for the machines, which wasted a minute of them.
+The first start came too late for the machines, which wasted 106 s of them.
 
 ## The third question, for 28 machines
 
@@ -96,3 +96,35 @@ No promise broke, hosts explain all 19 long waits and all 291 moves outside the 
 
 So fast machines hold far more than 240. Those 14 had 543 each, and the second try's load leaves Europe's 524. **Do 107,520 matches now last through Frankfurt's death, with every promise kept?**
 That is the second try again, so it also shows what the mends gain together. Moves and waits after hosts' stalls are expected. The run stops if under 90% of the load is live.
+
+It ran c582ff58, again on the fastest kind of machine. **The load lasted. The promise of a second did not, and the waits were worse than in the second try.**
+
+| | Second try | This one |
+|---|---|---|
+| Live at 135 s; with Frankfurt dead, at 160 s; at 295 s | 107,800; 103,200; 72,600 | 109,100; 109,000; 108,400 |
+| Results read back | All 216,849 | All 229,160 |
+| Resumptions that took over a second | 16 | **126**, of up to 19 s, among 10,835 takeovers at the death |
+| Waits of a second; unexplained; the longest | 63,900; 42,039; 25 s | **163,395**; 46,625; 43 s |
+| Takeovers outside the struck cells; not after a host's stall | 439; 2 | **5,757**; 100 |
+| Handoffs, likewise | 50,658; 36,830 | 65,230; 31,708 |
+| `own_late_pct` | 0.29 | 0.13 |
+
+Europe refused only 143 requests while Frankfurt was dead. So it was hardly full, and much of the second try's collapse was probably the lab's orphans. No real run has yet tried the limit on guests.
+
+There were 26,000 long waits by the end of the warm-up. I let the run go on, since its question was about the death.
+
+Eight machines had 78% of the waits, and their hosts took 1.6 to 3.7 cores from each throughout. **But hosts do not explain it all.** 154 machines had some, and one that lost 0.15 of a core had waits of 42 s.
+The unexplained ones came at 100 a second before any fault, and at 400 around Frankfurt's return.
+
+**F632.** Matches were passed around for minutes, and some reached their 70th epoch. Many of the busiest pairs were sound relays around a starved machine, such as San Jose's.
+My guess is a loop: a match that leaves a starved machine sends its players through that machine's tunnel, which starves them further, and each heir then blames itself by `starves_players`. Every handoff adds packets, to the partners' tunnels too.
+F631 closed only one such rule. I cannot rule out that its mend made the waits longer, or that the default rule for real time did, which was lost in 0.7% of samples. The hosts and the load were not the second try's either.
+
+## What next
+
+- Reproduce F632 on one machine, with one entry relay's link narrowed under a few hundred matches. A match whose players all come by one entry relay should stay where it is when they starve.
+- Count handoffs by cause in the relay, so that a summary can say why.
+- The most that these machines carry with every promise kept is between 62,600 and 108,600. To meet every term takes cores that no host shares.
+- `fleet merge` took 3.5 minutes over the last run. The branch `fleet-merge-speed` gives the same report sooner.
+
+All these runs took 970 core-hours.
