@@ -135,7 +135,15 @@ void Searches::judge(Open::iterator entry) {
   if (!host_.knows_every_relay())
     return finish(entry, Missing{Why::kUnavailable, "the relays do not all have the same mesh file"});
   const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};
-  finish(entry, sum.evicted ? evicted : incomplete(sum));
+  if (sum.evicted) return finish(entry, evicted);
+  if (std::exchange(search.repeated, true)) return finish(entry, incomplete(sum));
+  // A piece that moved between two relays' answers is in neither.
+  search.heard.clear();
+  search.deadline = now + kSearchTimeMax;
+  search.ask_at = now;
+  auto again = open_.extract(entry);
+  again.key() = host_.new_question();
+  open_.insert(std::move(again));
 }
 
 void Searches::finish(Open::iterator entry, Reply reply) {

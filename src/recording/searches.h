@@ -25,6 +25,7 @@ class Searches {
     Instant deadline;
     Instant ask_at = kLongAgo;
     bool wide = false;  ///< Every relay is asked: a change of the mesh file may have moved the homes.
+    bool repeated = false;
     std::vector<std::pair<RelayId, Holdings>> heard;  ///< The quickest first.
   };
   using Open = std::map<Question, Search>;
