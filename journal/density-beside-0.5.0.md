@@ -155,3 +155,17 @@ Eight of the release's twelve full houses held, and five of 0.5.0's. [The gap is
 None of those had a violation or lost a result.
 
 A rehearsal of the method, one turn on another machine before the last two speed changes, was worse for a paid core: 76.2 against 0.5.0's 97.0 on sockets, and 118.0 on AF_XDP with 99.70% on time.
+
+### Another busy host, and F641
+
+`evening.toml` had not started, since the script had parted it from its trace. So it ran again beside `crashes` and `restarts`, in three turns of each build.
+That machine waited 95 to 391 s for its host in every turn, and all 18 trials missed. They say nothing of a player's usual bytes, nor of whether handoffs have slowed since 0.5.0.
+
+| On time, % | 0.5.0 | aebf6d5f |
+|---|---|---|
+| `crashes` | 59, 94, 79 | 43, 87, 91 |
+| `restarts` | 67, 94, 84 | 56, 89, 93 |
+| `evening` | 41, 82, 61 | 52, 76, 91 |
+
+**F641.** The release's last `crashes` had two unprovoked takeovers, and nine violations of the window. Only the first was printed: an input reached the authority of epoch 3 45 ms after its tick was due, and lost that tick.
+The record was not kept, so it is unknown whether the relay or the checker was wrong. No other of the 18 had a violation.
