@@ -46,3 +46,13 @@ Keeping the client's wish across a change of path gained nothing, and was left o
 | 612000721, joined | [F651](F651-a-restart-lengthened-support.md) |
 | 610006552, 610015117; 611002572, entries | Frames take three times the bytes of the match's second second, from which the check takes what is usual. They had grown by the fourth, so this may be the young match and not the faults. The check is unchanged |
 | 610026938 | The messages are as before, and the bytes twice that. Only probes' padding is in no trace |
+
+## The sweep for 0.6.0
+
+33 of 250,000 plain seeds failed, where 35 did for 0.5.0, and 8 of 20,000 with `--entries`, where 11 did. So these mends did not move the rate.
+
+Too much traffic is now the largest class, with 16. All have views of 3.6 kB, whose ballast changes with every rewind across it. In 660057282 and 660078274 frames had reached their final size before the first fault,
+just after the one second from which the check takes what is usual. A later or longer sample is the next thing to try.
+
+Seed 660179053 looked like a broken window, and was the wiretap's error. An authority sent the first slice of its vote and was stopped. The heir had the other slice from an append of the same records, and was elected.
+The wiretap saw a whole vote only 370 ms later, and so took late inputs to have come before the election. It now counts any slice of a vote.
