@@ -58,8 +58,11 @@ void Wiretap::read_trunk(const Datagram& datagram) {
     }
     if (!message) return listener_.misbehaved("a shard sent another a malformed message");
     if (const auto* const slice = std::get_if<between::Slice>(&*message)) {
-      const auto whole =
+      auto whole =
           is_second_leg ? std::nullopt : slices_[{node_of(datagram.from), slice->to}].add(*slice, {});
+      // One slice can cast a vote, if the receiver has the rest from an append of the same records.
+      const auto heading = decode<seat::Message>(slice->message);
+      if (!whole && heading && std::holds_alternative<seat::Vote>(*heading)) whole = heading;
       if (!whole) continue;
       message = between::ToSeat{SeatToken{slice->to}, *whole};
     }
