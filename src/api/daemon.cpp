@@ -10,6 +10,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "api/connection_info.h"
 #include "api/request_head.h"
@@ -112,10 +113,18 @@ struct Daemon::Callbacks {
   }
 
   /// If the parameters' records use up the pool, the library neither answers nor closes.
-  static void* on_target(void* /*self*/, const char* target, MHD_Connection* connection) {
-    if (target != nullptr && std::ranges::count(std::string_view(target), '&') >= kParametersMax)
-      shutdown(socket_of(connection), SHUT_RDWR);
+  static void* on_target(void* self, const char* target, MHD_Connection* connection) {
+    const std::string_view text = target != nullptr ? target : "";
+    static_cast<Daemon*>(self)->connections_.at(connection).target_end = text.data() + text.size();
+    if (std::ranges::count(text, '&') >= kParametersMax) shutdown(socket_of(connection), SHUT_RDWR);
     return nullptr;
+  }
+
+  /// For the path, and each name and value of the query. A decoded NUL would cut them short, and a decoded
+  /// slash would split a segment in two. Left as it came, such text names nothing.
+  static std::size_t unescape(void* /*self*/, MHD_Connection* /*connection*/, char* text) {
+    const bool is_safe = std::strstr(text, "%00") == nullptr && strcasestr(text, "%2f") == nullptr;
+    return is_safe ? MHD_http_unescape(text) : std::strlen(text);
   }
 
   /// Comes for the head, for each piece of the body, and then once a turn until there is a response.
@@ -143,6 +152,8 @@ struct Daemon::Callbacks {
     exchange.takes_chunks = version != MHD_HTTP_VERSION_1_0;
     if (head_bytes(connection) > kHeadBytesMax) {
       exchange.response = head_too_large();
+    } else if (daemon.connections_.at(connection).target_end + 1 != version.data()) {
+      exchange.response = error_response(kInvalidRequest, "the request's target holds a NUL byte");
     } else if (const std::optional<std::string_view> fault = fault_of_head(connection, method, version)) {
       exchange.response = error_response(kInvalidRequest, *fault);
     } else if (declared_body_bytes(connection) > kDroppedBytesMax) {
@@ -288,6 +299,7 @@ Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
       MHD_OPTION_CONNECTION_TIMEOUT, static_cast<unsigned>(kIdleTimeout.count()),
       MHD_OPTION_NOTIFY_CONNECTION, &Callbacks::on_connection, this,
       MHD_OPTION_URI_LOG_CALLBACK, &Callbacks::on_target, this,
+      MHD_OPTION_UNESCAPE_CALLBACK, &Callbacks::unescape, this,
       MHD_OPTION_NOTIFY_COMPLETED, &Callbacks::on_completed, this,
       MHD_OPTION_HTTPS_CERT_CALLBACK, &Callbacks::no_certificate,
       MHD_OPTION_HTTPS_PRIORITIES, kTlsPriorities,

@@ -96,8 +96,9 @@ class Daemon {
     std::size_t held_bytes = 0;
     bool has_token = false;
     bool in_exchange = false;
-    bool in_chunks = false;        ///< A chunked body is arriving.
-    bool ends_by_closing = false;  ///< A response is being sent whose end nothing else marks.
+    const char* target_end = nullptr;  ///< The first NUL of its request's target, before that is decoded.
+    bool in_chunks = false;            ///< A chunked body is arriving.
+    bool ends_by_closing = false;      ///< A response is being sent whose end nothing else marks.
     bool closing = false;
 
     /// A stranger could talk for ever, so it earns nothing by talking.

@@ -181,5 +181,20 @@ TEST_F(Strictness, InvalidRequestsAreRefused) {
   EXPECT_EQ(unknown_key, 400);
 }
 
+TEST_F(Strictness, TextInAPathOrQueryNeverMakesAnotherCall) {
+  const auto status_of = [&](const std::string& line) {
+    return exchange(head(line + " HTTP/1.1")).text.substr(std::string_view("HTTP/1.1 ").size(), 3);
+  };
+  ASSERT_EQ(status_of("POST " + path + "/%65nd"), "202");
+  ASSERT_EQ(status_of("GET /v1/endings?limit=%31"), "200");
+  EXPECT_EQ(status_of("POST " + path + "%2Fend%00/spectator-tickets"), "400");
+  EXPECT_EQ(status_of("POST " + path + "/end%00/spectator-tickets"), "404");
+  EXPECT_EQ(status_of("POST " + path + "/end" + '\0' + "/spectator-tickets"), "400");
+  EXPECT_EQ(status_of("GET " + path + "%2fresult"), "400");
+  EXPECT_EQ(status_of("GET /v1/endings?limit=1%00x"), "400");
+  EXPECT_EQ(status_of("GET /v1/endings?cursor=%00abc"), "400");
+  EXPECT_EQ(status_of("GET /v1/endings?limit%00x=1"), "400");
+}
+
 }  // namespace
 }  // namespace tw::api
