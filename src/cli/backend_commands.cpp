@@ -34,7 +34,15 @@ void add_round_trip(api::Json& rtt_ms, const std::string& trip) {
   const api::Json ms =
       api::Json::parse(sign != std::string::npos ? trip.substr(sign + 1) : "", nullptr, false);
   if (!ms.is_number()) throw std::runtime_error("--rtt takes SITE=MS, as in --rtt paris=19,london=25.5");
-  rtt_ms[trip.substr(0, sign)] = ms;
+  const std::string site = trip.substr(0, sign);
+  if (rtt_ms.contains(site)) throw std::runtime_error("--rtt names a site twice");
+  rtt_ms[site] = ms;
+}
+
+/// Only the match's own word covers earlier copies of an order too.
+bool settles_order(const api::Answer& answer) {
+  return answer.ok() || answer.code() == api::kNoSuchPlayer.code ||
+         (answer.status == api::kMatchOver.status && answer.code() != "not_a_relay");
 }
 
 void print_page(const api::Json& page) {
@@ -66,10 +74,9 @@ void give_order(const Target& target, const std::string& match, const std::strin
   try {
     api::Answer answer = Caller(target, true).call([&](api::Client& client) {
       api::Answer attempt = client.post(path, api::to_text(body));
-      const bool undecided =
-          attempt.status == 0 || attempt.status >= 500 || attempt.status == api::kPresumedLost.status;
       const bool unheard = is_silence(attempt) && attempt.code() != "refused";
-      in_doubt = undecided && (in_doubt || unheard || attempt.code() == api::kOutcomeUnknown.code);
+      in_doubt =
+          !settles_order(attempt) && (in_doubt || unheard || attempt.code() == api::kOutcomeUnknown.code);
       return attempt;
     });
     print_json(body_of(std::move(answer)));

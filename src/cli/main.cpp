@@ -1,5 +1,7 @@
 // `tidewater`: the relay, and the operator's commands.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <future>
@@ -9,6 +11,7 @@
 #include "cli/output.h"
 #include "cli/recording_commands.h"
 #include "cli/states_command.h"
+#include "cli/words.h"
 #include "config/discretion.h"
 #include "game/check/check.h"
 
@@ -34,9 +37,14 @@ struct Arguments {
   bool flag = false;
 };
 
+/// Not CLI11's `envname`: that also fills in the options of commands that do not run, over what was typed.
+std::string environment(const char* name) {
+  const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): no thread has started.
+  return value != nullptr ? value : "";
+}
+
 CLI::Option* add_mesh_option(CLI::App& command, Target& target) {
-  return command.add_option("--mesh", target.mesh, "The mesh file [mesh.toml]")
-      ->envname("TIDEWATER_MESH")
+  return command.add_option("--mesh", target.mesh, "The mesh file [$TIDEWATER_MESH, or else mesh.toml]")
       ->type_name("FILE");
 }
 
@@ -116,20 +124,18 @@ void add_join_options(CLI::App& relay, toml::table& options) {
 void add_relay_commands(CLI::App& app, Arguments& args) {
   CLI::App& relay =
       *app.add_subcommand("relay", "Run a relay. SIGHUP reloads its mesh file, and SIGTERM drains it");
-  add_mesh_option(relay, args.target);
-  relay
-      .add_option("--name", args.operand,
-                  "Which relay of the mesh file this is, or any name for a joined one")
-      ->envname("TIDEWATER_RELAY");
+  auto* const mesh = add_mesh_option(relay, args.target);
+  auto* const name = relay.add_option(
+      "--name", args.operand,
+      "Which relay of the mesh file this is, or any name for a joined one [$TIDEWATER_RELAY]");
   add_join_options(relay, args.join);
-  relay.callback([&] {
+  relay.callback([&args, mesh, name] {
+    if (name->count() == 0) args.operand = environment("TIDEWATER_RELAY");
     if (args.join.empty()) {
       if (args.operand.empty()) throw CLI::RequiredError("--name");
       return run_relay(args.target.mesh, args.operand);
     }
-    // An image may set TIDEWATER_MESH for the other commands.
-    if (std::ranges::count(relay.parse_order(), relay.get_option("--mesh")) != 0)
-      throw CLI::ExcludesError("--join", "--mesh");
+    if (mesh->count() != 0) throw CLI::ExcludesError("--join", "--mesh");
     if (!args.operand.empty()) args.join.insert("name", args.operand);
     run_joined_relay(read_join_options(TomlTable::of_options(args.join)));
   });
@@ -173,8 +179,10 @@ void add_order_commands(CLI::App& match, Arguments& args) {
     if (verb != "command" && verb != "fill")
       command.add_option("player", args.order.player, "The player's position in the match, from 0")
           ->required();
-    command.add_option("--order-id", args.order.order_id,
-                       "Your own name for this order, so that a repeat is not applied again [random]");
+    command
+        .add_option("--order-id", args.order.order_id,
+                    "Your own name for this order, so that a repeat is not applied again [random]")
+        ->check(utf8());
     command.callback([&args, verb] { give_order(args.target, args.operand, verb, args.order); });
     return command;
   };
@@ -185,10 +193,11 @@ void add_order_commands(CLI::App& match, Arguments& args) {
   fill.add_option("--team", args.order.team, "The team that the newcomer joins [any]");
   fill.add_option("--player", args.order.player, "The position to fill, from 0 [any]");
   for (CLI::App* const command : {&replace, &fill}) {
-    command->add_option("--name", args.order.name, "The newcomer's name");
+    command->add_option("--name", args.order.name, "The newcomer's name")->check(utf8());
     command->add_option("--setup", args.order.text, "The newcomer's setup for the game, as text");
     command->add_option("--rtt", args.order.round_trips, "The newcomer's round trips")
         ->type_name("SITE=MS")
+        ->check(utf8())
         ->delimiter(',')
         ->allow_extra_args(false)
         ->required(command == &fill);
@@ -215,8 +224,10 @@ void add_match_commands(CLI::App& app, Arguments& args) {
 
   CLI::App& create = add_call(match, "create", "Create a match and print its tickets", args.target);
   create.add_option("request", args.operand, "A file of JSON, or - for standard input")->required();
-  create.add_option("--creation-id", args.creation_id,
-                    "Your own name for this request, so that a repeat gets the same match");
+  create
+      .add_option("--creation-id", args.creation_id,
+                  "Your own name for this request, so that a repeat gets the same match")
+      ->check(utf8());
   create.callback([&] { create_match(args.target, args.operand, args.creation_id); });
 
   const auto about_one = [&](const std::string& name, const std::string& description) -> CLI::App& {
@@ -254,7 +265,8 @@ void add_replay_command(CLI::App& app, Arguments& args) {
   auto* mesh = add_mesh_option(replay, args.target);
   replay.callback([&args, mesh] {
     // A replay needs no mesh, so the usual file may be absent.
-    const bool has_mesh = mesh->count() > 0 || std::filesystem::exists(args.target.mesh);
+    const bool has_mesh = mesh->count() > 0 || !environment("TIDEWATER_MESH").empty() ||
+                          std::filesystem::exists(args.target.mesh);
     // On a thread, so that the game has the stack that it had on a relay.
     std::async(std::launch::async, [&] {
       replay_recording(args.file, args.game, has_mesh ? args.target.mesh : "", args.flag);
@@ -280,7 +292,17 @@ void add_game_commands(CLI::App& app, GameCheckRequest& request) {
   });
 }
 
+/// Or the first socket would get a closed one's number, and what is printed. Closed output still fails.
+void occupy_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 &&
+        open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY) < 0)
+      fail_with_errno("/dev/null");
+  }
+}
+
 int run(int argc, char** argv) {
+  occupy_standard_descriptors();
   CLI::App app("Tidewater hosts real-time matches on a mesh of relays.", "tidewater");
   app.set_version_flag("--version", TIDEWATER_VERSION);
   app.require_subcommand(1);
@@ -289,14 +311,16 @@ int run(int argc, char** argv) {
     return CLI::FailureMessage::help(command, CLI::Error(error.get_name(), without_secrets(error.what())));
   });
   Arguments args;
+  if (const std::string mesh = environment("TIDEWATER_MESH"); !mesh.empty()) args.target.mesh = mesh;
   add_relay_commands(app, args);
   add_mesh_commands(app, args);
   add_match_commands(app, args);
   add_endings_command(app, args);
   add_replay_command(app, args);
   add_game_commands(app, args.game_check);
+  read_values_strictly(app);
   try {
-    app.parse(argc, argv);
+    app.parse(words_to_parse({argv, argv + argc}));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {

@@ -21,7 +21,7 @@ inline void print_json(const api::Json& value) {
 
 /// Tickets or endings that never reached their file are a failure.
 inline void flush_output() {
-  if (std::fflush(stdout) != 0) fail_with_errno("cannot write the output");
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) fail_with_errno("cannot write the output");
 }
 
 }  // namespace tw::cli

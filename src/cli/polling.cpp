@@ -43,10 +43,8 @@ api::Answer Caller::call(const std::function<api::Answer(api::Client&)>& attempt
   for (Clock::time_point last_heard = Clock::now();;) {
     api::Answer answer = attempt(client_);
     const bool unfinished = answer.code() == api::kNotFinished.code;
-    if (answer.ok() || unfinished) {
-      was_served_ = true;
-      last_heard = Clock::now();
-    }
+    if (answer.ok() || unfinished) last_heard = Clock::now();
+    token_may_have_worked_ |= answer.code() != api::kUnauthorized.code && answer.code() != "refused";
     if (!wait_ || !(unfinished || may_pass(answer)) || Clock::now() - last_heard > kOutageMax) return answer;
     std::this_thread::sleep_for(kPollPeriod);
     if (!unfinished) reconnect();
@@ -55,7 +53,7 @@ api::Answer Caller::call(const std::function<api::Answer(api::Client&)>& attempt
 
 bool Caller::may_pass(const api::Answer& answer) const {
   // A token that has stopped working was rotated, and the mesh file has the new one.
-  if (answer.code() == api::kUnauthorized.code) return was_served_;
+  if (answer.code() == api::kUnauthorized.code) return token_may_have_worked_;
   return is_outage(answer);
 }
 

@@ -26,7 +26,7 @@ class Caller {
   Target target_;
   bool wait_;
   api::Client client_;
-  bool was_served_ = false;
+  bool token_may_have_worked_ = false;
 };
 
 }  // namespace tw::cli

@@ -110,13 +110,18 @@ bool shows_end_of_drain(const api::Json& status) {
   return true;
 }
 
+/// Nothing listens there, as we or a proxy found. A time-out, ours or the proxy's, does not show that.
+bool is_refusal(const api::Answer& answer) {
+  return answer.code() == "refused" || (is_silence(answer) && (answer.status == 502 || answer.status == 503));
+}
+
 /// Until the process that was drained is gone, even if another has taken its place.
 void await_exit(api::Client& client, const api::Json& first) {
   // Up to 0.4.0 a relay did not say.
   bool drained = !first.contains("drained");
   for (Instant refused_since = kNever;; std::this_thread::sleep_for(kStatusPollPeriod)) {
     const api::Answer status = client.status();
-    const bool refused = status.code() == "refused";
+    const bool refused = is_refusal(status);
     const bool replaced = status.ok() && status.body.at("run") != first.at("run");
     if (drained && (refused || replaced)) return;
     refused_since = refused ? std::min(refused_since, net::now()) : kNever;
@@ -126,7 +131,7 @@ void await_exit(api::Client& client, const api::Json& first) {
                                            replaced ? "was restarted" : "stopped answering"));
     }
     if (status.ok()) drained |= shows_end_of_drain(status.body);
-    if (status.status != 0 && status.code() != "unavailable") body_of(status);
+    if (!is_outage(status)) body_of(status);
   }
 }
 

@@ -85,3 +85,74 @@ class Commands(MeshTest):
         complaint = command.communicate()[1]
         self.assertEqual(len(lost), 1, complaint)
         self.assertTrue(command.returncode == 0 or lost[0]["order_id"] in complaint, complaint)
+
+    def attempt(self, *words, **options):
+        command = [os.environ["TIDEWATER"], *words]
+        return subprocess.run(command, cwd=self.folder, capture_output=True, input=b"{}", **options)
+
+    def serve(self, *replies):
+        """Returns the URL of a server that gives these statuses and bodies in turn, and then the last for ever."""
+        left = list(replies)
+
+        class Script(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                status, body = left.pop(0) if len(left) > 1 else left[0]
+                reply = json.dumps({"error": {"code": body, "message": body}} if isinstance(body, str) else body).encode()
+                self.send_response(status)
+                self.send_header("Content-Length", len(reply))
+                self.end_headers()
+                self.wfile.write(reply)
+
+            do_POST = do_GET
+
+        server = self.enterContext(http.server.HTTPServer((self.host, 0), Script))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        return f"http://{self.host}:{server.server_port}"
+
+    def test_what_is_typed_beats_the_environment(self):
+        (self.folder / "draft.toml").write_text("not TOML")
+        match = self.create().rsplit("/", 1)[1]
+        for words in ["status"], ["match", "show", match], ["endings"]:
+            for exported, typed, status in ("draft.toml", "mesh.toml", 0), ("mesh.toml", "draft.toml", 1), ("draft.toml", None, 1):
+                environment = {**os.environ, "TIDEWATER_MESH": exported, "TIDEWATER_RELAY": "oslo-1"}
+                run = self.attempt(*words, *(["--mesh", typed] if typed else []), env=environment)
+                self.assertEqual(b"draft.toml" in run.stderr, status == 1, (words, exported, typed, run.stderr))
+
+    def test_words_are_taken_as_written_or_refused(self):
+        players = [{"rtt_ms": {"oslo": 5}}] * 8 + [{"open": True, "team": team} for team in (0, 1)]
+        match = self.create(players=players).rsplit("/", 1)[1]
+        fill = ["fill", match, "--rtt", "oslo=5"]
+        refused = [[*fill, option, ""] for option in ("--team", "--player", "--order-id", "--api", "--relay")]
+        refused += [[*fill, option, b"caf\xe9"] for option in ("--name", "--order-id")]
+        refused += [["create", "-", "--creation-id", word] for word in ("", b"caf\xe9")]
+        refused += [["kick", match, word] for word in ("0x1", "1e0", "", str(2**64 + 1))]
+        for words in refused:
+            with self.subTest(words):
+                self.assertEqual(self.attempt("match", *words).returncode, 2)
+        self.assertEqual(json.loads(self.tidewater("match", *fill, "--name=", "--team=1"))["player"], 9)
+        self.assertIn(b"no_such_player", self.attempt("match", "kick", match, "010").stderr)
+        self.assertEqual(json.loads(self.tidewater("match", "kick", match, "09"))["player"], 9)
+
+    def test_an_order_in_doubt_rides_out_a_rotation_or_names_its_id(self):
+        order = ["match", "command", "0" * 32, "pay", "--api"]
+        rotated = self.attempt(*order, self.serve((504, "outcome_unknown"), (401, "unauthorized"), (200, {"tick": 1})))
+        denied = self.attempt(*order, self.serve((504, "outcome_unknown"), (403, "forbidden")))
+        settled = self.attempt(*order, self.serve((504, "outcome_unknown"), (409, "match_over")))
+        self.assertEqual(rotated.returncode, 0, rotated.stderr)
+        self.assertIn(b"--order-id", denied.stderr)
+        self.assertNotIn(b"--order-id", settled.stderr)
+
+    def test_waiting_for_a_drain_takes_the_word_of_a_proxy_that_the_relay_is_gone(self):
+        status = {"relay": "oslo-1", "run": "1", "leading": 0, "drained": False, "drain_waits_for": ""}
+        api = self.serve((200, status), (202, {}), (504, None), (200, {**status, "drained": True}), (502, None))
+        drain = self.attempt("drain", "--wait", "--api", api)
+        self.assertEqual(drain.returncode, 0, drain.stderr)
+
+    def test_endings_keeps_its_cursor_if_its_output_is_closed(self):
+        self.finish(self.create())
+        eventually(lambda: self.tidewater("endings"))
+        command = ["sh", "-c", '"$TIDEWATER" endings --cursor-file cursor >&-']
+        self.assertEqual(subprocess.run(command, cwd=self.folder).returncode, 1)
+        self.assertFalse((self.folder / "cursor").exists())
