@@ -9,6 +9,7 @@
 #include "gateway/quic_listener.h"
 #include "gateway/websocket_listener.h"
 #include "net/clock.h"
+#include "net/socket_port.h"
 
 namespace tw::gateway {
 namespace {
@@ -28,7 +29,11 @@ class Worker {
         shared_{terms, Directory(settings.relay_bind), net::now()},
         connections_(shared_, settings.limits),
         websockets_(settings.bind, settings.threads > 1, connections_) {
-    if (terms.credentials) quic_.emplace(settings.bind, settings.threads > 1, connections_);
+    if (terms.credentials) {
+      quic_.emplace(
+          net::open_socket_port(settings.bind, {.coalesce = false, .shares_port = settings.threads > 1}),
+          connections_);
+    }
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   }
 

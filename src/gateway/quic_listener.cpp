@@ -2,7 +2,6 @@
 
 #include "gateway/webtransport_connection.h"
 #include "net/socket_address.h"
-#include "net/socket_port.h"
 
 namespace tw::gateway {
 namespace {
@@ -11,11 +10,10 @@ constexpr std::size_t kPendingPacketsMax = 1024;
 
 }  // namespace
 
-QuicListener::QuicListener(const Address& bind, bool shares_port, Connections& connections)
-    : connections_(connections),
-      endpoint_{net::open_socket_port(bind, {.coalesce = false, .shares_port = shares_port})} {
+QuicListener::QuicListener(std::unique_ptr<net::Port> port, Connections& connections)
+    : connections_(connections), endpoint_{std::move(port)} {
   net::checked(connections.shared().tunnels.add(endpoint_.port->descriptor(), reader_) ? 0 : -1,
-               "cannot listen on UDP " + bind.to_string());
+               "cannot listen on UDP " + endpoint_.port->address().to_string());
 }
 
 void QuicListener::read() {

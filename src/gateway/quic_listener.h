@@ -24,7 +24,7 @@ struct QuicEndpoint {
 
 class QuicListener {
  public:
-  QuicListener(const Address& bind, bool shares_port, Connections& connections);
+  QuicListener(std::unique_ptr<net::Port> port, Connections& connections);
 
   /// Packets that are not a tunnel's wait for the time that pending connections get.
   [[nodiscard]] bool has_pending() const { return !pending_.empty(); }

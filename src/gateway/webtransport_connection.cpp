@@ -3,8 +3,9 @@
 #include <ngtcp2/ngtcp2_crypto_gnutls.h>
 
 #include "base/check.h"
+#include "gateway/quic_frames.h"
+#include "gateway/quic_path.h"
 #include "gateway/requests.h"
-#include "net/socket_address.h"
 
 namespace tw::gateway {
 namespace {
@@ -29,16 +30,6 @@ constexpr std::array<std::uint8_t, 12> kControlStream{
 constexpr std::array<std::uint8_t, 5> kStatus200{0x01, 3, 0, 0, 0xc0 | 25};
 constexpr std::array<std::uint8_t, 5> kStatus404{0x01, 3, 0, 0, 0xc0 | 27};
 
-/// Ours is the same for every packet, as far as ngtcp2 need know.
-struct QuicPath {
-  explicit QuicPath(const Address& peer) : remote(net::SocketAddress::of(peer)) {}
-  QuicPath(const QuicPath&) = delete;
-
-  net::SocketAddress local = net::SocketAddress::of({});
-  net::SocketAddress remote;
-  ngtcp2_path path{{&local.any, local.size()}, {&remote.any, remote.size()}};
-};
-
 QuicEndpoint::Id id_of(const ngtcp2_cid& cid) {
   QuicEndpoint::Id id = 0;
   std::memcpy(&id, cid.data, sizeof id);
@@ -48,7 +39,7 @@ QuicEndpoint::Id id_of(const ngtcp2_cid& cid) {
 }  // namespace
 
 struct WebTransportConnection::Packet {
-  QuicPath to{{}};
+  QuicPath to;
   std::array<std::uint8_t, kQuicPacketBytes> bytes;
 };
 
@@ -56,6 +47,25 @@ struct WebTransportConnection::Packet {
 struct WebTransportConnection::Callbacks {
   static WebTransportConnection& of(void* connection) {
     return *static_cast<WebTransportConnection*>(connection);
+  }
+
+  /// ngtcp2 does not say for which connection it decrypts.
+  static inline thread_local WebTransportConnection* reading = nullptr;
+
+  static int decrypt(std::uint8_t* text, const ngtcp2_crypto_aead* cipher, const ngtcp2_crypto_aead_ctx* key,
+                     const std::uint8_t* sealed, std::size_t size, const std::uint8_t* nonce,
+                     std::size_t nonce_size, const std::uint8_t* header, std::size_t header_size) {
+    const int error =
+        ngtcp2_crypto_decrypt_cb(text, cipher, key, sealed, size, nonce, nonce_size, header, header_size);
+    if (error == 0) hide_spare_ids({text, size - cipher->max_overhead}, reading->clients_id_);
+    return error;
+  }
+
+  /// ngtcp2 misses a ClientHello's transport parameters only when the handshake ends, and needs them sooner.
+  static int take_key(ngtcp2_conn* quic, ngtcp2_crypto_level, void*) {
+    if (ngtcp2_conn_get_remote_transport_params(quic) != nullptr) return 0;
+    ngtcp2_conn_set_tls_error(quic, NGTCP2_ERR_REQUIRED_TRANSPORT_PARAM);
+    return NGTCP2_ERR_CALLBACK_FAILURE;
   }
 
   /// A client has nothing to say in TLS after the handshake. QUIC forbids the KeyUpdate that GnuTLS would
@@ -100,7 +110,7 @@ struct WebTransportConnection::Callbacks {
       .recv_client_initial = ngtcp2_crypto_recv_client_initial_cb,
       .recv_crypto_data = take_handshake,
       .encrypt = ngtcp2_crypto_encrypt_cb,
-      .decrypt = ngtcp2_crypto_decrypt_cb,
+      .decrypt = decrypt,
       .hp_mask = ngtcp2_crypto_hp_mask_cb,
       .recv_stream_data = take_stream,
       .rand =
@@ -114,7 +124,9 @@ struct WebTransportConnection::Callbacks {
       .delete_crypto_cipher_ctx = ngtcp2_crypto_delete_crypto_cipher_ctx_cb,
       .recv_datagram = take_datagram,
       .get_path_challenge_data = ngtcp2_crypto_get_path_challenge_data_cb,
-      .version_negotiation = ngtcp2_crypto_version_negotiation_cb};
+      .version_negotiation = ngtcp2_crypto_version_negotiation_cb,
+      .recv_rx_key = take_key,
+      .recv_tx_key = take_key};
 };
 
 WebTransportConnection::WebTransportConnection(Connections& all, QuicEndpoint& endpoint, const Address& from,
@@ -145,8 +157,8 @@ WebTransportConnection::WebTransportConnection(Connections& all, QuicEndpoint& e
   terms.max_datagram_frame_size = net::kPayloadBytesMax;
   terms.max_udp_payload_size = net::kPayloadBytesMax;
 
-  const QuicPath way(from);
-  TW_CHECK(ngtcp2_conn_server_new(&quic_, &first.scid, &first.dcid, &way.path, first.version,
+  QuicPath way(from);
+  TW_CHECK(ngtcp2_conn_server_new(&quic_, &first.scid, &first.dcid, way.get(), first.version,
                                   &Callbacks::kAll, &settings, &terms, nullptr, this) == 0);
   TW_CHECK(ngtcp2_crypto_gnutls_configure_server_session(tls_.get()) == 0);
   gnutls_session_set_ptr(tls_.get(), &reference_);
@@ -156,11 +168,14 @@ WebTransportConnection::WebTransportConnection(Connections& all, QuicEndpoint& e
 
 void WebTransportConnection::read(ByteView packet, const Address& from) {
   if (!charge(packet.size())) return;
-  const QuicPath way(from);
-  local_ = from.local;
+  const QuicPath last(*ngtcp2_conn_get_path(quic_));
+  if (last.moves() == std::numeric_limits<QuicPath::Moves>::max()) return close();
+  const bool has_moved = from != last.peer() || from.local != last.peer().local;
+  QuicPath way(from, static_cast<QuicPath::Moves>(last.moves() + (has_moved ? 1 : 0)));
+  Callbacks::reading = this;
   messages_.clear();
   error_ =
-      ngtcp2_conn_read_pkt(quic_, &way.path, nullptr, packet.data(), packet.size(), stamp_of(shared().now));
+      ngtcp2_conn_read_pkt(quic_, way.get(), nullptr, packet.data(), packet.size(), stamp_of(shared().now));
   if (error_ != 0) return close();
   if (!answered_) answer_request();
   for (Reader reader(messages_); !reader.empty();) take(reader.read<ByteView>());
@@ -192,7 +207,7 @@ void WebTransportConnection::write_all() {
         stream_output_.empty() ? std::pair<std::int64_t, ByteView>{-1, {}} : stream_output_.front();
     ngtcp2_ssize taken = -1;
     const ngtcp2_ssize size =
-        ngtcp2_conn_write_stream(quic_, &packet.to.path, nullptr, packet.bytes.data(), packet.bytes.size(),
+        ngtcp2_conn_write_stream(quic_, packet.to.get(), nullptr, packet.bytes.data(), packet.bytes.size(),
                                  &taken, 0, stream, bytes.data(), bytes.size(), stamp_of(shared().now));
     if (taken > 0) stream_output_.front().second = bytes.subspan(taken);
     std::erase_if(stream_output_, [](const auto& output) { return output.second.empty(); });
@@ -208,7 +223,7 @@ bool WebTransportConnection::put(ByteView message) {
   for (int taken = 0; taken == 0;) {
     Packet packet;
     if (is_closed() ||
-        !send(packet, ngtcp2_conn_writev_datagram(quic_, &packet.to.path, nullptr, packet.bytes.data(),
+        !send(packet, ngtcp2_conn_writev_datagram(quic_, packet.to.get(), nullptr, packet.bytes.data(),
                                                   packet.bytes.size(), &taken, 0, 0, parts.data(),
                                                   parts.size(), stamp_of(shared().now))))
       return false;
@@ -222,9 +237,7 @@ bool WebTransportConnection::send(const Packet& packet, ngtcp2_ssize size) {
     close();
   }
   if (size <= 0) return false;
-  Address to = packet.to.remote.address();
-  to.local = local_;
-  endpoint_.port->send(to, ByteView{packet.bytes}.first(size));
+  endpoint_.port->send(packet.to.peer(), ByteView{packet.bytes}.first(size));
   return true;
 }
 
@@ -256,8 +269,13 @@ void WebTransportConnection::hang_up() {
     return;
   ngtcp2_connection_close_error cause;
   ngtcp2_connection_close_error_set_transport_error_liberr(&cause, error_, nullptr, 0);
+  if (error_ == NGTCP2_ERR_REQUIRED_TRANSPORT_PARAM)
+    ngtcp2_connection_close_error_set_transport_error_tls_alert(&cause, GNUTLS_A_MISSING_EXTENSION, nullptr,
+                                                                0);
+  if (const std::uint8_t alert = ngtcp2_conn_get_tls_alert(quic_); error_ == NGTCP2_ERR_CRYPTO && alert != 0)
+    ngtcp2_connection_close_error_set_transport_error_tls_alert(&cause, alert, nullptr, 0);
   Packet packet;
-  send(packet, ngtcp2_conn_write_connection_close(quic_, &packet.to.path, nullptr, packet.bytes.data(),
+  send(packet, ngtcp2_conn_write_connection_close(quic_, packet.to.get(), nullptr, packet.bytes.data(),
                                                   packet.bytes.size(), &cause, stamp_of(shared().now)));
 }
 

@@ -50,8 +50,8 @@ class WebTransportConnection final : public Connection {
   ngtcp2_crypto_conn_ref reference_;
   ngtcp2_conn* quic_ = nullptr;
   std::vector<QuicEndpoint::Id> ids_;
-  std::uint8_t local_ = 0;  ///< As in Address.
-  int error_ = 0;           ///< ngtcp2's, if that is why it closes.
+  std::uint64_t clients_id_ = 0;  ///< The number of the client's id that our packets bear.
+  int error_ = 0;                 ///< ngtcp2's, if that is why it closes.
   Instant wake_at_ = kNever;
 
   bool has_control_stream_ = false;
