@@ -1,6 +1,7 @@
 // While a match can reach too few sites, a second relay of one of them holds a seat.
 #include <set>
 
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -105,6 +106,18 @@ TEST(SiteMates, LetOnlyTheFirstOfTwoSitesDrain) {
   EXPECT_TRUE(story.machines[2]->is_running());
   story.machines[3]->start();
   EXPECT_TRUE(story.run_until([&] { return !story.machines[2]->is_running(); }, 5s));
+}
+
+// No seating survives both this and ASiteMate's deaths: see journal/F710.
+TEST(SiteMates, F710DoNotLoseAMatchWithTheirSiteWhileTheThirdIsOnlyCutOff) {
+  FourRelays story(1);
+  const Fixture& match = story.play(FourRelays::plan());
+  fault::isolate(story, FourRelays::kLone, 4s);
+  story.run_for(3s);
+  for (const Node relay : {Node{1}, Node{2}}) fault::crash(story, relay, 1s);
+  story.run_for(5s);
+  story.conclude();
+  KNOWN_BUG("F710") EXPECT_TRUE(match.result());
 }
 
 TEST(SiteMates, DoNotReplaceASeatThatACourierReaches) {

@@ -47,6 +47,47 @@ bool Membership::is_back(const Standby& standby) const {
   return standby.id == benched_ && standby.answered && is_heard(standby) && standby.condition.fit;
 }
 
+/// A recruit that drains is seated only to relieve a relay that leaves before it.
+bool Membership::is_at_worst(const Standby& standby, Grade worst) const {
+  return !standby.is_member() || (!Seating::is_in(released_, standby.id) && grade(standby) <= worst);
+}
+
+bool Membership::may_stay(const Standby& standby) const {
+  return !standby.is_member() ||
+         !(standby.condition.leaving || Seating::is_in(released_, standby.id) || group_.is_dead(standby.id));
+}
+
+/// The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat seems
+/// caught up though it could hardly commit. So does one that has just died, while support is long.
+bool Membership::is_reliable(const Standby& standby) const {
+  const PeerHealth& peer = *standby.peer;
+  if (standby.is_member() && !(is_counted_on(standby) && leader_.knows_its_seat(standby))) return false;
+  return leader_.is_surely_there(standby) && !context_.egress.couriers.carries(peer.peer()) &&
+         !peer.is_queued() && heard_until_ - peer.heard_at() < timing::kMarginMin;
+}
+
+Membership::Prospect Membership::prospect(const std::vector<SeatId>& seats,
+                                          const std::function<bool(const Standby&)>& lives) const {
+  std::array<std::size_t, kSeatsMax> sites{};
+  std::size_t count = 0;
+  for (const SeatId seat : seats) {
+    if (const Standby* const standby = leader_.find(seat); standby != nullptr && !lives(*standby)) continue;
+    const Relay* const relay = context_.mesh().find(seat.relay);
+    sites[count] = relay != nullptr ? relay->site : context_.mesh().sites.size() + count;
+    ++count;
+  }
+  const auto living = std::span(sites).first(count);
+  return {endurance_of(seats.size(), living), count_distinct(living)};
+}
+
+Membership::Prospect Membership::prospect(const std::vector<SeatId>& seats, Grade worst) const {
+  return prospect(seats, [&](const Standby& standby) { return is_at_worst(standby, worst); });
+}
+
+Membership::Prospect Membership::best_prospect(const std::vector<SeatId>& seats) const {
+  return prospect(seats, [&](const Standby& standby) { return may_stay(standby); });
+}
+
 bool Membership::shares_site(RelayId a, RelayId b) const {
   const Relay* const first = context_.mesh().find(a);
   const Relay* const second = context_.mesh().find(b);
@@ -176,7 +217,8 @@ void Membership::seek_relief(Instant now) {
   if (full_size() == 1 || !view.of(*view.mesh->find(first)).draining) return;
 
   Placing where = placing(now, Grade::kLeaving);
-  const bool leaves_a_majority = 2 * staying_.size() > seating().seats.size();  // With us, without the first.
+  // With us, without the first.
+  const bool leaves_a_majority = 2 * (std::ssize(staying_) - spare_seats()) > std::ssize(seating().seats);
   std::erase(staying_, first);
   if (leaves_a_majority && count_other_sites(staying_) > 0) return;
   where.standbys = staying_;
@@ -232,23 +274,15 @@ void Membership::release_leavers(Instant now) {
     return standby.is_member() && (standby.condition.leaving || Seating::is_in(released_, standby.id)) &&
            is_heard(standby);
   });
+  if (leavers.empty() || best_seats(now).size() < seating().seats.size()) return;  // It shrinks first.
   std::ranges::sort(leavers, {},
                     [&](const Standby& leaver) { return context_.view->drain_order(leaver.id.relay); });
   for (const Standby& leaver : leavers) {
     const bool released = Seating::is_in(released_, leaver.id);
-    const auto stays = [&](SeatId seat) {
-      const Standby* const other = leader_.find(seat);
-      // The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat
-      // seems caught up though it could hardly commit. So does one that has just died, while support is long.
-      return other == nullptr ||
-             (other != &leaver && is_counted_on(*other) && leader_.is_surely_there(*other) &&
-              leader_.knows_its_seat(*other) && !context_.egress.couriers.carries(other->peer->peer()) &&
-              !other->peer->is_queued() && heard_until_ - other->peer->heard_at() < timing::kMarginMin);
-    };
-    const auto is_afar = [&](SeatId seat) { return !shares_site(seat.relay, group_.self().relay); };
-    const auto stays_afar = [&](SeatId seat) { return is_afar(seat) && stays(seat); };
-    const bool keeps_two_sites = !is_afar(leaver.id) || std::ranges::any_of(seating().seats, stays_afar);
-    if (!seating().is_quorum(stays) || !keeps_two_sites) continue;
+    const Prospect rest = prospect(
+        seating().seats, [&](const Standby& other) { return &other != &leaver && is_reliable(other); });
+    const bool keeps_two_sites = rest.sites >= 2 || shares_site(leaver.id.relay, group_.self().relay);
+    if (rest.endurance.relays < spare_seats() || !keeps_two_sites) continue;
     if (!released && recall_in_place_of(leaver.id, now)) return;
     if (!released) released_.push_back(leaver.id);
     context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
@@ -385,7 +419,9 @@ void Membership::begin_change(Instant now) {
   const auto is_ready_recruit = [&](const Standby& one) { return !one.is_member() && is_ready(one, now); };
   const auto ready = std::ranges::count_if(standbys, is_ready_recruit);
   const std::size_t size = seating().seats.size();
-  if (ready == 0 && (size <= full_size() || awaits_a_fit_seat(now))) return;
+  const bool may_be_too_many =
+      size > full_size() || (size > kSeatsForFailover && !whole_ && now - short_since_ > timing::kRetryAfter);
+  if (ready == 0 && (!may_be_too_many || awaits_a_fit_seat(now))) return;
   // A group that grows takes its new seats together: half way, it might need more of them than at either end.
   if (size < full_size() && lost_.empty() && (ready < recruits || !invitations_.empty())) return;
   const bool awaits_a_fifth = size < full_size() && seats_on(size + ready) == size;
@@ -397,6 +433,11 @@ void Membership::begin_change(Instant now) {
     return Seating::is_in(seats, standby.id) && is_well(standby) && !leader_.is_caught_up(standby);
   };
   if (std::ranges::any_of(standbys, is_doubtful)) return;
+  if (seats.size() < std::min(size, full_size())) {
+    const Prospect rest = prospect(seats, [&](const Standby& standby) { return is_reliable(standby); });
+    if (ready < recruits || !invitations_.empty() || !rest.endurance.has_majority() || awaits_a_fit_seat(now))
+      return;
+  }
   if (!std::ranges::is_permutation(seats, seating().seats))
     return leader_.change_seats(seats, now, {.unheard = unheard_outside(seats)});
 
@@ -425,7 +466,7 @@ void Membership::finish_change(Instant now) {
   leader_.change_seats(std::vector(seating().former), now);
 }
 
-std::vector<SeatId> Membership::best_seats(Instant now) {
+std::vector<SeatId> Membership::candidates(Instant now) {
   const std::vector<RelayId> ranking = rank_standbys(placing(now));
   std::vector<const Standby*> standbys;
   for (const Standby& standby : leader_.standbys()) {
@@ -445,37 +486,60 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
                       standby->id.relay != destination_.relay,
                       std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
   });
+  std::vector<SeatId> ranked(standbys.size());
+  std::ranges::transform(standbys, ranked.begin(), &Standby::id);
+  return ranked;
+}
 
-  // Two seats on one site would fail together. So a destination on our own site takes our own place.
-  const bool displaced = !standbys.empty() && standbys[0]->id.relay == destination_.relay && lost_.empty() &&
-                         shares_site(destination_.relay, group_.self().relay);
-  std::vector<SeatId> seats;
-  if (!displaced) seats.push_back(group_.self());
-  const auto take = [&](std::size_t up_to, const auto& suits) {
-    for (const Standby* const standby : standbys) {
-      if (seats.size() < up_to && !Seating::is_in(seats, standby->id) && suits(*standby))
-        seats.push_back(standby->id);
+std::vector<SeatId> Membership::safest(std::vector<SeatId> seats, const std::vector<SeatId>& ranked,
+                                       std::size_t size) const {
+  const auto safety = [&](const std::vector<SeatId>& choice) {
+    const Prospect for_now = prospect(choice, Grade::kLeaving);
+    // The result must be saved on two sites, so the last relay of the second has to wait.
+    return std::tuple{for_now.sites >= 2, prospect(choice, Grade::kCarried), for_now, best_prospect(choice)};
+  };
+  const std::size_t given = seats.size();
+  std::vector<std::uint8_t> taken(ranked.size());
+  std::fill_n(taken.begin(), size - given, 1);
+  std::vector<SeatId> best;
+  do {
+    seats.resize(given);
+    for (std::size_t rank = 0; rank < ranked.size(); ++rank) {
+      if (taken[rank] != 0) seats.push_back(ranked[rank]);
     }
-  };
-  const auto adds_a_site = [&](const Standby& standby) {
-    return std::ranges::none_of(seats,
-                                [&](SeatId seat) { return shares_site(seat.relay, standby.id.relay); });
-  };
-  const auto is_at_worst = [&](const Standby& standby, Grade worst) {
-    return !Seating::is_in(released_, standby.id) && grade(standby) <= worst;
-  };
-  const auto stays = [&](const Standby& one) {
-    return !one.is_member() || is_at_worst(one, Grade::kCarried);
-  };
-  take(full_size(), [&](const Standby& one) { return stays(one) && adds_a_site(one); });
-  // The result must be saved on two sites, so the last relay of the second has to wait.
-  take(2, [&](const Standby& one) { return is_at_worst(one, Grade::kLeaving) && adds_a_site(one); });
-  take(least_size(), stays);
-  // The rest keep their places until they can be replaced.
-  take(full_size(), adds_a_site);
-  take(seating().seats.size(), std::mem_fn(&Standby::is_member));
-  seats.resize(seats_on(std::min(seats.size(), full_size())));
-  return seats;
+    if (best.empty() || safety(seats) > safety(best)) best = seats;
+  } while (std::ranges::prev_permutation(taken).found);
+
+  // A seat is a poor heir to one on its own site, since they may fail together.
+  const std::vector<SeatId> by_rank = best;
+  std::ranges::stable_partition(best, [&](SeatId seat) {
+    const Standby* const standby = leader_.find(seat);
+    return (standby == nullptr || is_at_worst(*standby, Grade::kCarried)) &&
+           std::none_of(by_rank.begin(), std::ranges::find(by_rank, seat),
+                        [&](SeatId earlier) { return shares_site(earlier.relay, seat.relay); });
+  });
+  return best;
+}
+
+std::vector<SeatId> Membership::best_seats(Instant now) {
+  const std::vector<SeatId> ranked = candidates(now);
+  // Two seats on one site would fail together. So a destination on our own site takes our own place.
+  const bool displaced = !ranked.empty() && ranked[0].relay == destination_.relay && lost_.empty() &&
+                         shares_site(destination_.relay, group_.self().relay);
+  const std::vector<SeatId> own(displaced ? 0 : 1, group_.self());
+  std::vector<RelayId> relays(ranked.size());
+  std::ranges::transform(ranked, relays.begin(), &SeatId::relay);
+  const std::size_t wanted = std::max({count_other_sites(relays) + 1, least_size(), seating().seats.size()});
+  std::vector<SeatId> most =
+      safest(own, ranked, seats_on(std::min({wanted, full_size(), own.size() + ranked.size()})));
+  if (most.size() <= kSeatsForFailover) return most;
+
+  // A seat that has gone still counts toward the size of a majority. But silence does not show that it has.
+  std::vector<SeatId> three = safest(own, ranked, kSeatsForFailover);
+  const bool loses_nothing =
+      prospect(three, Grade::kCarried).endurance >= prospect(most, Grade::kCarried).endurance &&
+      best_prospect(three).endurance >= best_prospect(most).endurance;
+  return loses_nothing ? three : most;
 }
 
 void Membership::look_for_better(Instant now) {

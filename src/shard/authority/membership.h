@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "group/endurance.h"
 #include "group/leader.h"
 #include "mesh/placement.h"
 #include "shard/context.h"
@@ -82,18 +83,42 @@ class Membership {
     kUnwanted,   ///< It may not stay, or is hopelessly behind.
     kSilent,
   };
+  /// A seating, if only some of its seats are alive.
+  struct Prospect {
+    Endurance endurance;
+    std::size_t sites = 0;  ///< Of those.
+
+    auto operator<=>(const Prospect&) const = default;
+  };
   using Chooser = std::optional<RelayId>(const Placing&);
 
   [[nodiscard]] const Seating& seating() const { return group_.log().seating(); }
   [[nodiscard]] std::size_t full_size() const { return group_size(context_.mesh(), charter_.spec); }
   /// So many seats are kept on live relays even if they must share sites.
   [[nodiscard]] std::size_t least_size() const;
+  /// How many a drain must leave beyond a majority. A group of five keeps three, though it has shrunk to
+  /// those.
+  [[nodiscard]] int spare_seats() const {
+    return full_size() > kSeatsForFailover && seating().seats.size() == kSeatsForFailover ? 1 : 0;
+  }
   [[nodiscard]] Grade grade(const Standby& standby) const;
   [[nodiscard]] bool is_well(const Standby& standby) const { return grade(standby) == Grade::kWell; }
   [[nodiscard]] bool is_welcome(const Standby& recruit) const;
   [[nodiscard]] bool is_ready(const Standby& recruit, Instant now) const;
   /// It was benched, and has come back with a right state.
   [[nodiscard]] bool is_back(const Standby& standby) const;
+  /// It has not been let go, and its grade is no worse.
+  [[nodiscard]] bool is_at_worst(const Standby& standby, Grade worst) const;
+  /// Nothing shows that it has gone or will go.
+  [[nodiscard]] bool may_stay(const Standby& standby) const;
+  /// Another seat may be let go on the strength of it.
+  [[nodiscard]] bool is_reliable(const Standby& standby) const;
+  /// With our own seat, and those of the standbys for which `lives` is true.
+  [[nodiscard]] Prospect prospect(const std::vector<SeatId>& seats,
+                                  const std::function<bool(const Standby&)>& lives) const;
+  [[nodiscard]] Prospect prospect(const std::vector<SeatId>& seats, Grade worst) const;
+  /// If every silent seat is only cut off.
+  [[nodiscard]] Prospect best_prospect(const std::vector<SeatId>& seats) const;
   [[nodiscard]] bool shares_site(RelayId a, RelayId b) const;
   /// The sites that these relays are on, ours apart.
   [[nodiscard]] std::size_t count_other_sites(std::span<const RelayId> relays) const;
@@ -121,7 +146,12 @@ class Membership {
   /// A silent member that these seats leave out, and that is not known to be gone.
   [[nodiscard]] std::optional<SeatId> unheard_outside(const std::vector<SeatId>& seats) const;
   void finish_change(Instant now);
-  /// The best of ourselves, the members and the recruits that are ready, in order of succession.
+  /// The members and the recruits that are ready, the best heir first.
+  [[nodiscard]] std::vector<SeatId> candidates(Instant now);
+  /// `seats`, and as many of `ranked` as make `size`. Of choices that are equally safe, the best ranked.
+  [[nodiscard]] std::vector<SeatId> safest(std::vector<SeatId> seats, const std::vector<SeatId>& ranked,
+                                           std::size_t size) const;
+  /// The best of ourselves and the candidates, in order of succession.
   [[nodiscard]] std::vector<SeatId> best_seats(Instant now);
 
   ShardContext& context_;
