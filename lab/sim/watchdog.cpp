@@ -6,7 +6,6 @@ namespace tw::sim {
 namespace {
 
 constexpr Duration kLookPeriod = 25ms;
-constexpr Duration kOrphanedAfter = 5min;
 /// Promise 5's second is for standbys that are no further apart than this.
 constexpr Duration kStandbysRoundTripMax = 150ms;
 /// With more, a burst on the one trunk that is left can be a second failure.
@@ -29,19 +28,18 @@ Watchdog::Watchdog(World& world, Fixture& fixture)
       fixture_(fixture),
       could_play_since_(fixture.players.size(), kNever),
       must_resume_(fixture.players.size()),
-      overdue_(fixture.players.size()),
-      together_at_(world.timeline.now()) {
+      overdue_(fixture.players.size()) {
   world_.timeline.after({}, [this] { look(); });
 }
 
 bool Watchdog::group_survives() const {
-  return !may_have_expired_ && fixture_.roll().is_majority(~NodeSet{0}, world_.machines);
+  return fixture_.roll().is_majority(~NodeSet{0}, world_.machines);
 }
 
 void Watchdog::see_off(const Machine& relay) const {
   // A seat that was not let go answers for itself.
   const Instant left = fixture_.roll().let_go_at(relay).value_or(world_.timeline.now());
-  if (may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
+  if (world_.sites_that_stored(fixture_.id()) >= 2) return;
   if (fixture_.roll().is_majority_without(relay, left - kCrashKnownAfter, world_.machines)) return;
   // It may have stayed in spite of a dismissal, until the match was lost anyway.
   if (!fixture_.roll().is_majority_with(relay, world_.timeline.now() - kCrashKnownAfter, world_.machines))
@@ -104,10 +102,6 @@ bool Watchdog::is_fit_for_promise() const {
 }
 
 void Watchdog::look() {
-  const Instant now = world_.timeline.now();
-  if (majority_can_talk(std::nullopt)) together_at_ = now;
-  may_have_expired_ |= together_at_ + kOrphanedAfter < now;
-
   if (std::exchange(lone_fault_, world_.lone_fault_since()) != lone_fault_) {
     for (std::size_t i = 0; i < must_resume_.size(); ++i) {
       const Player& player = *fixture_.players[i];
@@ -122,7 +116,7 @@ void Watchdog::look() {
                     fixture_.auditor().saw_the_end() || world_.sites_that_stored(fixture_.id()) > 0;
   for (std::size_t i = 0; i < fixture_.players.size(); ++i) {
     const Player& player = *fixture_.players[i];
-    look_at(i, !over && !may_have_expired_ && player.is_playing() && reaches_a_majority(i));
+    look_at(i, !over && player.is_playing() && reaches_a_majority(i));
   }
   world_.timeline.after(kLookPeriod, [this] { look(); });
 }

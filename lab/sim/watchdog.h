@@ -18,7 +18,7 @@ class Watchdog {
 
   Watchdog(World& world, Fixture& fixture);
 
-  /// A majority of the seats still exist, and were never apart for so long that they may have expired.
+  /// A majority of the seats still exist, however long they have been apart.
   [[nodiscard]] bool group_survives() const;
   /// Of some player, as of the last look.
   [[nodiscard]] bool expects_play() const {
@@ -52,8 +52,6 @@ class Watchdog {
   std::vector<std::optional<Overdue>> overdue_;  ///< By player.
   std::optional<Instant> lone_fault_;
   bool was_fit_ = false;
-  Instant together_at_;
-  bool may_have_expired_ = false;
 };
 
 }  // namespace tw::sim

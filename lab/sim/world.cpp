@@ -175,15 +175,18 @@ void World::conclude() {
 
   const bool all_saved = std::ranges::all_of(fixtures, [](const auto& match) { return !!match->result(); });
   const Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
-  // A failed creation's recruits cannot know that they were never seated, until its founder is forgotten.
-  const auto went_with_a_joined_relay = [&](const MatchId& match) {
-    const Roll& roll = rolls_.of(match);
-    return fixture_of(match) == nullptr && !roll.is_majority(~NodeSet{0}, machines) &&
-           roll.nodes() >> mesh->listed().size() != 0;
-  };
+  // A joined relay that has vanished may only be cut off, so the seats of a match that went with it wait for
+  // it. A failed creation's recruits do so only until it is forgotten.
   NodeSet recruits = 0;
-  for (const MatchId& match : led_)
-    recruits |= all_saved && went_with_a_joined_relay(match) ? rolls_.holders(match, machines) : 0;
+  NodeSet waiting = 0;
+  for (const MatchId& match : led_) {
+    const Roll& roll = rolls_.of(match);
+    if (sites_that_stored(match) >= 2 && disk_losses <= 1) continue;
+    if (roll.is_majority(~NodeSet{0}, machines) || !rolls_.has_lost_a_joined_holder(match, machines))
+      continue;
+    (roll.newest().seats.size() > 1 || roll.newest().epoch > Epoch{1} ? waiting : recruits) |=
+        rolls_.holders(match, machines);
+  }
   Duration waited{};
   const auto expect_drained = [&](NodeSet nodes, Duration limit) {
     for (; waited < limit && !restart_relays(); waited += 1s) {
@@ -195,8 +198,8 @@ void World::conclude() {
         failures.add("drain", "{} has not left {} ms after the end", machine->relay().name, to_ms(limit));
     }
   };
-  expect_drained(~recruits, patience);
-  if (recruits != 0) expect_drained(recruits, patience + kJoinedForgottenAfter);
+  expect_drained(~(recruits | waiting), patience);
+  if (recruits != 0) expect_drained(recruits & ~waiting, patience + kJoinedForgottenAfter);
   check_feed(*this);
   tally.simulated_ms = to_ms(timeline.now().time_since_epoch());
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -76,6 +77,12 @@ struct Sighting {
   std::optional<Whereabouts> lingering{};
 };
 
+/// Answers report::Seeking if the match has fallen silent: its seats when the homes last heard of it.
+struct LastSeen {
+  MatchId match;
+  std::vector<RelayId> seats;
+};
+
 /// Hand off every match, give up every seat, and take no more.
 struct Drain {
   bool relieves =
@@ -111,7 +118,7 @@ struct Obey {
 
 using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
                            order::SeatCopy, order::Sighting, order::Drain, order::Describe, order::Obey,
-                           order::ProbeLink, order::LimitMemory>;
+                           order::ProbeLink, order::LimitMemory, order::LastSeen>;
 
 /// By which one version of a game is judged.
 struct BuildCounters {
@@ -317,6 +324,7 @@ struct Load {
   std::uint32_t last_ways_in = 0;    ///< While an entry relay drains: links whose players may have no other.
   /// At an entry relay: its links, by the entry relay that their players come in by now.
   std::map<RelayId, std::uint32_t> linked{};
+  std::set<RelayId> fellows{};  ///< The joined relays with which its seats share matches.
   Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
   std::vector<GameLoad> games;

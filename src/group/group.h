@@ -69,6 +69,7 @@ class Group {
   }
   /// It was the last authority whose process is known to have ended, and so can never be back.
   [[nodiscard]] bool is_dead(SeatId id) const { return id == dead_; }
+  [[nodiscard]] SeatId dead() const { return dead_; }
   [[nodiscard]] bool leads() const {
     return last_authority_.id == self_ && release_.epoch < last_authority_.epoch;
   }

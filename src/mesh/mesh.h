@@ -178,6 +178,10 @@ struct MeshView {
   std::vector<std::vector<const Relay*>> site_relays;  ///< In the order of Mesh::sites. No entry relays.
   std::vector<std::uint16_t> site_rtt_ms;              ///< A row for each site.
   Shedding shedding;
+  /// Lately enough that some may still hold seats, though they have been forgotten.
+  bool has_had_joined = false;
+  /// Joined relays with which the viewer shares matches, and whose processes are known to have ended.
+  std::vector<RelayId> ended;
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }

@@ -175,6 +175,9 @@ void Shard::Parts::obey(Order order) {
                    directions_.relay_sighting(sighting);
                    spectators_.hear(sighting);
                  },
+                 [&](const order::LastSeen& seen) {
+                   if (Seat* const seat = seat_of(seen.match)) seat->hear(seen, moment_.now);
+                 },
                  [&](const order::ProbeLink& probe) { governor_.probe_link(probe); },
                  [&](const order::Drain& drain) {
                    context_.draining = true;

@@ -23,6 +23,40 @@ TEST(Couriers, CarryAnElectionThatOnlyOneRelayCan) {
   }
 }
 
+TEST(Couriers, F768AreFoundAtOnceAtTheThirdSite) {
+  for (const Node site : {Node{0}, Node{1}, Node{2}}) {
+    Layout layout = prop_region({}, 3);
+    for (Layout::Site& each : layout.sites) each.relays = 2;
+    Stage stage(layout);
+    request::Create lobby = stage.lobby(1);
+    lobby.pin = stage.mesh->sites[site].name;
+    const MatchId match = stage.open(lobby);
+    for (Node one = 0; one < 6; ++one) {
+      for (Node other = 0; other < one; ++other) {
+        if (one / 2 != site && other / 2 != site && one / 2 != other / 2)
+          fault::cut(stage, one, other, kForGood);
+      }
+    }
+    fault::crash(stage, stage.seat(match, 0), kForGood);
+    EXPECT_LT(stage.longest_wait_ms(5s), 1500) << +site;
+  }
+}
+
+TEST(Couriers, F768AreFoundAtAnyRelayOfALargerMesh) {
+  Layout layout = prop_region({.tick_rate = 20});
+  for (double y = 0; layout.sites.size() < 12; y += 4) layout.sites.push_back({{40, y}});
+  for (Node courier = 3; courier < 12; courier += 4) {
+    Stage stage(layout);
+    const MatchId match = open_on_three_sites(stage);
+    const Node heir = stage.seat(match, 1);
+    for (Node other = 0; other < 12; ++other) {
+      if (other != heir && other != courier) fault::cut(stage, heir, other, kForGood);
+    }
+    fault::crash(stage, stage.seat(match, 0), kForGood);
+    EXPECT_LT(stage.longest_wait_ms(11s), 10000) << +courier;
+  }
+}
+
 TEST(Couriers, AreReplacedWhenTheyDie) {
   Stage stage;
   const MatchId match = open_on_three_sites(stage);

@@ -179,18 +179,70 @@ TEST(JoinedSeats, DoNotHoldUpAListedRelayForOneThatHasDied) {
   EXPECT_TRUE(story.run_until([&] { return !story.machines[0]->is_running(); }, 5s));
 }
 
-TEST(JoinedSeats, ThatVanishHoldUpADrainOnlyUntilTheyAreForgotten) {
+TEST(JoinedSeats, F706HoldUpADrainForAsLongAsTheyAreCutOff) {
   Story story(three_sites_with_joined());
-  const std::vector<RelayId> seats = play_on_joined(story).roll().newest().seats;
-  start_joined(story, 1);
-  for (const RelayId fellow : {seats[0], seats[1]}) fault::crash(story, node_of(fellow), kForGood);
+  const Fixture& match = play_on_joined(story);
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  fault::crash(story, node_of(seats[0]), kForGood);
+  fault::isolate(story, node_of(seats[1]), kForGood);
   Machine& last = *story.machines[node_of(seats[2])];
   last.drain();
-  // Others go on vanishing.
+  story.run_for(3 * kJoinedForgottenAfter);
+  EXPECT_TRUE(last.is_running());
+  story.conclude();
+  EXPECT_TRUE(match.result());
+}
+
+TEST(JoinedSeats, F706HoldUpTheDrainOfASeatThatMissedTheirSeating) {
+  Layout layout = prop_region({.tick_rate = 20}, 3);
+  layout.sites[1].joined = 1;
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  const MatchId match = stage.open(lobby);
+  constexpr Node kSleeper = 2;
+  constexpr Node kNewcomer = 3;
+  fault::isolate(stage, kSleeper, 14s);
+  stage.machines[kNewcomer]->start();
+  stage.run_for(5s);
+  fault::drain(stage, 1, 4s);
+  stage.run_for(3500ms);
+  ASSERT_THAT(stage.roll(match).newest().seats,
+              testing::IsSupersetOf({stage.mesh->relays[kSleeper].id, stage.mesh->relays[kNewcomer].id}));
+  // The relay that has drained is a home. It hears of the seating as it restarts, and is not seated again.
+  const auto tap = stage.network.on_send;
+  bool is_cut = false;
+  stage.network.on_send = [&](const Datagram& datagram) {
+    tap(datagram);
+    if (node_of(datagram.from) != 0 || node_of(datagram.to) != 1) return;
+    const bool drops = datagram.to != stage.mesh->relays[1].trunk_address;
+    if (std::exchange(is_cut, drops) != drops) stage.network.cut(0, 1, drops);
+  };
+  stage.run_for(4s);
+  stage.network.on_send = tap;
+  if (is_cut) stage.network.cut(0, 1, false);
+
+  fault::isolate(stage, kNewcomer, 2min);
+  fault::crash(stage, 0, 200ms);
+  stage.machines[kSleeper]->drain();
+  stage.run_for(2min - 1s);
+  EXPECT_TRUE(stage.machines[kSleeper]->is_running());
+  stage.run_for(6s);
+  EXPECT_TRUE(stage.saves(0, match));
+}
+
+TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchHoldUpADrainOnlyUntilTheyAreForgotten) {
+  Story story(three_sites_with_joined());
+  const std::vector<RelayId> seats = story.play(wired(2)).roll().newest().seats;
+  for (const RelayId fellow : {seats[0], seats[1]}) fault::crash(story, node_of(fellow), 200ms);
+  for (const std::size_t which : {0, 1}) start_joined(story, which);
+  Machine& last = *story.machines[node_of(seats[2])];
+  last.drain();
   for (const int bystander : {4, 6}) {
-    story.run_for(kJoinedForgottenAfter / 2 - 1s);
     story.machines[bystander]->crash();
+    story.run_for(kJoinedForgottenAfter / 2 - 2s);
   }
+  story.machines[3]->crash();
   EXPECT_TRUE(last.is_running());
   EXPECT_TRUE(story.run_until([&] { return !last.is_running(); }, 15s));
 }

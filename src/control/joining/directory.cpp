@@ -15,6 +15,8 @@ constexpr Duration kDirectoryPeriod = 250ms;
 constexpr Duration kJoinedRemembered = 25h;
 /// Questions can be replayed, and anybody can send what is bounced.
 constexpr Rate kDirectoryAnswerRate{10'000, 10'000};
+/// Those at our own site most likely miss the same relays.
+constexpr int kAskedAfterFellows = 3;
 
 constexpr const char* kSecretIsOld =
     "the secret is being rotated, and only the new one admits a relay, by a listed one that has not "
@@ -44,6 +46,7 @@ void Directory::receive(ByteView datagram, const Address& from) {
   std::visit(Overloaded{
                  [&](joining::Application& application) { on(*envelope, application); },
                  [&](joining::Poll& asked) { on(*envelope, asked); },
+                 [&](joining::Missed& missed) { on(*envelope, missed); },
                  [&](joining::Introduction& introduction) {
                    if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now);
                  },
@@ -101,6 +104,21 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
   for (std::uint8_t number = 0; number < joining::kPages; ++number) {
     if (poll.pages[number] != offered_[number])
       answer(asked, asker->trunk_address, Page{number, std::move(pages[number]), whole});
+  }
+}
+
+void Directory::on(const Envelope& asked, const joining::Missed& missed) {
+  const MeshView& view = *watch_.view();
+  const Relay* const asker = view.mesh->find(missed.from);
+  if (asker == nullptr) return;
+  for (const RelayId id : missed.relays) {
+    const Relay* const relay = view.mesh->find(id);
+    if (const std::optional<joining::Farewell> farewell = members_.farewell_of(id)) {
+      answer(asked, asker->trunk_address, *farewell);
+    } else if (relay != nullptr && is_joined(id) && view.of(*relay).up) {
+      answer(asked, asker->trunk_address,
+             joining::Introduction{{*relay, view.mesh->sites[relay->site].name}});
+    }
   }
 }
 
@@ -222,6 +240,11 @@ const Relay* Directory::choose_source() {
     });
     if (view.of(best).up) return &best;
   }
+  return draw_relay();
+}
+
+const Relay* Directory::draw_relay() {
+  const MeshView& view = *watch_.view();
   const std::vector<Relay>& relays = view.mesh->relays;
   const std::size_t first = context_.random() % relays.size();
   for (std::size_t step = 0; step < relays.size(); ++step) {
@@ -267,6 +290,26 @@ void Directory::review_members(const Relay* source) {
   context_.custody.note_joined(now < had_members_at_ + kJoinedRemembered);
 }
 
+void Directory::review_fellows() {
+  const MeshView& view = *watch_.view();
+  std::set<RelayId> fellows;
+  for (const auto& [shard, its] : fellows_) fellows.insert(its.begin(), its.end());
+  std::vector<RelayId> ended = members_.ended_among(fellows, view);
+  joining::Missed missed{context_.self};
+  std::ranges::copy_if(fellows, std::back_inserter(missed.relays), [&](RelayId id) {
+    const Relay* const relay = view.mesh->find(id);
+    return (relay == nullptr || !view.of(*relay).up) && std::ranges::count(ended, id) == 0;
+  });
+  watch_.set_ended(std::move(ended));
+  if (missed.relays.empty()) return;
+  const auto first = static_cast<std::ptrdiff_t>(context_.random() % missed.relays.size());
+  std::ranges::rotate(missed.relays, missed.relays.begin() + first);
+  missed.relays.resize(std::min(missed.relays.size(), joining::Missed::kRelaysMax));
+  for (int count = 0; count < kAskedAfterFellows; ++count) {
+    if (const Relay* const relay = draw_relay()) context_.post(relay->trunk_address, missed);
+  }
+}
+
 void Directory::beat() {
   if (context_.now < polled_at_ + kDirectoryPeriod) return;
   if (is_joined(context_.self) || context_.custody.has_had_joined()) {
@@ -277,6 +320,7 @@ void Directory::beat() {
       of_use_at_ = context_.now;
     review_members(source);
     poll(source);
+    review_fellows();
   }
   polled_at_ = context_.now;
 }

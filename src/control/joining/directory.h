@@ -4,6 +4,9 @@
 // polls one other for the joined relays that answer that one, and forgets those of which there has long been
 // no word. One that was forgotten comes back as any other joins. In a mesh that has had none, nothing is
 // sent.
+//
+// The polled relay may be behind the same dead link as we are. So a relay also asks others after those with
+// which it shares matches, since no courier can be sought to one that it does not know.
 #pragma once
 
 #include "control/joining/members.h"
@@ -17,6 +20,7 @@ class Directory {
   Directory(Context& context, Watch& watch);
 
   void receive(ByteView datagram, const Address& from);
+  void on(PortIndex shard, const report::Load& load) { fellows_[shard] = load.fellows; }
   void beat();
   /// Where to ask while no listed relay answers, since they may all have moved.
   void set_join_addresses(std::vector<Address> addresses) { join_addresses_ = std::move(addresses); }
@@ -38,6 +42,7 @@ class Directory {
  private:
   void on(const joining::Envelope& asked, const joining::Application& application);
   void on(const joining::Envelope& asked, const joining::Poll& poll);
+  void on(const joining::Envelope& asked, const joining::Missed& missed);
   void on(joining::Terms terms);
   void on(const joining::Page& page);
   void on(const joining::Refused& refused);
@@ -52,6 +57,9 @@ class Directory {
   [[nodiscard]] bool plays_with_outcasts() const;
   [[nodiscard]] bool is_told(RelayId id) const;
   [[nodiscard]] const Relay* choose_source();
+  /// Any other that is up, or null.
+  [[nodiscard]] const Relay* draw_relay();
+  void review_fellows();
   void poll(const Relay* source);
   void review_members(const Relay* source);
   [[nodiscard]] std::uint64_t terms_digest();
@@ -60,6 +68,7 @@ class Directory {
   Watch& watch_;
   joining::EnvelopeReader reader_;
   joining::Members members_;
+  std::map<PortIndex, std::set<RelayId>> fellows_;  ///< See report::Load.
   joining::Rotation rotation_{*context_.mesh, context_.now};
   Instant had_members_at_;
   Instant composed_at_ = kLongAgo;

@@ -49,6 +49,35 @@ void Members::expire(Instant now) {
   });
 }
 
+std::vector<RelayId> Members::ended_among(const std::set<RelayId>& fellows, const MeshView& view) {
+  const auto answers = [&](RelayId id) {
+    const Relay* const relay = view.mesh->find(id);
+    return relay != nullptr && view.of(*relay).up;
+  };
+  std::erase_if(fellows_, [&](const auto& entry) { return !fellows.contains(entry.first); });
+  for (const RelayId id : fellows) {
+    if (const auto found = known_.find(id); found != known_.end())
+      fellows_.try_emplace(id, found->second).first->second.left |= found->second.left;
+  }
+  std::vector<RelayId> ended;
+  for (auto& [id, fellow] : fellows_) {
+    // We probed it only after we had heard of both, so it has had the address since the fellow did.
+    const auto took_its_place = [&, &gone = fellow](const auto& other) {
+      return other.second.member.relay.trunk_address == gone.member.relay.trunk_address &&
+             other.second.first_heard_at > gone.first_heard_at && answers(other.first);
+    };
+    fellow.left = fellow.left || (!answers(id) && std::ranges::any_of(known_, took_its_place));
+    if (fellow.left) ended.push_back(id);
+  }
+  return ended;
+}
+
+std::optional<Farewell> Members::farewell_of(RelayId id) const {
+  const auto found = known_.find(id);
+  if (found == known_.end() || !found->second.left) return std::nullopt;
+  return Farewell{id, found->second.left_well};
+}
+
 std::shared_ptr<const Mesh> Members::add_to(std::shared_ptr<const Mesh> mesh) {
   changed_ = false;
   if (known_.empty() && mesh->joined().empty()) return mesh;

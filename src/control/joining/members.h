@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/joining/messages.h"
 
@@ -20,6 +21,10 @@ class Members {
   void note(const Farewell& farewell);
   /// Forgets those of which there has been no word for kJoinedForgottenAfter.
   void expire(Instant now);
+  /// Those of `fellows` that have said farewell, or at whose address a later relay has answered. What that
+  /// takes is remembered for as long as each call names them.
+  [[nodiscard]] std::vector<RelayId> ended_among(const std::set<RelayId>& fellows, const MeshView& view);
+  [[nodiscard]] std::optional<Farewell> farewell_of(RelayId id) const;
 
   /// At this very address.
   [[nodiscard]] bool had_joined_by(const Member& member, Instant time) const;
@@ -41,6 +46,7 @@ class Members {
   };
 
   std::map<RelayId, Known> known_;
+  std::map<RelayId, Known> fellows_;  ///< For ended_among(). Here `left` stands for any end.
   bool changed_ = false;
 };
 

@@ -108,6 +108,21 @@ struct NumberTaken {
   void fields(auto& /*io*/) {}
 };
 
-using Message = std::variant<Application, Introduction, Farewell, Poll, Terms, Page, Refused, NumberTaken>;
+/// Asks after joined relays with which the sender shares matches, and which it does not hear. The answer is
+/// an Introduction for each that answers the receiver, and a Farewell for each that has sent one.
+struct Missed {
+  static constexpr std::size_t kRelaysMax = 32;
+
+  RelayId from{};
+  std::vector<RelayId> relays{};
+
+  void fields(auto& io) {
+    io(from, relays);
+    io.require(relays.size() <= kRelaysMax);
+  }
+};
+
+using Message =
+    std::variant<Application, Introduction, Farewell, Poll, Terms, Page, Refused, NumberTaken, Missed>;
 
 }  // namespace tw::joining

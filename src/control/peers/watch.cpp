@@ -464,6 +464,8 @@ void Watch::publish(const Shedding& shedding) {
     layouts_differ_ |= its.condition.up && its.layout != context_.homes.layout();
   }
   view->shedding = shedding;
+  view->has_had_joined = context_.custody.has_had_joined();
+  view->ended = ended_;
   view_ = view;
   distances_ = distances_from_here(*view);
   round_trips_.learn(context_.me().site, distances_, context_.now);

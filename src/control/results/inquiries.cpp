@@ -222,7 +222,10 @@ void Inquiries::beat() {
 
 void Inquiries::finish(Open::iterator entry, Reply reply, ByteView packed) {
   const auto closed = open_.extract(entry);
-  closed.mapped().then({std::move(reply), packed, closed.mapped().evidence->lingering()});
+  const Evidence& evidence = *closed.mapped().evidence;
+  const Whereabouts* const last = evidence.weigh().whereabouts;
+  closed.mapped().then({std::move(reply), packed, evidence.lingering(),
+                        last != nullptr ? last->seats : std::vector<RelayId>{}});
 }
 
 }  // namespace tw::control

@@ -32,13 +32,15 @@ void PlayerSearches::start(const MatchId& match, PortIndex shard) {
 
 void PlayerSearches::conclude(const MatchId& match, const Inquiries::Finding& found) {
   const auto search = open_.extract(match);
-  const auto tell = [&](const order::Sighting& sighting) {
-    for (const PortIndex shard : search.mapped()) context_.host.order(shard, sighting);
+  const auto tell = [&](const Order& answer) {
+    for (const PortIndex shard : search.mapped()) context_.host.order(shard, answer);
   };
   if (const auto* const live = std::get_if<reply::Live>(&found.reply)) {
-    tell({match, live->details.whereabouts});
+    tell(order::Sighting{match, live->details.whereabouts});
   } else if (std::optional<down::Closed> closed = closure_in(found.reply)) {
-    tell({match, std::move(*closed), found.lingering});
+    tell(order::Sighting{match, std::move(*closed), found.lingering});
+  } else if (std::ranges::any_of(found.last_seats, is_joined)) {
+    tell(order::LastSeen{match, found.last_seats});
   }
 }
 

@@ -37,6 +37,7 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     const bool whole_period = std::exchange(meter.role, role) == role && meter.players > 0;
     if (role == Role::kNone) return;
 
+    seat.name_fellows(load.fellows);
     ++(role == Role::kLeading ? load.leading : load.standing_by);
     if (role == Role::kLeading && seat.authority()->duties().lacks_a_seat()) ++load.lacking_a_seat;
     report::GameLoad& game = load.of(meter.game->version());

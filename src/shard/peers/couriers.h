@@ -22,6 +22,8 @@ class Couriers {
   using Send = std::function<void(Peer hop, between::Knock)>;
   /// With each pulse to that peer.
   void review(const PeerHealth& peer, const MeshView& view, Instant now, const Send& send);
+  /// A match stands still for want of that peer. So any relay is tried, however many peers that gives us.
+  void widen_search_for(Peer to);
   /// `hop` is where it came from last.
   void hear_answer(Peer from, Peer hop, between::Knock answer, Instant arrival);
   /// Forgets the peers that no pulses go to any more.
@@ -36,6 +38,8 @@ class Couriers {
     int answers_in_a_row = 0;
     int unanswered = 0;
     std::size_t tried = 0;
+    bool is_wide = false;
+    std::size_t tried_afar = 0;
     std::optional<Peer> courier{};
     Instant courier_heard_at = kLongAgo;
   };

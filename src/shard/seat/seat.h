@@ -95,6 +95,11 @@ class Seat {
   void copy() { copies_ = true; }
   /// What the homes say. It may show that the match has no more use for this seat.
   void hear(const order::Sighting& sighting, Instant now);
+  void hear(const order::LastSeen& seen, Instant now) {
+    if (roll_call_) roll_call_->hear(seen, now);
+  }
+  /// Adds those of report::Load::fellows.
+  void name_fellows(std::set<RelayId>& relays) const;
   void hear(RelayId from, const between::Present& present) {
     if (roll_call_) roll_call_->hear(from, present);
   }
@@ -156,7 +161,6 @@ class Seat {
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;
   bool copies_ = false;
-  bool left_over_ = false;
   bool relieves_ = context_.relieves;    ///< It may be seated though its relay drains.
   std::unique_ptr<RollCall> roll_call_;  ///< While it is orphaned.
   std::variant<Standby, std::unique_ptr<Authority>> role_;

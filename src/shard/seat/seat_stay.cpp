@@ -41,11 +41,11 @@ bool Seat::finished(Instant now) const {
   if (authority() != nullptr) return authority()->duties().done();
   if (standby()->follower.dismissed()) return true;
   if (silence(now) <= kClosedWait) return false;
-  if (group_.log().closed() || left_over_) return true;
+  if (group_.log().closed()) return true;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
   if (!state_.seeded()) return context_.draining || silence(now) > kSnapshotWait;
-  if (!roll_call_) return false;
-  if (roll_call_->is_passed_over() && !group_.is_wanted(now)) return true;
+  if (!roll_call_ || group_.is_wanted(now)) return false;
+  if (roll_call_->is_left_over() || roll_call_->is_passed_over()) return true;
   if (!roll_call_->is_spare()) return false;
   // The shorter wait gives this relay time to feed the loss, if it is the only home that knows of the match.
   const bool hurries = context_.draining && !state_.replica().ledger.outcome();
@@ -60,14 +60,26 @@ void Seat::hear(const order::Sighting& sighting, Instant now) {
   if (!roll_call_) return;
   const bool is_fresh = silence(now) > kSightingAgeMax;
   if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
-    left_over_ |= is_fresh && where->revision >= group_.log().seating().revision.value &&
-                  std::ranges::count(where->seats, context_.view->self) == 0;
+    if (is_fresh && where->revision >= group_.log().seating().revision.value &&
+        std::ranges::count(where->seats, context_.view->self) == 0)
+      roll_call_->note_left_over();
     return;
   }
   // Seats that are presumed lost may only be apart. A match is unknown once its result has expired.
   const down::Closed::Why why = std::get<down::Closed>(sighting.answer).why;
-  left_over_ |= why == down::Closed::Why::kSaved ||
-                (is_fresh && wants_to_go(now) && why == down::Closed::Why::kNoSuchMatch);
+  if (why == down::Closed::Why::kSaved ||
+      (is_fresh && wants_to_go(now) && why == down::Closed::Why::kNoSuchMatch))
+    roll_call_->note_left_over();
+}
+
+void Seat::name_fellows(std::set<RelayId>& relays) const {
+  const Seating& seating = group_.log().seating();
+  for (const auto* const half : {&seating.seats, &seating.former}) {
+    for (const SeatId seat : *half) {
+      if (is_joined(seat.relay)) relays.insert(seat.relay);
+    }
+  }
+  if (roll_call_) roll_call_->name_fellows(relays);
 }
 
 void Seat::review_stay() {
@@ -77,10 +89,10 @@ void Seat::review_stay() {
   for (const SeatId seat : group_.log().seating().seats) {
     if (seat != group_.self()) context_.transport.keep_in_touch(*group_.reach(seat).peer, now_);
   }
-  if (silence(now_) <= kOrphanedAfter) {
+  if (silence(now_) <= kOrphanedAfter || group_.is_wanted(now_)) {
     roll_call_.reset();
   } else if (!roll_call_) {
-    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_, now_);
+    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_, in_touch_at(now_));
     if (!copies_)
       context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_), charter_.game->table().name});
   }
