@@ -218,6 +218,8 @@ void add_sim(CLI::App& app, int& status) {
   command->add_flag("--entries", sweep->entries, "Put every player behind entry relays");
   command->add_flag("--joined", sweep->joined, "Add relays that join, and leave or vanish for good");
   command->add_flag("--world", sweep->world, "Have most players predict the whole world");
+  command->add_flag("--long-faults", sweep->long_faults, "Draw faults that last for minutes or come in turn")
+      ->excludes("--entries", "--joined", "--world");
   command->add_flag("--stop-at-failure", sweep->stop_at_failure, "Start no seed after one has failed");
   command->callback([&status, sweep] { status = sim::run_sweep(*sweep, std::cout); });
 }

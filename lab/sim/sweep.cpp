@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "lab/check/parallel.h"
-#include "lab/sim/chaos.h"
+#include "lab/sim/long_faults.h"
 
 namespace tw::sim {
 namespace {
@@ -56,8 +56,10 @@ struct Scoreboard {
     ++self.runs;
     const itimerval limit{.it_value = {.tv_sec = kHangSeconds}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const RunOutcome outcome = run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr,
-                                        sweep.entries, sweep.joined, sweep.world);
+    std::ostream* const trace = sweep.trace ? &(out << std::unitbuf) : nullptr;
+    const RunOutcome outcome =
+        sweep.long_faults ? run_long_fault(static_cast<LongFault>(self.seed % kLongFaults), self.seed, trace)
+                          : run_seed(self.seed, trace, sweep.entries, sweep.joined, sweep.world);
     self.tally += outcome.tally;
     if (!outcome.failures.empty()) board.fail(self.seed, outcome.failures.front());
   }
@@ -94,7 +96,8 @@ void summarize(const Sweep& sweep, const Scoreboard& board, std::ostream& out) {
               : fmt::format("{} seeds failed. To follow one: tidewater-lab sim --seed SEED{} --trace\n",
                             board.failed.load(),
                             std::string(sweep.entries ? " --entries" : "") +
-                                (sweep.joined ? " --joined" : "") + (sweep.world ? " --world" : "")));
+                                (sweep.joined ? " --joined" : "") + (sweep.world ? " --world" : "") +
+                                (sweep.long_faults ? " --long-faults" : "")));
 }
 
 /// Returns false, with the cause in errno, if a worker could not be started.

@@ -15,6 +15,7 @@ struct Sweep {
   bool joined = false;   ///< Over half of the relays join, and may vanish.
   bool world = false;    ///< Most players predict the whole world.
   bool stop_at_failure = false;
+  bool long_faults = false;  ///< The runs of long_faults.h, in place of storms.
 };
 
 /// Returns the exit status: 0 if every seed passed, 1 if one failed, 2 if the sweep could not run.
