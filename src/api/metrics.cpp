@@ -78,6 +78,8 @@ void put_gateway(Exposition& out, const Context& context) {
         figures.failed_handshakes);
   count("gateway_skipped_datagrams_total", "Datagrams that a client's line had no room for.",
         figures.skipped_datagrams);
+  count("gateway_restarts_total", "Times that the gateway's process died, hung or could not start.",
+        figures.restarts);
   out.gauge("gateway_certificate_expiry_timestamp_seconds", "When the gateway's certificate expires, or 0.",
             context.gateway_certificate ? context.gateway_certificate->facts().expires_s : 0);
 }

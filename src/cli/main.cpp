@@ -14,6 +14,7 @@
 #include "cli/words.h"
 #include "config/discretion.h"
 #include "game/check/check.h"
+#include "gateway/child.h"
 
 namespace tw::cli {
 namespace {
@@ -334,6 +335,7 @@ int run(int argc, char** argv) {
 }  // namespace tw::cli
 
 int main(int argc, char** argv) {
+  if (argc == 1 && std::string_view(argv[0]) == tw::gateway::kProcessName) tw::gateway::run_child();
   try {
     return tw::cli::run(argc, argv);
   } catch (const std::exception& error) {

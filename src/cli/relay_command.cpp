@@ -3,7 +3,7 @@
 #include "cli/exposure.h"
 #include "cli/games.h"
 #include "cli/relay_shell.h"
-#include "gateway/gateway.h"
+#include "gateway/process.h"
 
 namespace tw::cli {
 namespace {
@@ -61,11 +61,14 @@ class RunningRelay {
             file_.origins};
   }
 
-  std::unique_ptr<gateway::Gateway> open_gateway() {
+  std::unique_ptr<gateway::Process> open_gateway() {
     const RelayEntry& self = *file_.find(name_);
     if (!self.gateway) return nullptr;
-    return std::make_unique<gateway::Gateway>(
-        gateway::Settings{self.gateway->bind, self.bind, self.threads, context_.view}, gateway_terms());
+    return std::make_unique<gateway::Process>(
+        gateway::Settings{self.gateway->bind, self.threads}, gateway_terms(),
+        gateway::Process::Owner{self.bind, context_.view, [](const std::string& cause) {
+                                  spdlog::error("gateway_restarts cause={}", api::to_text(cause));
+                                }});
   }
 
   void publish() {
@@ -167,7 +170,7 @@ class RunningRelay {
   std::shared_ptr<const Mesh> published_;  ///< What the API goes by, which has the joined relays too.
   RelayProcess relay_;
   Supervision supervision_{relay_};
-  std::unique_ptr<gateway::Gateway> gateway_;
+  std::unique_ptr<gateway::Process> gateway_;
   api::Server server_;
 };
 

@@ -1,19 +1,16 @@
-// What a gateway knows of the mesh.
+// One thread's index of the Listing.
 #pragma once
 
 #include <unordered_map>
 
-#include "mesh/mesh.h"
-#include "protocol/tunnel.h"
+#include "gateway/listing.h"
 
 namespace tw::gateway {
 
 class Directory {
  public:
-  explicit Directory(const Address& relay_bind) : relay_bind_(relay_bind) {}
-
   /// True if the offer has changed.
-  bool follow(const MeshView& view);
+  bool follow(const Listing& listing);
 
   /// Null unless it is a port at which a relay takes players. A gateway sends nowhere else.
   [[nodiscard]] const Address* find(tunnel::Destination destination) const;
@@ -23,19 +20,10 @@ class Directory {
   [[nodiscard]] ByteView offer() const { return offer_; }
 
  private:
-  struct Port {
-    Address reached;
-    Address advertised;
+  using Port = Listing::Port;
 
-    auto operator<=>(const Port&) const = default;
-  };
-
-  void list_ports(RelayId self);
-
-  Address relay_bind_;
-  std::shared_ptr<const Mesh> mesh_;
   std::unordered_map<tunnel::Destination, Address> by_destination_;
-  std::vector<Port> ports_;  ///< Sorted.
+  std::vector<Port> ports_;
   Bytes offer_;
 };
 

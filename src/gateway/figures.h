@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace tw::gateway {
@@ -11,6 +12,18 @@ struct Figures {
   std::uint64_t refused = 0;
   std::uint64_t failed_handshakes = 0;
   std::uint64_t skipped_datagrams = 0;
+  std::uint64_t restarts = 0;  ///< Of its process.
+
+  Figures& operator+=(const Figures& other) {
+    tunnels += other.tunnels;
+    pending += other.pending;
+    busy = std::max(busy, other.busy);
+    refused += other.refused;
+    failed_handshakes += other.failed_handshakes;
+    skipped_datagrams += other.skipped_datagrams;
+    restarts += other.restarts;
+    return *this;
+  }
 };
 
 }  // namespace tw::gateway

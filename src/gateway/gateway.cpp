@@ -1,7 +1,6 @@
 #include "gateway/gateway.h"
 
 #include <poll.h>
-#include <pthread.h>
 
 #include <mutex>
 #include <thread>
@@ -24,9 +23,8 @@ constexpr Duration kGatewayReviewPeriod = 250ms;
 /// One thread, with listeners and connections of its own.
 class Worker {
  public:
-  Worker(const Settings& settings, const Terms& terms)
-      : view_(settings.view),
-        shared_{terms, Directory(settings.relay_bind), net::now()},
+  Worker(const Settings& settings, const Terms& terms, const Listing& listing)
+      : shared_{terms, {}, net::now()},
         connections_(shared_, settings.limits),
         websockets_(settings.bind, settings.threads > 1, connections_) {
     if (terms.credentials) {
@@ -34,9 +32,12 @@ class Worker {
           net::open_socket_port(settings.bind, {.coalesce = false, .shares_port = settings.threads > 1}),
           connections_);
     }
-    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+    shared_.directory.follow(listing);
   }
 
+  void start() {
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
   void stop() { thread_.request_stop(); }
 
   void use(const Terms& terms) {
@@ -44,14 +45,23 @@ class Worker {
     next_terms_ = terms;
   }
 
+  void follow(std::shared_ptr<const Listing> listing) {
+    const std::lock_guard lock(mutex_);
+    next_listing_ = std::move(listing);
+  }
+
   [[nodiscard]] Figures figures() {
     const std::lock_guard lock(mutex_);
     return figures_;
   }
 
+  [[nodiscard]] Instant reviewed_at() {
+    const std::lock_guard lock(mutex_);
+    return figures_at_;
+  }
+
  private:
   void run(const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), "tw-gateway");
     while (!stop.stop_requested()) {
       const Instant began = shared_.now = net::now();
       if (began >= reviewed_at_ + kGatewayReviewPeriod) review();
@@ -102,12 +112,15 @@ class Worker {
     const double busy = to_seconds(std::exchange(spent_on_tunnels_, {})) /
                         to_seconds(shared_.now - std::exchange(reviewed_at_, shared_.now));
     shared_.figures.busy += (busy - shared_.figures.busy) / 4;
-    connections_.review(shared_.directory.follow(*view_()));
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<const Listing> listing = std::exchange(next_listing_, nullptr);
+    lock.unlock();
+    connections_.review(listing && shared_.directory.follow(*listing));
+    lock.lock();
     figures_ = shared_.figures;
+    figures_at_ = shared_.now;
   }
 
-  std::function<std::shared_ptr<const MeshView>()> view_;
   Shared shared_;
   Connections connections_;
   WebSocketListener websockets_;
@@ -116,18 +129,30 @@ class Worker {
   Instant pending_at_ = kLongAgo;  ///< When pending connections may next be served.
   Duration spent_on_tunnels_{};
 
-  std::mutex mutex_;  ///< For the next two.
+  std::mutex mutex_;  ///< For the next four.
   std::optional<Terms> next_terms_;
+  std::shared_ptr<const Listing> next_listing_;
   Figures figures_;
+  Instant figures_at_ = kLongAgo;
   std::jthread thread_;
 };
 
-Gateway::Gateway(const Settings& settings, const Terms& terms) {
-  while (workers_.size() < settings.threads) workers_.push_back(std::make_unique<Worker>(settings, terms));
+Gateway::Gateway(const Settings& settings, const Terms& terms, const Listing& listing) {
+  while (workers_.size() < settings.threads)
+    workers_.push_back(std::make_unique<Worker>(settings, terms, listing));
 }
 
 Gateway::~Gateway() {
   for (const auto& worker : workers_) worker->stop();
+}
+
+void Gateway::start() {
+  for (const auto& worker : workers_) worker->start();
+}
+
+void Gateway::follow(const Listing& listing) {
+  const auto shared = std::make_shared<const Listing>(listing);
+  for (const auto& worker : workers_) worker->follow(shared);
 }
 
 void Gateway::use(const Terms& terms) {
@@ -136,16 +161,14 @@ void Gateway::use(const Terms& terms) {
 
 Figures Gateway::figures() const {
   Figures sum;
-  for (const auto& worker : workers_) {
-    const Figures part = worker->figures();
-    sum.tunnels += part.tunnels;
-    sum.pending += part.pending;
-    sum.busy = std::max(sum.busy, part.busy);
-    sum.refused += part.refused;
-    sum.failed_handshakes += part.failed_handshakes;
-    sum.skipped_datagrams += part.skipped_datagrams;
-  }
+  for (const auto& worker : workers_) sum += worker->figures();
   return sum;
+}
+
+Instant Gateway::reviewed_at() const {
+  Instant oldest = kNever;
+  for (const auto& worker : workers_) oldest = std::min(oldest, worker->reviewed_at());
+  return oldest;
 }
 
 }  // namespace tw::gateway

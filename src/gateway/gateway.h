@@ -1,13 +1,13 @@
 // Takes clients over WebSocket and WebTransport, on threads of its own, and exchanges their sealed datagrams
 // with the mesh's public relays by UDP. To a relay, each is one more player at the gateway's address. So a
-// gateway holds no key, and can only lose or delay datagrams, as any network may.
+// gateway holds no key of the mesh, and can only lose or delay datagrams, as any network may.
 #pragma once
 
 #include <functional>
 #include <memory>
 
 #include "gateway/figures.h"
-#include "mesh/mesh.h"
+#include "gateway/listing.h"
 
 struct gnutls_certificate_credentials_st;
 
@@ -28,24 +28,30 @@ struct Limits {
 };
 
 struct Settings {
-  Address bind;        ///< For both TCP and UDP.
-  Address relay_bind;  ///< Where this process's own relay listens.
+  Address bind;  ///< For both TCP and UDP.
   unsigned threads = 1;
-  std::function<std::shared_ptr<const MeshView>()> view;  ///< Called from any thread.
   Limits limits{};
+
+  void fields(auto& io) { io(bind, threads, limits.tunnels, limits.pending); }
 };
 
 class Worker;
 
+/// A relay runs one through a Process.
 class Gateway {
  public:
   /// Throws std::system_error, naming the address, if it cannot listen.
-  Gateway(const Settings& settings, const Terms& terms);
+  Gateway(const Settings& settings, const Terms& terms, const Listing& listing);
   ~Gateway();
 
+  /// Until now it has read nothing, and has had no thread.
+  void start();
   void use(const Terms& terms);
+  void follow(const Listing& listing);
   /// Up to a second old.
   [[nodiscard]] Figures figures() const;
+  /// Rises several times a second, unless a thread has hung.
+  [[nodiscard]] Instant reviewed_at() const;
 
  private:
   std::vector<std::unique_ptr<Worker>> workers_;

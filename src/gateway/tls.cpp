@@ -1,6 +1,9 @@
 #include "gateway/tls.h"
 
+#include <gnutls/x509.h>
+
 #include <cerrno>
+#include <stdexcept>
 
 #include "base/check.h"
 
@@ -17,7 +20,44 @@ Priorities parse_priorities(const char* text) {
   return {parsed, gnutls_priority_deinit};
 }
 
+void require_copied(int result) {
+  if (result < 0)
+    throw std::runtime_error(std::string("cannot copy the gateway's certificate: ") +
+                             gnutls_strerror(result));
+}
+
 }  // namespace
+
+Pem to_pem(const Credentials& credentials) {
+  Pem pem;
+  gnutls_datum_t text{};
+  const auto move_text_to = [&](Bytes& bytes) {
+    Writer{bytes}.raw({text.data, text.size});
+    gnutls_free(text.data);
+  };
+  gnutls_datum_t raw{};
+  for (unsigned index = 0; gnutls_certificate_get_crt_raw(credentials.get(), 0, index, &raw) == 0; ++index) {
+    require_copied(gnutls_pem_base64_encode2("CERTIFICATE", &raw, &text));
+    move_text_to(pem.chain);
+  }
+  gnutls_x509_privkey_t key = nullptr;
+  require_copied(gnutls_certificate_get_x509_key(credentials.get(), 0, &key));
+  const std::shared_ptr<void> owner(key, gnutls_x509_privkey_deinit);
+  require_copied(
+      gnutls_x509_privkey_export2_pkcs8(key, GNUTLS_X509_FMT_PEM, nullptr, GNUTLS_PKCS_PLAIN, &text));
+  move_text_to(pem.key);
+  return pem;
+}
+
+Credentials from_pem(Pem pem) {
+  gnutls_certificate_credentials_t made = nullptr;
+  require_copied(gnutls_certificate_allocate_credentials(&made));
+  Credentials credentials(made, gnutls_certificate_free_credentials);
+  const gnutls_datum_t chain{pem.chain.data(), static_cast<unsigned>(pem.chain.size())};
+  const gnutls_datum_t key{pem.key.data(), static_cast<unsigned>(pem.key.size())};
+  require_copied(gnutls_certificate_set_x509_key_mem(made, &chain, &key, GNUTLS_X509_FMT_PEM));
+  return credentials;
+}
 
 TlsSession::TlsSession(Credentials credentials, Over over) : credentials_(std::move(credentials)) {
   static const Priorities for_tcp = parse_priorities("NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2");

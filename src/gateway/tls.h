@@ -7,6 +7,18 @@
 
 namespace tw::gateway {
 
+/// Credentials, as they pass from one process to another.
+struct Pem {
+  Bytes chain;
+  Bytes key;
+
+  void fields(auto& io) { io(chain, key); }
+};
+
+/// Both throw std::runtime_error if GnuTLS fails.
+Pem to_pem(const Credentials& credentials);
+Credentials from_pem(Pem pem);
+
 /// It keeps its certificate alive, so a renewal does not touch it.
 class TlsSession {
  public:

@@ -119,10 +119,11 @@ class GatewayTest : public testing::Test {
     Mesh mesh{.sites = {{"paris"}}};
     mesh.relays = {{.id = RelayId{1}, .address = below(*relay), .gateway = "ws://a:1"},
                    {.id = RelayId{2}, .address = below(*private_relay), .is_private = true}};
-    auto view = std::make_shared<const MeshView>(std::make_shared<const Mesh>(mesh), RelayId{1});
-    gateway.emplace(
-        Settings{address, below(*relay), 1, [view]() mutable { return view; }, {.tunnels = 4, .pending = 3}},
-        Terms{.origins = {"https://play.example"}});
+    Lister lister(below(*relay));
+    lister.follow(MeshView(std::make_shared<const Mesh>(mesh), RelayId{1}));
+    gateway.emplace(Settings{address, 1, {.tunnels = 4, .pending = 3}},
+                    Terms{.origins = {"https://play.example"}}, lister.listing());
+    gateway->start();
   }
 
   /// The next datagram at the relay, and where it came from.

@@ -29,10 +29,8 @@ class QuicServer {
     Address peer;
   };
 
-  explicit QuicServer(Credentials credentials)
-      : shared_{{std::move(credentials)}, Directory(relay_address()), Instant{1000s}} {
-    const Mesh mesh{.sites = {{"paris"}}, .relays = {{.id = RelayId{1}, .address = relay_address()}}};
-    shared_.directory.follow(MeshView(std::make_shared<const Mesh>(mesh), RelayId{1}));
+  explicit QuicServer(Credentials credentials) : shared_{{std::move(credentials)}, {}, Instant{1000s}} {
+    shared_.directory.follow({.ports = {{relay_->address(), relay_->address()}}});
   }
 
   void receive(Packet packet) {
@@ -93,9 +91,6 @@ class QuicServer {
     Received received_;
     net::Descriptor always_readable_{eventfd(1, EFD_CLOEXEC)};
   };
-
-  /// Players' ports follow it.
-  [[nodiscard]] Address relay_address() const { return relay_->address().plus_ports(0xffff); }
 
   std::unique_ptr<net::Port> relay_ =
       net::open_socket_port(Address::from_v4({127, 0, 0, 1}, 0), {.batch = 4, .coalesce = false});
