@@ -52,15 +52,22 @@ void remove_unused(const fs::path& folder) {
   }
 }
 
-/// The name stands for the content, and a file gets it only once it is whole.
+std::string path_of(int file) {
+  return fmt::format("/proc/self/fd/{}", file);
+}
+
+/// The name stands for the content. A file gets it only once it is whole and closed, since another relay may
+/// run it at once, and the kernel runs no file that is open for writing.
 int open_named(const fs::path& path, ByteView content) {
   if (access(path.c_str(), F_OK) != 0) {
     const int draft =
         fill(open(path.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IXUSR), content);
     if (draft < 0) return -1;
-    std::ignore = linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", draft).c_str(), AT_FDCWD, path.c_str(),
-                         AT_SYMLINK_FOLLOW);
+    const int whole = open(path_of(draft).c_str(), O_RDONLY | O_CLOEXEC);
     close(draft);
+    if (whole < 0) return -1;
+    std::ignore = linkat(AT_FDCWD, path_of(whole).c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);
+    close(whole);
   }
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (file < 0) return -1;

@@ -1,12 +1,17 @@
 #include "game/module.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include <fstream>
 
 #include "crypto/keys.h"
+#include "game/module_copy.h"
 #include "games/skyline_brawl/brawl.h"
+#include "net/descriptor.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -69,9 +74,44 @@ TEST_F(Module, EachSetOfOptionsHasItsOwnGlobals) {
   }
 }
 
-TEST_F(Module, AProfilerCanOpenTheCopyThatIsLoaded) {
-  if (struct statvfs mount{}; statvfs("/dev/shm", &mount) != 0 || (mount.f_flag & ST_NOEXEC) != 0)
-    GTEST_SKIP() << "programs cannot run from /dev/shm here";
+class NamedCopy : public Module {
+ protected:
+  void SetUp() override {
+    if (struct statvfs mount{}; statvfs("/dev/shm", &mount) != 0 || (mount.f_flag & ST_NOEXEC) != 0)
+      GTEST_SKIP() << "programs cannot run from /dev/shm here";
+  }
+};
+
+/// Another relay may run it as soon as it has its name, and the kernel runs no file that is open for writing.
+TEST_F(NamedCopy, F735GetsItsNameOnlyOnceNobodyCanWriteToIt) {
+  const auto path_of = [](const net::Descriptor& file) {
+    return fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()));
+  };
+  const std::string name = folder.path.filename();
+  const net::Descriptor neighbour(copy_module(bytes_of("text"), "neighbour"));
+  const net::Descriptor watch(inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(
+      inotify_add_watch(watch.get(), path_of(neighbour).parent_path().c_str(), IN_CREATE | IN_CLOSE_WRITE),
+      0);
+
+  const net::Descriptor copy(copy_module(bytes_of("text"), name));
+  struct stat status {};
+  ASSERT_EQ(fstat(copy.get(), &status), 0);
+  fs::remove(path_of(copy));
+
+  const std::string unnamed = fmt::format("#{}", status.st_ino);
+  std::vector<std::string> seen;
+  alignas(inotify_event) std::array<char, 1 << 16> events{};
+  for (ssize_t at = 0, size = read(watch.get(), events.data(), events.size()); at < size;) {
+    const auto& event = reinterpret_cast<const inotify_event&>(events[at]);
+    if (event.name == unnamed || event.name == name)
+      seen.emplace_back(event.mask == IN_CREATE ? "named" : "closed");
+    at += static_cast<ssize_t>(sizeof event + event.len);
+  }
+  EXPECT_THAT(seen, testing::ElementsAre("closed", "named"));
+}
+
+TEST_F(NamedCopy, CanBeOpenedByAProfiler) {
   install(FAULTY_MODULE);
   const LoadedGame loaded = load_game(path, "profiled");
   ASSERT_TRUE(loaded.game) << loaded.error;
