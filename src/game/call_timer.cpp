@@ -33,6 +33,13 @@ bool has_runnable_thread(pid_t process) {
   return false;
 }
 
+std::int64_t file_pages_of(pid_t thread) {
+  std::int64_t skipped = 0;
+  std::int64_t pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", thread)) >> skipped >> skipped >> pages;
+  return pages;
+}
+
 }  // namespace
 
 bool is_stopped(pid_t process) {
@@ -45,6 +52,16 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+CallTimer::CallTimer(pid_t thread, clockid_t cpu_clock, bool has_process)
+    : thread_(thread), cpu_clock_(cpu_clock), has_process_(has_process), file_pages_(file_pages_of(thread)) {}
+
+/// A fork inherits no page tables for a file, however carefully the game mapped it as it loaded.
+Duration CallTimer::take_mapping_time() {
+  constexpr Duration kPageFault = 2us;
+  const std::int64_t before = std::exchange(file_pages_, std::max(file_pages_, file_pages_of(thread_)));
+  return (file_pages_ - before) * kPageFault;
+}
+
 /// A virtual machine that is paused may charge the whole pause to whichever thread was running. So one look
 /// adds only so much, and only a thread that really runs, look after look, builds up a charge.
 const CallTimer::Times& CallTimer::look(std::uint32_t count) {
@@ -55,7 +72,9 @@ const CallTimer::Times& CallTimer::look(std::uint32_t count) {
   if (std::exchange(count_, count) != count) return times_ = {};
   const char state = state_of(thread_);
   times_.seen += passed;
-  times_.charged += state == 'S' && !(has_process_ && has_runnable_thread(thread_)) ? passed : ran;
+  times_.charged += state == 'S' && !(has_process_ && has_runnable_thread(thread_))
+                        ? passed
+                        : ran - std::min(ran, take_mapping_time());
   if (cannot_run(state)) times_.stopped += passed;
   return times_;
 }

@@ -19,22 +19,26 @@ class CallTimer {
   /// Of the present call, or of the present pause between two, since it was first seen.
   struct Times {
     Duration seen{};
-    Duration charged{};  ///< Running or asleep.
+    Duration
+        charged{};  ///< Running or asleep, but for the kernel's mapping of files' pages at their first touch.
     Duration stopped{};  ///< See is_stopped().
   };
 
   /// If it `has_process` to itself, the clock is that process's, and the other threads work for the call.
-  CallTimer(pid_t thread, clockid_t cpu_clock, bool has_process = false)
-      : thread_(thread), cpu_clock_(cpu_clock), has_process_(has_process) {}
+  CallTimer(pid_t thread, clockid_t cpu_clock, bool has_process = false);
 
   /// `count` is the thread's CallProgress::count.
   const Times& look(std::uint32_t count);
   void reset() { count_.reset(); }
 
  private:
+  /// The most that it can have taken to map the pages of files that are new since the last call.
+  Duration take_mapping_time();
+
   pid_t thread_;
   clockid_t cpu_clock_;
   bool has_process_;
+  std::int64_t file_pages_;  ///< The most that it has had, so that a hang is excused only so much.
   std::optional<std::uint32_t> count_;
   Duration looked_at_{};
   Duration cpu_{};

@@ -100,6 +100,16 @@ TEST(Containment, AGameFindsItsStackWhereItsThreadSaysThatItIs) {
   EXPECT_EQ(wreck("check-stack"), "");
 }
 
+TEST(ASoundGame, F716MayFreeAnyBlockThatItHasAllocated) {
+  for (const char* const deed : {"use-valloc", "use-pvalloc", "use-a-thread"})
+    EXPECT_EQ(wreck(deed), "") << deed;
+}
+
+TEST(ASoundGame, F716IsNotChargedForItsChildsFirstTouchOfMappedAssets) {
+  EXPECT_EQ(wreck("assets"), "");
+  EXPECT_THAT(wreck("assets-hang"), HasSubstr("did not return within 50 ms"));
+}
+
 #ifndef TW_SANITIZED  // They have a heap of their own, and their own idea of the stack.
 TEST(Containment, ABadFreeNeverReachesTheAllocator) {
   for (const char* const deed : {"free-twice", "free-then-grow", "free-by-delete"})
@@ -136,6 +146,12 @@ TEST(Containment, AHangIsPlacedInTheGamesOwnCodeAndNotInTheAllocators) {
       ASSERT_THAT(wreck(deed), HasSubstr("did not return within 50 ms at module+")) << deed;
   }
 }
+
+#ifdef TW_SANITIZED
+TEST(Containment, AHangIsReportedWithoutTheSanitizersAllocator) {
+  EXPECT_THAT(wreck("jam-and-hang"), HasSubstr("did not return within 50 ms at module+"));
+}
+#endif
 
 TEST(Containment, AHangIsReportedAsOneThoughItsStackIsHardToWalk) {
   for (const char* const deed : {"allocate-exceptions", "allocate-digits"}) {

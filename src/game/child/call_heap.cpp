@@ -174,6 +174,15 @@ void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
   return memalign(alignment, size);
 }
 
+void* valloc(std::size_t size) noexcept {
+  return memalign(tw::kPageBytes, size);
+}
+
+void* pvalloc(std::size_t size) noexcept {
+  const std::size_t in_pages = (size + tw::kPageBytes - 1) / tw::kPageBytes * tw::kPageBytes;
+  return memalign(tw::kPageBytes, std::max(size, in_pages));
+}
+
 int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexcept {
   if (!std::has_single_bit(alignment) || alignment < sizeof *block) return EINVAL;
   *block = memalign(alignment, size);

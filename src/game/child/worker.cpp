@@ -202,7 +202,9 @@ void Worker::keep_memory() {
   if (is_shared_) give_last_answer(Kind::kNeedsOwnProcess);
 }
 
-void Worker::fail(std::string_view cause) {
+/// Before a call that never returns, AddressSanitizer allocates. The signal may have found it holding its
+/// lock.
+__attribute__((no_sanitize("address"))) void Worker::fail(std::string_view cause) {
   if (slot_) give_last_answer(Kind::kFailed, cause);
 }
 

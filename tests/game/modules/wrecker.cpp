@@ -1,7 +1,9 @@
 // A game whose calls do what would harm a whole process. Its options say what, or name a library to open
 // or an address to write to.
 #include <dlfcn.h>
+#include <malloc.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <threads.h>
 #include <unistd.h>
 
@@ -11,6 +13,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
+#include <future>
 #include <list>
 #include <map>
 #include <mutex>
@@ -35,6 +38,8 @@ std::mutex cache_mutex;
 std::shared_mutex index_mutex;
 bool has_broken_down = false;
 std::atomic<bool> runtime_has_work = false;
+constexpr std::size_t kAssetBytes = 16 << 20;
+std::vector<const char*> assets;
 /// dlopen() is declared not to throw, so what became of an exception from it would be up to the compiler.
 void* (*volatile open_library)(const char*, int) = dlopen;
 
@@ -239,6 +244,45 @@ void misuse_the_heap(void* state) {
 }
 // NOLINTEND(clang-analyzer-*)
 
+/// As if a signal had found a sanitizer's allocator holding its lock.
+void hang_and_jam_the_allocator() {
+  using Install = int (*)(void (*)(const void*, std::size_t), void (*)(const void*));
+  if (const auto install =
+          reinterpret_cast<Install>(dlsym(RTLD_DEFAULT, "__sanitizer_install_malloc_and_free_hooks")))
+    install([](const void*, std::size_t) { break_down(); }, [](const void*) {});
+  break_down();
+}
+
+/// Ways of using the heap that break no rule.
+void use_the_heap() {
+  void* volatile block = nullptr;
+  if (deed == "use-valloc") block = valloc(100);  // NOLINT(concurrency-mt-unsafe)
+  if (deed == "use-pvalloc") block = std::memset(pvalloc(100), 1, 4096);
+  if (deed == "use-a-thread") block = std::async(std::launch::async, std::malloc, 100).get();
+  std::free(block);
+}
+
+/// One small file, mapped many times over. A child has page tables for none of it.
+void map_assets() {
+  const int file = memfd_create("assets", 0);
+  const std::vector<char> content(kAssetBytes, 7);
+  if (write(file, content.data(), content.size()) != std::ssize(content)) std::abort();
+  while (assets.size() < 512) {
+    assets.push_back(
+        static_cast<char*>(mmap(nullptr, kAssetBytes, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file, 0)));
+  }
+}
+
+void read_assets() {
+  do {
+    for (const volatile char* const asset : assets) {
+      for (std::size_t at = 0; at < kAssetBytes; at += 65536) {
+        if (asset[at] != 7) std::abort();
+      }
+    }
+  } while (deed.ends_with("hang") && for_ever);
+}
+
 void be_runtime() {
   for (;;) {
     runtime_has_work.wait(false);
@@ -295,6 +339,9 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "check-stack") check_the_stack();
   while (deed.starts_with("allocate") && for_ever) churn();
   if (deed.starts_with("free")) misuse_the_heap(state);
+  if (deed == "jam-and-hang") hang_and_jam_the_allocator();
+  if (deed.starts_with("use-")) use_the_heap();
+  if (deed.starts_with("assets")) read_assets();
   if (deed == "deaf") {
     sigset_t all;
     sigfillset(&all);
@@ -321,6 +368,7 @@ int result(const void* /*state*/, char* outcome, std::uint32_t* /*size*/) {
 const tw_game* tw_game_entry(const char* options) {
   deed = options;
   if (deed.starts_with("runtime")) std::thread(be_runtime).detach();
+  if (deed.starts_with("assets")) map_assets();
   const bool is_large = deed.starts_with("state-large");
   table = {.abi = TW_GAME_ABI,
            .struct_bytes = sizeof(tw_game),
