@@ -153,11 +153,12 @@ void pass_on(int signal, siginfo_t* info, void* context) {
   raise(signal);
 }
 
-/// A fault or an abort(), as opposed to somebody's kill(). With no queued signals left, abort() has no
-/// sender.
-bool is_own_doing(const siginfo_t& info) {
+/// A fault or an abort(), as opposed to somebody's kill(). With no queued signals left, abort() names no
+/// sender, but nor does a signal from outside a container. Only the first interrupts its own tgkill().
+bool is_own_doing(const siginfo_t& info, const greg_t* registers) {
   return info.si_code > 0 || (info.si_code == SI_TKILL && info.si_pid == own_id()) ||
-         (info.si_signo == SIGABRT && info.si_pid == 0);
+         (registers[REG_RDI] == own_id() && registers[REG_RSI] == gettid() &&
+          registers[REG_RDX] == info.si_signo);
 }
 
 void on_overdue(std::uintptr_t instruction) {
@@ -173,8 +174,9 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   const auto instruction = static_cast<std::uintptr_t>(registers[REG_RIP]);
   const bool is_filters = signal == SIGSYS && info->si_code > 0;
   if (signal == kOverdueSignal && !is_filters) return on_overdue(instruction);
-  if (supervisor != nullptr && !is_own_doing(*info)) return;
-  if (!is_games_turn() || !is_own_doing(*info)) return pass_on(signal, info, context);
+  const bool is_own = is_own_doing(*info, registers);
+  if (supervisor != nullptr && !is_own) return;
+  if (!is_games_turn() || !is_own) return pass_on(signal, info, context);
   if (signal == SIGABRT) {
     fail(culprit().add("aborted"));
   } else if (signal == SIGSYS) {  // The one system call that a child's filter traps.
