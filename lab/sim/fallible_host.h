@@ -14,7 +14,8 @@ struct GameProcesses {
   bool are_starting = false;  ///< Meanwhile no job runs, and one that somebody waits for is lost.
   bool may_hang = false;      ///< Meanwhile a thread waits only for what it cannot come back for.
   Duration hand_over{};       ///< What a batch takes, beside its jobs.
-  int waits = 0;              ///< How often a thread has waited for a job.
+  double for_seats = std::numeric_limits<double>::max();  ///< As of the relay's next start.
+  int waits = 0;                                          ///< How often a thread has waited for a job.
 };
 
 class FallibleHost final : public GameHost {
@@ -33,6 +34,7 @@ class FallibleHost final : public GameHost {
     direct_.run();
   }
 
+  [[nodiscard]] double processes_for_seats() const override { return processes_.for_seats; }
   [[nodiscard]] Duration take_hand_over_time() { return std::exchange(handing_over_, {}); }
 
  private:

@@ -25,7 +25,8 @@ struct Build {
   std::string options;
   /// What a copy of a match costs beside its states, for a process of its own. A mean over its matches.
   std::atomic<std::size_t> process_bytes = 0;
-  bool starts_slowly = false;  ///< Each of its processes must load the module.
+  std::atomic<double> processes = 0;  ///< The share of its matches that have one.
+  bool starts_slowly = false;         ///< Each of its processes must load the module.
 };
 
 /// Safe to share between threads. Each call returns false, or nothing, if the game crashed, hung or
@@ -51,6 +52,7 @@ class Game : public GameTable {
   [[nodiscard]] std::size_t process_bytes() const {
     return build_ != nullptr ? build_->process_bytes.load() : 0;
   }
+  [[nodiscard]] double processes() const { return build_ != nullptr ? build_->processes.load() : 0; }
 
   /// Replaces `state` with that of tick 0. Returns what is wrong, if anything.
   [[nodiscard]] std::optional<std::string> init(const GameSetup& setup, Bytes& state) const;

@@ -1,6 +1,7 @@
 // Where games run, as the logic sees it: in a relay's child processes, or in the caller's own.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <string_view>
 
@@ -39,7 +40,7 @@ class GameHost {
   enum class Patience : std::uint8_t {
     kNone,
     kBrief,  ///< As long as the thread's other matches can.
-    kFull,   ///< For a caller that would otherwise lose its seat.
+    kFull,   ///< For a caller that cannot try again.
   };
 
   /// Its views are good only during Receiver::take().
@@ -102,6 +103,8 @@ class GameHost {
   /// Runs the queued jobs, each of which gets one reply. It need not wait for one that takes long: that
   /// reply comes during a later run() or await().
   virtual void run() = 0;
+  /// How many its seats may book. See Build::processes.
+  [[nodiscard]] virtual double processes_for_seats() const { return std::numeric_limits<double>::max(); }
   /// For a job whose owner can come back for the reply.
   void poll(Slot& slot) { slot.may_hang() ? run() : slot.await(); }
 };

@@ -150,6 +150,12 @@ bool ChildProcess::interrupt() {
   return true;
 }
 
+void ChildProcess::watch_for_leaks() {
+  if (watched_ || !has_started()) return;
+  // Its id may be another process's by then, but whatever comes down its lifeline kills only it.
+  watched_.emplace(process_, [lifeline = lifeline_.get()] { std::ignore = write(lifeline, "", 1); });
+}
+
 void ChildProcess::add_cpu_time(Duration& all, Duration& user) {
   if (!timer_ || end_) return;
   const auto rise = [](Duration& last, Duration now) {

@@ -3,6 +3,7 @@
 
 #include "game/call_timer.h"
 #include "game/mailbox.h"
+#include "game_host/leak_watch.h"
 #include "game_host/spawner.h"
 
 namespace tw {
@@ -10,6 +11,8 @@ namespace tw {
 /// It trusts nothing that the child writes. Destroying it kills the child.
 class ChildProcess {
  public:
+  static constexpr unsigned kDescriptors = 3;
+
   /// How the thread that waits for the child is scheduled. The child takes its place meanwhile.
   struct Schedule {
     int core = -1;  ///< Or any.
@@ -42,6 +45,9 @@ class ChildProcess {
   /// Has the child give that call up, and say where it was.
   /// False if this call has been interrupted before.
   bool interrupt();
+
+  /// Once it has started, and its game is known to keep memory.
+  void watch_for_leaks();
 
   /// It starts no more of the game's jobs.
   void retire() { is_retired_ = true; }
@@ -80,6 +86,7 @@ class ChildProcess {
   net::Descriptor bell_;
   net::Descriptor notices_;
   net::Descriptor lifeline_;
+  std::optional<LeakWatch::Child> watched_;  ///< It uses the lifeline.
   pid_t process_ = 0;
   std::optional<Schedule> schedule_;
   std::optional<End> end_;

@@ -252,7 +252,8 @@ class ProcessHost::Core {
   bool was_free_ = false;
 };
 
-ProcessHost::ProcessHost(std::function<void()> on_wait) : on_wait_(std::move(on_wait)), now_(read_clock()) {}
+ProcessHost::ProcessHost(std::function<void()> on_wait, std::size_t children_max)
+    : on_wait_(std::move(on_wait)), children_max_(children_max), now_(read_clock()) {}
 
 ProcessHost::~ProcessHost() = default;
 
@@ -266,6 +267,7 @@ std::unique_ptr<GameHost::Slot> ProcessHost::open(const Game& game, Group group)
 }
 
 ProcessHost::Child& ProcessHost::start_child(Family& family, Tenancy tenancy, Group group) {
+  ++children_;
   return family.children.emplace_back(family, family.spawner, tenancy, group, ++counters_.started,
                                       now_ = read_clock());
 }
@@ -275,7 +277,9 @@ void ProcessHost::place(Tenant& tenant) {
   if (tenant.child != nullptr && tenant.child->tenancy == Tenancy::kShared) return;
   Family& family = tenant.family;
   const bool is_usual = family.spawner.runs_matches_alone();
-  const bool alone = tenant.stays_alone() || now_ < tenant.alone_until || family.is_failing(now_);
+  const bool can_afford = tenant.child != nullptr || tenant.is_suspect || children_ < children_max_;
+  const bool alone =
+      tenant.stays_alone() || (can_afford && (now_ < tenant.alone_until || family.is_failing(now_)));
   if (tenant.child != nullptr) {
     // Each return costs a restoration, so they are spread out.
     if (alone || now_ < next_return_) return;
@@ -451,6 +455,8 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     reply.memory = tenant->memory();
     tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});
   }
+  if (child.tenancy != Tenancy::kShared && std::ranges::any_of(child.tenants, &Tenant::keeps_memory))
+    process.watch_for_leaks();
   if (process.end() == ChildProcess::End::kDied) {
     blame(child, describe_death(process.wait_status()));
   } else if (process.end() == ChildProcess::End::kKilled) {
@@ -545,7 +551,7 @@ void ProcessHost::tidy() {
           now_ > child.idle_since + kProbation)
         dismiss(child);
     }
-    family->children.remove_if([](const Child& child) { return child.is_dismissed; });
+    children_ -= family->children.remove_if([](const Child& child) { return child.is_dismissed; });
   }
   has_dismissed_ = false;
   next_tidying_ = now_ + kProbation;

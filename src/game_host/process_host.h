@@ -27,13 +27,17 @@ class ProcessHost final : public GameHost {
 
   /// `on_wait` is called every few milliseconds while Slot::await() waits for a slow child, but no longer
   /// than a call can last. A thread that gives one has others to serve, and so its brief patience is
-  /// as short.
-  explicit ProcessHost(std::function<void()> on_wait = {});
+  /// as short. Past `children_max`, no slot gets a process of its own as a mere precaution.
+  explicit ProcessHost(std::function<void()> on_wait = {}, std::size_t children_max = ~std::size_t{0});
   ~ProcessHost() override;
 
   /// The game is from load_build().
   [[nodiscard]] std::unique_ptr<Slot> open(const Game& game, Group group) override;
   void run() override;
+  /// The rest are for shared children, spares and suspects.
+  [[nodiscard]] double processes_for_seats() const override {
+    return 0.75 * static_cast<double>(children_max_);
+  }
 
   [[nodiscard]] const Counters& counters();
 
@@ -66,6 +70,8 @@ class ProcessHost final : public GameHost {
   void tidy();
 
   std::function<void()> on_wait_;
+  std::size_t children_max_;
+  std::size_t children_ = 0;
   std::map<const Spawner*, std::unique_ptr<Family>> families_;
   std::vector<Child*> busy_;
   bool has_dismissed_ = false;

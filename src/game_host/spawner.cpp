@@ -209,7 +209,10 @@ void Spawner::review_tenancy() {
       kChildBytes + past_bytes + std::max(greeting_.loading_bytes, kept_bytes_.load());
   runs_matches_alone_ = alone;
   // By the same reckoning, this is the share of matches that keep memory.
-  process_bytes = alone ? bytes : bytes * 8 * slots_that_keep_memory_ / (slots_ + 1);
+  const double share =
+      alone ? 1 : static_cast<double>(8 * slots_that_keep_memory_) / static_cast<double>(slots_ + 1);
+  processes = share;
+  process_bytes = static_cast<std::size_t>(share * static_cast<double>(bytes));
 }
 
 }  // namespace tw

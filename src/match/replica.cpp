@@ -50,8 +50,10 @@ std::optional<std::int64_t> Replica::replay(const HostedGame& game, ByteView pay
   return batch.read(payload, stepped) && batch.finish() ? std::optional(batch.steps()) : std::nullopt;
 }
 
-RecordBatch::RecordBatch(Replica& replica, const HostedGame& game)
-    : replica_(replica), first_(replica.ledger.sealed()) {
+RecordBatch::RecordBatch(Replica& replica, const HostedGame& game, bool may_be_taken_back)
+    : replica_(replica),
+      first_(replica.ledger.sealed()),
+      ledger_before_(may_be_taken_back ? std::make_unique<Ledger>(replica.ledger) : nullptr) {
   replica.state.run_in(game);
 }
 
@@ -61,7 +63,7 @@ bool RecordBatch::read(ByteView payload, const std::function<void()>& stepped) {
   if (!summary) return false;
   while (ledger.sealed() < summary->sealed) {
     seal_next(*summary);
-    if ((stepped || count_ == unstepped_.size()) && !step(stepped)) return false;
+    if ((stepped || count_ == unstepped_.size()) && !step(stepped, false)) return false;
   }
   return true;
 }
@@ -80,11 +82,21 @@ void RecordBatch::queue() {
   if (count_ > 0 && replica_.fit && !replica_.ledger.diverged()) replica_.state.queue_in_place();
 }
 
-bool RecordBatch::step(const std::function<void()>& stepped) {
+void RecordBatch::take_back() {
+  replica_.ledger = std::move(*ledger_before_);
+  replica_.state.drop_after(0);
+  replica_.state.take_failure();
+  if (state_before_) replica_.state = std::move(*state_before_);
+}
+
+bool RecordBatch::step(const std::function<void()>& stepped, bool is_last) {
   auto& [ledger, state, fit] = replica_;
   if (ledger.diverged()) state.keep_every_state();
-  if (!state.step_in_place() && state.failure()->kind == HostedStates::Failure::Kind::kUnavailable)
-    return false;
+  if (ledger_before_ && !state_before_ && fit && !is_last)
+    state_before_ = std::make_unique<HostedStates>(state.copy_of(0));
+  lacks_process_ =
+      !state.step_in_place() && state.failure()->kind == HostedStates::Failure::Kind::kUnavailable;
+  if (lacks_process_) return false;
   for (std::size_t at = 1; at <= count_; ++at) {
     const Sealed& sealed = unstepped_[at - 1];
     fit = fit && at <= state.newest();

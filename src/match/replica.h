@@ -40,14 +40,18 @@ class RecordBatch {
   /// More are stepped in several jobs, and none after the one in which a state differs.
   static constexpr std::int64_t kStepsPerJob = 32;
 
-  RecordBatch(Replica& replica, const HostedGame& game);
+  RecordBatch(Replica& replica, const HostedGame& game, bool may_be_taken_back = false);
 
   [[nodiscard]] bool read(ByteView payload, const std::function<void()>& stepped = {});
   /// After the last record, puts the steps in the host's next batch. It need not be called.
   void queue();
   [[nodiscard]] Replica& replica() const { return replica_; }
-  [[nodiscard]] bool finish() { return step({}); }
+  [[nodiscard]] bool finish() { return step({}, true); }
   [[nodiscard]] std::int64_t steps() const { return replica_.ledger.sealed() - first_; }
+  /// It has failed because the host cannot run the game just now.
+  [[nodiscard]] bool lacks_process() const { return lacks_process_; }
+  /// After that, leaves the replica as it was before the first record.
+  void take_back();
 
  private:
   struct Sealed {
@@ -57,11 +61,14 @@ class RecordBatch {
   };
 
   void seal_next(const Summary& summary);
-  bool step(const std::function<void()>& stepped);
+  bool step(const std::function<void()>& stepped, bool is_last);
   bool agrees(const Sealed& sealed, std::uint32_t hash);
 
   Replica& replica_;
   Tick first_;
+  std::unique_ptr<Ledger> ledger_before_;
+  std::unique_ptr<HostedStates> state_before_;  ///< A single job that fails needs none.
+  bool lacks_process_ = false;
   std::array<Sealed, kStepsPerJob> unstepped_;
   std::size_t count_ = 0;
   entry::Passed passed_;

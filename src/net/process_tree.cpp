@@ -69,6 +69,10 @@ std::uint64_t private_memory_of(pid_t process) {
   return bytes_in(process, "smaps_rollup", "Private_Dirty:");
 }
 
+std::uint64_t anonymous_memory_of(pid_t process) {
+  return bytes_in(process, "status", "RssAnon:");
+}
+
 std::uint64_t peak_memory_of(pid_t process) {
   return bytes_in(process, "status", "VmHWM:");
 }

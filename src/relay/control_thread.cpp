@@ -10,6 +10,7 @@
 #include "net/progress.h"
 #include "relay/usable_cores.h"
 #include "relay/usable_memory.h"
+#include "relay/usable_processes.h"
 
 namespace tw {
 namespace {
@@ -43,6 +44,7 @@ ControlThread::ControlThread(Setup setup)
                            ? std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)
                            : nullptr),
       layout_(std::move(setup.layout)),
+      leaks_([] { return free_memory(); }),
       cpus_(std::move(setup.cpus)),
       on_xdp_(setup.on_xdp),
       port_counters_(setup.shard_ports.size()),
@@ -56,7 +58,8 @@ ControlThread::ControlThread(Setup setup)
                                    .trunks_apart = setup.trunks_apart,
                                    .datagrams_per_s = (setup.datagrams_per_s + threads - 1) / threads};
     shards_.push_back(std::make_unique<ShardThread>(settings, plane_.view(), setup.games, std::move(port),
-                                                    doorbell_, setup.watcher, port_->address()));
+                                                    doorbell_, setup.watcher, port_->address(),
+                                                    usable_processes() / threads));
     if (!cpus_.empty()) shards_.back()->pin(cpus_.at(shards_.size() - 1));
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

@@ -89,6 +89,7 @@ class ControlThread final : private ControlHost {
   std::future<LoadedGame> loading_;
   std::unique_ptr<LayoutWriter> layout_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
+  LeakWatch leaks_;
   std::vector<int> cpus_;  ///< One for each shard, or none.
   bool on_xdp_;
   std::vector<int> shared_cpus_;  ///< Those of shards that are not pinned, when last metered.

@@ -31,8 +31,11 @@ bool can_wait(const Report& report) {
 
 ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view,
                          GameList games, std::unique_ptr<net::Port> port, net::Doorbell& control,
-                         Watcher* watcher, const Address& trunk_bind)
-    : port_(std::move(port)), control_(control), stand_in_(trunk_bind) {
+                         Watcher* watcher, const Address& trunk_bind, std::size_t children_max)
+    : port_(std::move(port)),
+      control_(control),
+      stand_in_(trunk_bind),
+      games_([this] { stand_in_.speak(); }, children_max) {
   if (port_->fast_path() != nullptr) prover_.emplace(*port_, settings.port).use(*view);
   thread_ = std::jthread([this, settings, watcher, view = std::move(view),
                           games = std::move(games)](const std::stop_token& stop) mutable {

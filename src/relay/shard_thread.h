@@ -27,7 +27,7 @@ class ShardThread final : private ShardHost {
   /// Rings `control` when it has news that should not wait for the control plane's next turn.
   ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameList games,
               std::unique_ptr<net::Port> port, net::Doorbell& control, Watcher* watcher,
-              const Address& trunk_bind);
+              const Address& trunk_bind, std::size_t children_max = ~std::size_t{0});
 
   /// Throws std::system_error if the process may not use that core.
   void pin(int cpu);
@@ -70,7 +70,7 @@ class ShardThread final : private ShardHost {
   net::Doorbell doorbell_;
   std::vector<int> watched_;
   StandIn stand_in_;
-  ProcessHost games_{[this] { stand_in_.speak(); }};
+  ProcessHost games_;
   Channel<Order> orders_;
   Channel<News> news_;
   std::span<std::byte> will_memory_;

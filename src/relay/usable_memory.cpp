@@ -2,6 +2,7 @@
 
 #include <array>
 #include <fstream>
+#include <functional>
 #include <limits>
 #include <string>
 
@@ -55,16 +56,9 @@ std::uint64_t anonymous_bytes(const fs::path& proc, const std::string& process, 
   return bytes;
 }
 
-}  // namespace
-
-std::optional<Memory> usable_memory(const fs::path& root) {
-  const std::uint64_t own = anonymous_bytes(root / "proc", "self");
-  std::optional<Memory> memory;
-  const auto keep_within = [&](std::uint64_t limit, std::uint64_t used_by_all) {
-    const std::uint64_t ours = limit - std::min(limit, used_by_all - std::min(used_by_all, own));
-    if (!memory || ours < memory->limit) memory = {ours, own};
-  };
-
+/// Calls `keep_within` with each limit, and with what all processes under it use.
+void for_each_limit(const fs::path& root,
+                    const std::function<void(std::uint64_t, std::uint64_t)>& keep_within) {
   const auto total = number_in(root / "proc/meminfo", "MemTotal:");
   const auto available = number_in(root / "proc/meminfo", "MemAvailable:");
   if (total && available) keep_within(kKib * *total, kKib * (*total - std::min(*total, *available)));
@@ -78,6 +72,26 @@ std::optional<Memory> usable_memory(const fs::path& root) {
       keep_within(*limit, used);
     }
   }
+}
+
+}  // namespace
+
+std::optional<Memory> usable_memory(const fs::path& root) {
+  const std::uint64_t own = anonymous_bytes(root / "proc", "self");
+  std::optional<Memory> memory;
+  for_each_limit(root, [&](std::uint64_t limit, std::uint64_t used_by_all) {
+    const std::uint64_t ours = limit - std::min(limit, used_by_all - std::min(used_by_all, own));
+    if (!memory || ours < memory->limit) memory = {ours, own};
+  });
+  return memory;
+}
+
+FreeMemory free_memory(const fs::path& root) {
+  FreeMemory memory;
+  for_each_limit(root, [&](std::uint64_t limit, std::uint64_t used_by_all) {
+    const std::uint64_t left = limit - std::min(limit, used_by_all);
+    if (left < memory.left) memory = {limit, left};
+  });
   return memory;
 }
 

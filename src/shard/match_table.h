@@ -134,19 +134,26 @@ class MatchTable {
     return &local;
   }
 
-  /// The same, and also null if the match has no seat here and there is no memory for one.
+  /// The same, and also null if the match has no seat here and there is no memory or process for one.
   [[nodiscard]] LocalMatch* find_or_add_for_seat(const MatchId& match, const Game& game, const Mesh& mesh) {
     if (LocalMatch* const local = find(match); local != nullptr && local->seat) return local;
-    return memory_booked_ + seat_bytes(game, mesh.seats) <= memory_limit_ ? find_or_add(match) : nullptr;
+    const bool has_process = game.processes() == 0 || processes_booked_ + game.processes() <= processes_max_;
+    return has_process && memory_booked_ + seat_bytes(game, mesh.seats) <= memory_limit_ ? find_or_add(match)
+                                                                                         : nullptr;
   }
 
   void limit_memory(std::uint64_t bytes) { memory_limit_ = bytes; }
   [[nodiscard]] std::uint64_t memory_booked() const { return memory_booked_; }
+  void limit_processes(double count) { processes_max_ = count; }
+  [[nodiscard]] double processes_booked() const { return processes_booked_; }
+  [[nodiscard]] double processes_max() const { return processes_max_; }
 
   /// Also again, since what a game keeps in its processes shows only as it runs.
   void book(SeatMeter& meter) {
     memory_booked_ -= std::exchange(meter.bytes, seat_bytes(*meter.game, meter.group_size));
     memory_booked_ += meter.bytes;
+    processes_booked_ -= std::exchange(meter.processes, static_cast<float>(meter.game->processes()));
+    processes_booked_ += meter.processes;
   }
 
   Seat& add_seat(LocalMatch& local, ShardContext& context, std::shared_ptr<const Game> game, Random& random,
@@ -166,6 +173,7 @@ class MatchTable {
   void remove_seat(LocalMatch& local) {
     by_token_.erase(local.seat->group().self().token);
     memory_booked_ -= local.meter.bytes;
+    processes_booked_ -= local.meter.processes;
     local.seat.reset();
     local.inbox = {};
     local.scheduled = kNever;
@@ -195,6 +203,8 @@ class MatchTable {
   std::map<MatchId, LocalMatch> in_order_;
   absl::flat_hash_map<MatchId, LocalMatch*> by_match_;
   absl::flat_hash_map<SeatToken, LocalMatch*> by_token_;
+  double processes_booked_ = 0;
+  double processes_max_ = std::numeric_limits<double>::max();
   std::uint64_t memory_booked_ = 0;
   std::uint64_t memory_limit_ = ~std::uint64_t{0};
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -228,6 +229,27 @@ TEST_F(Neighbourhood, RandomWildWritesChangeNoInnocentMatch) {
   }
 }
 
+TEST_F(Neighbourhood, F708OnlyTheChildThatLeaksIsEndedWhenMemoryRunsShort) {
+  use(VANDAL_MODULE, "1015");
+  ProcessHost host;
+  Batch batch(host);
+  for (const char* const setup : {"", "kept-block 1", "swell 1"}) batch.add(*game_, 1, setup);
+  batch.play_until(kTicks);
+  const std::size_t children = processes_named("tw-game").size();
+  const std::uint64_t lost = host.counters().lost;
+  LeakWatch::look({.limit = 512 << 20, .left = 100 << 20});
+  batch.play_until(kTicks + 1);
+  EXPECT_EQ(host.counters().lost, lost) << "So much again would fit";
+  {
+    const LeakWatch watch([] { return FreeMemory{.limit = 512 << 20, .left = 1 << 20}; });
+    for (int look = 0; look < 10'000 && processes_named("tw-game").size() >= children; ++look)
+      std::this_thread::sleep_for(1ms);
+  }
+  batch.play_until(kTicks + 2);
+  EXPECT_EQ(host.counters().lost, lost + 1);
+  for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
+}
+
 TEST_F(Neighbourhood, ALeakMeetsALimit) {
   use(VANDAL_MODULE, "1000");
   EXPECT_EQ(play("leak 2"), "step aborted");
@@ -259,6 +281,16 @@ TEST_F(Neighbourhood, SignalsFromOutsideConvictNobody) {
       EXPECT_EQ(counters_.lost > 0, signal == SIGKILL || signal == SIGSTOP) << signal;
     }
   }
+}
+
+TEST_F(Neighbourhood, F754NorDoesAnAbortWhoseSenderIsOutsideTheContainer) {
+  use(VANDAL_MODULE, "300000 marks");
+  const auto send = [] {
+    siginfo_t from_nobody{.si_signo = SIGABRT, .si_code = SI_QUEUE};
+    for (const pid_t child : processes_named("tw-game"))
+      EXPECT_EQ(syscall(SYS_rt_sigqueueinfo, child, SIGABRT, &from_nobody), 0);
+  };
+  EXPECT_EQ(play("", 99, send), "");
 }
 
 TEST_F(Neighbourhood, ASpawnerThatIsKilledIsStartedAgain) {
@@ -552,6 +584,21 @@ TEST(ProcessHost, NoMatchIsGivenUpWhenManyNeighboursFailAtOnce) {
     for (Batch::Match& match : batch.matches) match.states.await();
   }
   EXPECT_EQ(sound.fault, std::nullopt);
+}
+
+TEST(ProcessHost, F707AFailingBuildsSoundMatchesGoOnSharingOnceProcessesRunShort) {
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  ProcessHost host({}, 12);
+  Batch batch(host);
+  std::vector<std::unique_ptr<GameHost::Slot>> doubted;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) batch.add(*game, seed);
+  for (std::uint32_t tick = 1; tick <= 4; ++tick) {
+    batch.play_until(tick);
+    ASSERT_TRUE(doubted.emplace_back(host.open(*game, 0))->is_ready(GameHost::Patience::kFull));
+    doubted.back()->distrust();
+  }
+  EXPECT_LT(host.counters().started, 50U);
+  for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
 }
 
 TEST(ProcessHost, NobodyWaitsForAVerdictOnInitAViewOrAnOutcome) {

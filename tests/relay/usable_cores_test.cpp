@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <thread>
 
 #include "relay/usable_memory.h"
+#include "relay/usable_processes.h"
 
 namespace tw {
 namespace {
@@ -78,6 +80,30 @@ TEST_F(UsableMemory, IsNoMoreThanOthersLeaveOfTheTightestGroup) {
   EXPECT_EQ(limit(), 700'000U);
   write("sys/fs/cgroup/memory/memory.limit_in_bytes", "600000\n");
   EXPECT_EQ(limit(), 600'000U);
+}
+
+TEST_F(UsableMemory, ThatIsFreeIsWhatTheNearestLimitLeaves) {
+  write("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 100 kB\n");
+  write("sys/fs/cgroup/memory.max", "900000\n");
+  EXPECT_EQ(free_memory(root).left, 100U << 10);
+  write("sys/fs/cgroup/memory.current", "850000\n");
+  EXPECT_EQ(free_memory(root).left, 50'000U);
+  EXPECT_EQ(free_memory(root).limit, 900'000U);
+}
+
+using UsableProcesses = UsableCores;
+
+TEST_F(UsableProcesses, LeaveHalfOfTheOpenFilesAndOfTheTightestGroup) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{600, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  write("proc/self/cgroup", "0::/pods/relay\n");
+  write("sys/fs/cgroup/pods/relay/pids.max", "max\n");
+  EXPECT_EQ(usable_processes(root), 100U);
+  write("sys/fs/cgroup/pods/pids.max", "80\n");
+  EXPECT_EQ(usable_processes(root), 40U);
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST(MemoryForSeats, IsNoMoreThanIsBookedOnceSomethingElseHasFilledTheRest) {

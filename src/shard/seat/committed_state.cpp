@@ -321,10 +321,7 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
 
 CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through) {
   const Instant start = context_.host.now();
-  Reading reading{{replica, hosted_game()}, through, replica.fit, is_verified()};
-  // Over several jobs, a past may come to be kept and grow long.
-  if (replica.state.past().is_kept() || through - index_ > RecordBatch::kStepsPerJob)
-    reading.before = std::make_unique<Replica>(replica);
+  Reading reading{{replica, hosted_game(), true}, through, replica.fit, is_verified()};
   for (LogIndex index = index_ + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
     if (record.kind == Record::Kind::kPlay && !record.payload.empty())
@@ -341,8 +338,8 @@ bool CommittedState::step(Reading& reading) {
   Replica& replica = reading.batch.replica();
   const bool has_past = replica.state.past().is_kept();
   has_lived_through_ = has_past && !broken_ && checked_after_ == Tick{} && !replica.state.may_lack_the_past();
-  if (broken_ && has_past && reading.before && replica.state.failure()) {
-    replica = std::move(*reading.before);
+  if (reading.batch.lacks_process()) {
+    reading.batch.take_back();
     next_turn_ = log().committed() + 1;
     return broken_ = false;
   }

@@ -28,8 +28,6 @@ class CommittedState {
     bool was_fit = false;
     bool was_verified = false;
     Duration took{};
-    /// To go back to, if the process is lost and the next would take too long to wait for.
-    std::unique_ptr<Replica> before{};
   };
 
   /// Empty until found() or adopt(). The latter fills in the charter's spec.
@@ -42,9 +40,9 @@ class CommittedState {
   void adopt(const Snapshot& snapshot, Instant now);
 
   [[nodiscard]] bool seeded() const { return seeded_; }
-  /// The log made no sense, or this relay cannot run the game. The group will replace this seat.
   /// Its process has stepped every tick of a long match, and so has whatever the game hides there.
   [[nodiscard]] bool has_lived_through() const { return has_lived_through_; }
+  /// The log made no sense. The group will replace this seat.
   [[nodiscard]] bool broken() const { return broken_; }
   /// It has a state, which has matched every hash that it was compared with.
   [[nodiscard]] bool fit() const { return seeded_ && replica_.fit; }

@@ -13,6 +13,7 @@ struct SeatMeter {
   Duration replay{};  ///< As a standby, in spare time.
   const Game* game = nullptr;
   std::uint64_t bytes = 0;  ///< The memory that is booked for it.
+  float processes = 0;
   std::uint8_t group_size = 0;
   std::uint8_t players = 0;  ///< 0 until the seat has its match's spec.
   Role role = Role::kNone;   ///< At the last report.

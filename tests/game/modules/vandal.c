@@ -168,6 +168,10 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
     free(block);
     memset(block - 8, 0x41, 600);
   }
+  if (is(state, "swell") && ++steps_taken <= 12) {
+    char* volatile block = malloc(1 << 20);
+    memset(block, 1, 1 << 20);
+  }
   if (is(state, "leak")) {
     void* volatile block = malloc(256 << 20);
     if (block == NULL) abort();

@@ -1,0 +1,22 @@
+# F708: one leaking match killed its three relays
+
+**Found by** a tester's `outside/leak-kills-every-pod`, which imitates a kernel with `memory.oom.group`, as Kubernetes sets it.
+
+**Cause.** A child may grow by 1 GiB, whatever its container has left. It offers itself to the kernel as the first to die, but with that flag the kernel ends every process. A leak is the same on all three seats.
+
+| Option | Judgement |
+|---|---|
+| Give each child a limit from what is left | Several leaks add up, and a sound game's allocation would then fail, and be called its fault |
+| A control group for each child | A container may seldom make any |
+| Have the control thread look | It counts memory every 5 s, by a walk over all children |
+| **A thread that ends the child that has grown most** | It does what the kernel does without the flag. The match is restored, and nobody is blamed |
+
+Only a child whose game keeps memory between calls can leak, so only those are watched. With none, the thread sleeps. It reads the nearest limit as often as 8 GB a second could fill what is left, from 5 ms to a second.
+Under a fifth of the limit, it ends the child that has grown by more than is left, less a little for the relay. A child that has grown by under 8 MiB is spared, or another program's greed would have every game restarted in vain.
+It kills through the child's lifeline, since a process id may have been given again.
+
+**What is left.** Leaks of under 8 MiB in each of very many children can still fill a container, and so can one call that takes the whole rest at once.
+
+**Cost.** One thread, and a few small files read each second while such a game runs.
+
+**Test.** `Neighbourhood.F708...`. It failed with the children left unwatched.
