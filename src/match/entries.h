@@ -232,12 +232,20 @@ struct Located {
   void fields(auto& io) { io(trips); }
 };
 
+/// The game was over before this tick, which is not yet sealed. The orders from it on are refused after all,
+/// and none was acknowledged. The game is still given them, since their ticks may be too old to change.
+struct Overruled {
+  Tick from;
+
+  void fields(auto& io) { io(from); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
                            entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
                            entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
                            entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated,
-                           entry::Declined, entry::Located, entry::Begun>;
+                           entry::Declined, entry::Located, entry::Begun, entry::Overruled>;
 
 }  // namespace tw

@@ -22,6 +22,11 @@ void OrderBook::seal(Tick tick) {
   before.erase(before.begin(), before.begin() + count);
 }
 
+std::span<const Receipt> OrderBook::applied() const {
+  return {receipts.begin(),
+          std::ranges::partition_point(receipts, [&](const Receipt& one) { return !is_overruled(one); })};
+}
+
 SecretMark OrderBook::secret_mark_of(PlayerIndex player, TicketNumber ticket) const {
   const auto found = std::ranges::find_if(
       issues, [&](const Issue& issue) { return issue.player == player && issue.ticket == ticket; });
@@ -44,6 +49,7 @@ void OrderBook::fields(Writer& io) const {
   io(receipts, replacements, issues, before);
   marked_part(io, 1, born_open != 0, born_open);
   marked_part(io, 2, !declined.empty(), declined);
+  marked_part(io, 3, overruled_from.has_value(), overruled_from);
   for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
 }
 
@@ -51,6 +57,7 @@ void OrderBook::fields(Reader& io) {
   io(receipts, replacements, issues, before);
   marked_part(io, 1, born_open != 0, born_open);
   marked_part(io, 2, !declined.empty(), declined);
+  marked_part(io, 3, overruled_from.has_value(), overruled_from);
   const std::size_t open_count = before.size();
   io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
              std::ranges::is_sorted(receipts, {}, &Receipt::tick));

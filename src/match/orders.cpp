@@ -80,6 +80,28 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
   return receipts.back();
 }
 
+/// A game that is over stays so, and so one question is mostly enough, which look_for_the_end() asks anyway.
+bool Referee::overrule_late_orders(Tick seal) {
+  const OrderBook& book = ledger_.orders();
+  for (const Receipt& receipt : std::span(book.receipts).last(book.open.size())) {
+    if (receipt.tick > seal || book.overruled_from) break;
+    std::optional<bool> over = rollback_.is_over(seal);
+    if (over.value_or(false)) over = rollback_.is_over(receipt.tick - 1);
+    if (!over) return false;
+    if (*over) ledger_.write(0, entry::Overruled{receipt.tick}, draft_.entries);
+  }
+  return true;
+}
+
+std::optional<OrderOutcome> Referee::answer_for(const OrderOutcome& outcome) const {
+  const auto* const receipt = std::get_if<Receipt>(&outcome);
+  if (!has_confirmed(receipt != nullptr ? receipt->tick : Tick{})) return std::nullopt;
+  if (receipt == nullptr) return outcome;
+  const bool withdrawn = ledger_.cut_short() && receipt->tick > ledger_.ending()->final_tick;
+  if (withdrawn || ledger_.orders().is_overruled(*receipt)) return OrderRefusal::kMatchOver;
+  return outcome;
+}
+
 bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
   const auto& [tick, order] = ordered;
   const bool in_order = orders_.empty() || orders_.receipts.back().tick <= tick;
@@ -111,20 +133,33 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
   return true;
 }
 
+void Ledger::undo_order(std::size_t index) {
+  Player& entrant = players_[orders_.open[index].player];
+  const auto kind = static_cast<Kind>(orders_.open[index].kind);
+  if (kind != Kind::kCommand) {
+    entrant.pass = orders_.before[index].pass;
+    // Its client's next datagram joins it again.
+    if (entrant.presence == Presence::kLeft && !orders_.before[index].left)
+      entrant.presence = Presence::kTimedOut;
+  }
+  if (kind == Kind::kReplace && !orders_.replacements.empty()) {
+    entrant.figures = orders_.replacements.back().figures;
+    orders_.replacements.pop_back();
+  }
+}
+
+bool Ledger::overrule_orders(Tick from) {
+  if (orders_.overruled_from || from <= sealed_) return false;
+  orders_.overruled_from = from;
+  const std::span<const Receipt> unsealed = std::span(orders_.receipts).last(orders_.open.size());
+  for (std::size_t end = unsealed.size(); end > 0 && orders_.is_overruled(unsealed[end - 1]); --end)
+    undo_order(end - 1);
+  return true;
+}
+
 void Ledger::withdraw_orders(Tick final_tick) {
   while (!orders_.open.empty() && orders_.receipts.back().tick > final_tick) {
-    Player& entrant = players_[orders_.open.back().player];
-    const auto kind = static_cast<Kind>(orders_.open.back().kind);
-    if (kind != Kind::kCommand) {
-      entrant.pass = orders_.before.back().pass;
-      // Its client's next datagram joins it again.
-      if (entrant.presence == Presence::kLeft && !orders_.before.back().left)
-        entrant.presence = Presence::kTimedOut;
-    }
-    if (kind == Kind::kReplace && !orders_.replacements.empty()) {
-      entrant.figures = orders_.replacements.back().figures;
-      orders_.replacements.pop_back();
-    }
+    if (!orders_.is_overruled(orders_.receipts.back())) undo_order(orders_.open.size() - 1);
     orders_.receipts.pop_back();
     orders_.open.pop_back();
     orders_.before.pop_back();

@@ -278,6 +278,7 @@ void Referee::simulate(const std::function<bool()>& has_time) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
   }
+  if (!overrule_late_orders(seal)) return handle_failure();
   seal_moved_ = due_;
   seal_through(seal);
   look_for_the_end();
@@ -302,12 +303,14 @@ void Referee::look_for_the_end() {
   }
   const std::optional<bool> over = rollback_.is_over(ledger_.sealed());
   if (!over) return handle_failure();
-  if (*over) {
+  const auto was_joined = [&] {
+    return std::ranges::any_of(ledger_.players(), [](const auto& player) { return player.generation > 0; });
+  };
+  is_over_unplayed_ = *over && may_be_spare_ && !was_joined() && ledger_.orders().empty();
+  if (*over && !is_over_unplayed_) {
     end(EndReason::kFinished);
   } else if (unattended_ticks(ledger_) > clock_.ticks_in(unattended_max_)) {
-    const bool attended =
-        std::ranges::any_of(ledger_.players(), [](const auto& player) { return player.generation > 0; });
-    end(attended ? EndReason::kAbandoned : EndReason::kExpired);
+    end(was_joined() ? EndReason::kAbandoned : EndReason::kExpired);
   } else if (ledger_.head().value > clock_.ticks_in(std::chrono::seconds(MatchSpec::kLengthMaxS))) {
     end(EndReason::kTooLong);
   }

@@ -55,6 +55,8 @@ class Referee {
   void command(PlayerIndex player, ByteView bytes);
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
+  /// And then only this, once there is any: the game may break, or be over, before the order's tick.
+  [[nodiscard]] std::optional<OrderOutcome> answer_for(const OrderOutcome& outcome) const;
   void note(PlayerIndex player, const entry::Metered& metered);
   void note_stirring(PlayerIndex player) {
     if (!ledger_.ending()) ledger_.write(player, entry::Stirred{ledger_.head()}, draft_.entries);
@@ -75,6 +77,10 @@ class Referee {
   /// It must outlive us. Without one, the result has no date.
   void date_by(const WallClock& clock) { wall_clock_ = &clock; }
   void end_once_empty_for(Duration span) { unattended_max_ = span; }
+  /// Until somebody joins it or gives it an order, the game's word does not end it.
+  void note_that_it_may_be_spare() { may_be_spare_ = true; }
+  /// So it waits for end(), or to expire.
+  [[nodiscard]] bool is_over_unplayed() const { return is_over_unplayed_ && !ledger_.ending(); }
   /// While it does, neither the head nor the seal moves. Inputs are judged as ever.
   void stand_still(bool still) { stands_still_ = still; }
   [[nodiscard]] bool stands_still() const { return stands_still_; }
@@ -171,6 +177,10 @@ class Referee {
   /// Whatever is logged for this tick may be acknowledged: a committed record has stepped it, or else has
   /// fixed the result.
   [[nodiscard]] bool has_played(Tick tick) const { return tick < first_unplayed(); }
+  /// And no order of this tick can be overruled any more.
+  [[nodiscard]] bool has_confirmed(Tick tick) const {
+    return has_played(tick) && (tick <= gate_.committed().sealed || gate_.committed().concluded);
+  }
   [[nodiscard]] Tick first_unplayed() const {
     return gate_.committed().concluded ? Tick{~0U}
            : ledger_.cut_short()       ? Tick{}
@@ -199,6 +209,10 @@ class Referee {
   void simulate(const std::function<bool()>& has_time);
   void seal_through(Tick tick);
   void look_for_the_end();
+  // orders.cpp
+  /// Of the orders that are about to be sealed, those that came after the game was over. False if the states
+  /// fail.
+  [[nodiscard]] bool overrule_late_orders(Tick seal);
   // ending.cpp
   void compare_outcome(const std::string& outcome);
   void date_the_start();
@@ -221,6 +235,8 @@ class Referee {
   bool is_prepared_ = false;  ///< The next advance() has steps to make, and they have been queued.
   bool result_held_ = false;
   bool stands_still_ = false;
+  bool may_be_spare_ = false;
+  bool is_over_unplayed_ = false;
   bool slipped_ = false;              ///< Since the last record.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.

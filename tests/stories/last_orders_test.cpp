@@ -70,6 +70,37 @@ TEST(LastOrders, AreEitherSteppedOrRefusedWithoutTraceWhenTheGameBreaks) {
   EXPECT_LT(refused, 20);
 }
 
+/// A silent player holds the seal back, so the end is found a window after it came.
+TEST(LastOrders, ReachTheGameBeforeItIsOverOrAreRefusedAndInNoResult) {
+  constexpr std::uint32_t kOverAt = 150;
+  int refused = 0;
+  for (std::uint32_t head = kOverAt - 15; head < kOverAt + 15; ++head) {
+    SCOPED_TRACE(head);
+    Stage stage;
+    const reply::Created created = stage.create(stage.lobby(2, {.over_at = kOverAt}));
+    const Guest& replaced = stage.guests.emplace_back(stage, created.tickets[0]);
+    stage.guests.emplace_back(stage, created.tickets[1]).submits = false;
+    ASSERT_TRUE(stage.run_until([&] { return replaced.head >= head || replaced.closed; }, 10s));
+    const Node via = node_of(created.seats[1].id);
+    const request::Order order{created.match, {.key = {1}, .kind = Kind::kReplace, .name = "newcomer"}};
+    std::optional<Reply> first;
+    stage.machines[via]->ask(order, [&](const Reply& given) { first = given; });
+    stage.run_for(60ms);
+    if (head % 2 == 0) fault::crash(stage, node_of(created.seats[0].id), kForGood);
+    stage.run_for(8s);
+
+    const auto* const applied = std::get_if<reply::Applied>(&first.value());
+    refused += std::holds_alternative<reply::Refused>(*first) ? 1 : 0;
+    const MatchResult result =
+        std::get<reply::Saved>(stage.ask(via, request::ReadResult{created.match})).result;
+    EXPECT_LE(applied != nullptr ? applied->tick : Tick{}, Tick{kOverAt});
+    EXPECT_EQ(result.players[0].name == "newcomer", applied != nullptr);
+    EXPECT_EQ(replaced.closed, applied != nullptr ? TW_CLOSE_REVOKED : TW_CLOSE_SAVED);
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_LT(refused, 30);
+}
+
 /// The order stops its player's frames, and the fault takes it back.
 TEST(WithdrawnOrders, HideNoCorrectionFromThePlayerWhoStays) {
   constexpr std::uint32_t kFailsAt = 240;

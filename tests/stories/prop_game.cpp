@@ -49,12 +49,14 @@ void view(const void* state, tw_audience /*audience*/, void* out) {
 
 /// An empty object, with blanks inside.
 int result(const void* state, char* outcome, std::uint32_t* outcome_size) {
-  if (outcome == nullptr) return 0;
-  *outcome_size = static_cast<const Prop*>(state)->script.outcome_bytes;
+  const auto& prop = *static_cast<const Prop*>(state);
+  const int over = prop.script.over_at != 0 && prop.tick >= prop.script.over_at ? 1 : 0;
+  if (outcome == nullptr) return over;
+  *outcome_size = prop.script.outcome_bytes;
   std::memset(outcome, ' ', *outcome_size);
   outcome[0] = '{';
   outcome[*outcome_size - 1] = '}';
-  return 0;
+  return over;
 }
 
 }  // namespace

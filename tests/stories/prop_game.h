@@ -19,6 +19,7 @@ struct Prop {
     std::uint32_t slow_until = 0;
     std::uint32_t slowness = 1;
     std::uint32_t events_per_tick = 0;
+    std::uint32_t over_at = 0;  ///< If not 0, the game is over once it has stepped this tick.
   };
   struct Shape {
     std::uint32_t tick_rate = 60;

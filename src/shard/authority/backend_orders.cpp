@@ -50,14 +50,12 @@ void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
                                                                            : charter_.spec.allowed_sites}}});
 }
 
-/// A receipt also waits until the game has stepped its tick, since a game that breaks may never get there.
 void BackendOrders::answer(const std::vector<RelayId>& seats) {
   std::erase_if(answers_owed_, [&](OwedAnswer& owed) {
-    const auto* const receipt = std::get_if<Receipt>(&owed.answer.outcome);
-    const Tick tick = receipt != nullptr ? receipt->tick : Tick{};
-    if (owed.decided_after >= referee_.gate().committed().index || !referee_.has_played(tick)) return false;
-    if (ledger().cut_short() && tick > ledger().ending()->final_tick)
-      owed.answer.outcome = OrderRefusal::kMatchOver;
+    if (owed.decided_after >= referee_.gate().committed().index) return false;
+    const std::optional<OrderOutcome> outcome = referee_.answer_for(owed.answer.outcome);
+    if (!outcome) return false;
+    owed.answer.outcome = *outcome;
     owed.answer.seats = seats;
     context_.host.report(std::move(owed.answer));
     return true;
