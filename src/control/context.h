@@ -70,6 +70,8 @@ class Context {
   Trunks trunks;
   Instant now;
   bool draining = false;
+  /// The drain has begun to account for our disk, which must take nothing more.
+  bool handing_over = false;
   /// It has been told of the joined relays that came before it. Until then it offers no game, since two seats
   /// that know nothing of each other could not elect an authority.
   bool acquainted = !is_joined(self);

@@ -333,9 +333,11 @@ struct Survey {
   std::uint64_t run = 0;
   bool wants_births = false;
   Absences::Count absence = 0;  ///< Ours. Whoever answers takes nothing more in our place, if we are back.
+  bool only_taking = false;     ///< We answer your Take, whatever your layout, and conclude nothing else.
 
   void fields(auto& io) {
-    io(question, Fixed<8>(layout), first, span, former_keys, Fixed<8>(run), wants_births, absence);
+    io(question, Fixed<8>(layout), first, span, former_keys, Fixed<8>(run), wants_births, absence,
+       only_taking);
     io.require(first < kSlotCount && span <= kSlotCount);
   }
 };
@@ -411,22 +413,29 @@ struct Absorbed {
   void fields(auto& io) { io(Fixed<8>(layout), slots); }
 };
 
-/// From a relay that is about to exit: compare with me once more, and fetch what I list for you.
+/// From a relay that is about to exit: compare with me once more, fetch what I list for you, and verify it.
+/// It is repeated until the exit. The question changes whenever there may be more to fetch.
 struct Take {
   Question question = 0;
+  std::uint64_t run = 0;
+  std::int64_t clock_us = 0;
   Absences::Count absence = 0;
+  bool with_log = false;  ///< Its endings too.
 
-  void fields(auto& io) { io(question, absence); }
+  void fields(auto& io) { io(question, Fixed<8>(run), clock_us, absence, with_log); }
 };
 
 /// Only a relay that stays answers.
 struct Taken {
   Question question = 0;
+  std::int64_t clock_us = 0;    ///< Of the Take. What follows was true after that came.
   Absences::Count absence = 0;  ///< The asker's, as far as we know.
-  bool done = false;
-  std::uint64_t fetched = 0;  ///< Rises while we are getting on.
+  bool has_results = false;
+  bool has_log = false;
+  /// In fetching and verifying each of the two. One of them rises while we are getting on.
+  std::array<std::uint64_t, 4> progress{};
 
-  void fields(auto& io) { io(question, absence, done, fetched); }
+  void fields(auto& io) { io(question, clock_us, absence, has_results, has_log, progress); }
 };
 
 // ---- Inspecting ----

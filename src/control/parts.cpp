@@ -4,6 +4,8 @@ namespace tw::control {
 namespace {
 
 constexpr Duration kViewPeriod = 250ms;
+/// For second copies of a drain's last pieces: enough to give up on one home and be answered by the next.
+constexpr Duration kLastPiecesWaitMax = 3s;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ void Parts::beat() {
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();
+  taker_.beat();
   if (upkeep_.review_calendar()) publish();
   upkeep_.beat();
   if (std::optional<Lineage> lineage = context.custody.review()) context.host.remember(std::move(*lineage));
@@ -74,7 +77,7 @@ void Parts::beat() {
   feed_readers_.beat();
   builds.beat();
   recorder.beat();
-  if (context.draining) review_drain();
+  if (context.draining && !drained) review_drain();
 }
 
 void Parts::publish() {
@@ -112,7 +115,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   recorder.mender.doubt_all();
   archive_.mesh_changed();
   repair_.start_over();
-  if (hand_over_.has_begun()) hand_over_.start_over();
+  if (context.handing_over) hand_over_.start_over();
   endings_feed_.homes_changed();
   inquiries_.mesh_changed();
 }
@@ -144,19 +147,19 @@ bool Parts::has_emptied() {
   if (hand_over_.waits_for_joined(drain_announced_at_)) return false;
   emptied_at_ = std::min(emptied_at_, context.now);
   const auto owes_a_show = [](const report::Load& load) { return load.counters.spectating.spools_owed > 0; };
-  return recorder.may_exit(emptied_at_) && std::ranges::none_of(capacity_.reports(), owes_a_show);
+  const bool placing =
+      !context.handing_over && !recorder.outbox.empty() && context.now < emptied_at_ + kLastPiecesWaitMax;
+  return !placing && std::ranges::none_of(capacity_.reports(), owes_a_show);
 }
 
 void Parts::review_drain() {
   review_relief();
   const bool emptied = has_emptied();
   mesh_stop_.beat(emptied);
-  // A drain that has failed already does not wait as long again.
-  const Duration patience =
-      recorder.figures.drain_debt.empty() ? recording::HandOver::kPatience : kDrainGrace;
   const MeshStop::Verdict stop = mesh_stop_.verdict();
-  if (!emptied || stop == MeshStop::Verdict::kAsking || !hand_over_.may_exit(stop, patience))
-    return watch.set_drain_end(DrainEnd::kNone);
+  const bool held_up = !emptied || stop == MeshStop::Verdict::kAsking;
+  if (held_up) drain_proof_.suspend();
+  if (held_up || !drain_proof_.beat(stop)) return watch.set_drain_end(DrainEnd::kNone);
   const bool well = drain_debt().empty() && directory.dismissal().empty();
   if (!is_joined(context.self)) watch.set_drain_end(well ? DrainEnd::kDone : DrainEnd::kFailed);
   if (mesh_stop_.is_witness()) return;
@@ -166,16 +169,13 @@ void Parts::review_drain() {
 }
 
 std::string Parts::drain_debt() const {
-  if (!context.draining || mesh_stop_.verdict() == MeshStop::Verdict::kCertain)
-    return recorder.figures.drain_debt;
+  if (!context.draining || mesh_stop_.verdict() == MeshStop::Verdict::kCertain) return drain_proof_.debt();
   if (!drained && leads_.is_last_way_back())
     return "the end of the matches whose tickets name no other relay that is left";
   if (hand_over_.waits_for_joined(drain_announced_at_))
     return "the end of the matches on joined relays, or the return of a listed one";
   if (mesh_stop_.strands_joined()) return "a listed relay to save the results of the matches on joined ones";
-  if (!recorder.figures.drain_debt.empty()) return recorder.figures.drain_debt;
-  if (std::string debt = hand_over_.debt(); !debt.empty()) return debt;
-  return recorder.keeps_last_copies() ? "another relay to take its recordings" : "";
+  return drain_proof_.debt();
 }
 
 reply::Status Parts::status() const {

@@ -4,6 +4,7 @@
 #include "control/admission/births.h"
 #include "control/admission/creations.h"
 #include "control/builds/builds.h"
+#include "control/drain_proof.h"
 #include "control/endings/endings_feed.h"
 #include "control/endings/feed_readers.h"
 #include "control/joining/directory.h"
@@ -16,6 +17,7 @@
 #include "control/peers/mesh_stop.h"
 #include "control/recorder.h"
 #include "control/repair/archive.h"
+#include "control/repair/taker.h"
 #include "control/results/backend_orders.h"
 #include "control/results/home.h"
 #include "control/results/inquiries.h"
@@ -69,7 +71,7 @@ class Parts {
   void publish();
   void order_all(const Order& order);
   void review_drain();
-  /// Whether nothing but its results holds the drain up.
+  /// Whether nothing but its disk holds the drain up.
   bool has_emptied();
   [[nodiscard]] std::string drain_debt() const;
   void review_relief();
@@ -83,7 +85,7 @@ class Parts {
   Creations creations_{context, watch};
   KeyedCreations keyed_creations_{context, watch, detours_, creations_};
   Tails tails_{context, detours_, recorder.outbox, [this](RelayId from, store::Put put) {
-                 if (!hand_over_.has_begun()) home_.keep(from, std::move(put));
+                 if (!context.handing_over) home_.keep(from, std::move(put));
                }};
   Saver saver_{context, watch, detours_, tails_, [this](const MatchId& match) { saved(match); }};
   SeatCopies seat_copies_{context, detours_, tails_};
@@ -96,7 +98,9 @@ class Parts {
   Tidying tidying_{context, watch, repair_, upkeep_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};
   KeyHome key_home_{context, detours_, repair_};
-  HandOver hand_over_{context, watch};
+  HandOver hand_over_{context, watch, tails_};
+  DrainProof drain_proof_{context, recorder, hand_over_};
+  Taker taker_{context, repair_, endings_feed_};
   MeshStop mesh_stop_{context, watch};
   Archive archive_{context, home_, hand_over_};
   SilentMatches silent_matches_{context, home_, inquiries_};

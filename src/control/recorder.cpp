@@ -1,34 +1,29 @@
 #include "control/recorder.h"
 
-#include <fmt/format.h>
-
 #include "control/results/stand_ins.h"
 
 namespace tw::control {
-namespace {
-
-/// For second copies: enough to give up on one home and be answered by the next.
-constexpr Duration kExitWaitMax = 3s;
-
-}  // namespace
 
 void Recorder::on(RelayId from, recording::Message message) {
   if (auto* const task = std::get_if<recording::Task>(&message.body))
     return keeper.on(from, std::move(*task));
   if (const auto* const lost = std::get_if<recording::Lost>(&message.body)) return mender.on(from, *lost);
-  std::optional<recording::Sweep>& sweep = context_.draining ? hand_over.sweep : mender.sweep;
+  const auto tell_sweeps = [&](const auto&... answer) {
+    for (std::optional<recording::Sweep>* sweep : {&mender.sweep, &eviction_check.sweep, &hand_over.sweep}) {
+      if (*sweep) (*sweep)->on(answer...);
+    }
+  };
   std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
                         [&](recording::Holdings& holdings) {
-                          if (sweep) sweep->on(from, holdings);
+                          tell_sweeps(from, holdings);
+                          hand_over.on(from, holdings);
                           searches.on(from, std::move(holdings));
                         },
                         [&](recording::Pulled& pulled) {
                           reads.on(from, pulled);
-                          if (sweep) sweep->on(std::move(pulled));
+                          tell_sweeps(pulled);
                         },
-                        [&](recording::Listed& listed) {
-                          if (sweep) sweep->on(listed);
-                        }},
+                        [&](recording::Listed& listed) { tell_sweeps(listed); }},
              std::get<recording::Answer>(message.body));
 }
 
@@ -36,8 +31,10 @@ void Recorder::beat() {
   context_.host.set_calendar_offset(context_.calendar.offset_us());
   if (context_.draining) {
     outbox.hurry();
+    eviction_check.sweep.reset();
     mender.stand_down();
   } else if (!is_joined(context_.self)) {
+    eviction_check.beat();
     mender.beat();
   }
   outbox.beat();
@@ -46,23 +43,17 @@ void Recorder::beat() {
   reads.beat();
 }
 
-bool Recorder::may_exit(Instant emptied_at) {
-  using State = recording::HandOver::State;
-  hand_over.beat();
-  const State state = hand_over.state();
-  figures.drain_debt = hand_over.debt();
-  if (state == State::kOwing || (!outbox.empty() && context_.now < emptied_at + kExitWaitMax)) return false;
-  if (std::exchange(logged_, state) == state) return true;
-  if (state == State::kStuck) {
-    context_.host.log(
-        ControlHost::Severity::kWarning,
-        fmt::format("drain_stuck waited_for=\"{}\" advice=\"keep this disk\"", figures.drain_debt));
-  } else if (keeps_last_copies()) {
-    context_.host.log(
-        ControlHost::Severity::kInfo,
-        fmt::format("recordings_stay count={} why=\"no other relay stays\"", figures.usage.recordings));
-  }
-  return true;
+/// A relay that fell silent without draining may only be cut off from us.
+bool Recorder::is_last_to_leave() const {
+  return std::ranges::all_of(mesh().listed(),
+                             [&](const Relay& relay) { return relay.entry || is_leaving(relay.id); });
+}
+
+Debt Recorder::debt_of_pieces(bool alone) const {
+  return {.owed = outbox.has_unsafe_piece(alone)
+                      ? "another relay to take the last pieces that its seats recorded"
+                      : "",
+          .progress = figures.pieces_kept};
 }
 
 std::vector<RelayId> Recorder::stand_ins(const MatchId& match) const {

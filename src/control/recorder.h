@@ -12,23 +12,22 @@ namespace tw::control {
 
 class Recorder final : private recording::Host {
  public:
-  Recorder(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
+  Recorder(Context& context, const Watch& watch)
+      : keeper(*this, outbox, figures, context.run), context_(context), watch_(watch) {}
 
   void on(RelayId from, recording::Message message);
   void beat();
-  /// Each beat, once a draining relay's last seat has gone, at `emptied_at`. Returns whether it may exit.
-  bool may_exit(Instant emptied_at);
-  /// No relay stays to take them.
-  [[nodiscard]] bool keeps_last_copies() const {
-    return hand_over.state() == recording::HandOver::State::kLastToLeave &&
-           (figures.usage.recordings > 0 || !figures.usage.trouble.empty() || !keeper.knows_usage());
-  }
+  /// Every other relay has drained or is draining.
+  [[nodiscard]] bool is_last_to_leave() const;
+  /// Of a drain, for the pieces that our seats cut. If we are `alone`, any disk will do for them.
+  [[nodiscard]] Debt debt_of_pieces(bool alone) const;
 
   recording::Figures figures;
   recording::Outbox outbox{*this, figures};
-  recording::Keeper keeper{*this, outbox, figures};
-  recording::Mender mender{*this, outbox, figures};
-  recording::HandOver hand_over{*this, outbox, figures};
+  recording::Keeper keeper;
+  recording::EvictionCheck eviction_check{*this, outbox, figures};
+  recording::Mender mender{*this, outbox, eviction_check, figures};
+  recording::HandOver hand_over{*this, outbox, keeper, figures};
   recording::Searches searches{*this};
   recording::Reads reads{*this, figures};
 
@@ -44,6 +43,9 @@ class Recorder final : private recording::Host {
   [[nodiscard]] bool is_lost(RelayId relay) const override;
   [[nodiscard]] bool stays(RelayId relay) const override;
   [[nodiscard]] bool is_leaving(RelayId relay) const override;
+  [[nodiscard]] bool is_failing(RelayId relay) const override {
+    return context_.disks.of(relay) == Disks::State::kFailing;
+  }
   [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }
   Question new_question() override { return context_.new_question(); }
   void send(RelayId to, recording::Message message) override { context_.send(to, std::move(message)); }
@@ -52,7 +54,6 @@ class Recorder final : private recording::Host {
 
   Context& context_;
   const Watch& watch_;
-  recording::HandOver::State logged_ = recording::HandOver::State::kOwing;
 };
 
 }  // namespace tw::control

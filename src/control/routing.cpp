@@ -19,7 +19,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                                       order::End{unwanted.match, EndReason::kExpired});
                  },
                  [&](PutKeyRow& put) {
-                   if (!hand_over_.has_begun()) key_home_.on(from, put);
+                   if (!context.handing_over) key_home_.on(from, put);
                  },
                  [&](KeyRows& rows) { keyed_creations_.on(from, std::move(rows)); },
                  [&](Announce& announce) { home_.on(from, announce); },
@@ -56,7 +56,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
                  [&](AskDates& ask) { tidying_.on(from, ask); },
                  [&](Dates& dates) { tidying_.on(from, dates); },
-                 [&](Take& take) { repair_.on(from, take); },
+                 [&](Take& take) { taker_.on(from, take); },
                  [&](Taken& taken) { hand_over_.on(from, taken); },
                  [&](Inspect& inspect) {
                    if (inspections_.orders_drain(inspect)) drain();
@@ -171,6 +171,7 @@ void Parts::damaged() {
   home_.distrust_disk();
   endings_feed_.start_over();
   repair_.start_over();
+  taker_.disk_damaged();
 }
 
 }  // namespace tw::control

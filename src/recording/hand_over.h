@@ -1,54 +1,60 @@
-// What a draining relay owes before it exits, since it may never return: that every piece in its outbox or on
-// its disk is also on a relay that stays. Only a sweep that finds nothing short clears that debt.
+// The recordings' part of a drain's proof: see control/drain_proof.h.
+//
+// Sweeps find or make a verified copy of each. The relays that have those are then asked again and again what
+// they have lost or evicted since, and whatever that puts in doubt is swept once more.
 #pragma once
 
+#include "recording/debt.h"
+#include "recording/keeper.h"
 #include "recording/sweep.h"
 
 namespace tw::recording {
 
 class HandOver {
  public:
-  /// How long it waits while no other relay takes anything.
-  static constexpr Duration kPatience = 1min;
-  static constexpr Duration kOwnDiskPatience = 10s;
+  HandOver(Host& host, Outbox& outbox, Keeper& keeper, Figures& figures)
+      : host_(host), outbox_(outbox), keeper_(keeper), figures_(figures) {}
 
-  enum class State : std::uint8_t {
-    kOwing,
-    kDone,
-    kLastToLeave,  ///< Every other relay has drained or is draining, so all stays on our disk.
-    kStuck,
-  };
-
-  HandOver(Host& host, Outbox& outbox, Figures& figures) : host_(host), outbox_(outbox), figures_(figures) {}
-
-  /// Once the relay has no seat left.
-  void beat();
-  [[nodiscard]] State state() const { return state_; }
-  /// For an operator. Empty if nothing is owed.
-  [[nodiscard]] std::string debt() const;
+  /// Once the relay has no seat left. It is `alone` if every other relay has drained or is draining.
+  Debt beat(bool alone);
+  void on(RelayId from, const Holdings& holdings);
 
   std::optional<Sweep> sweep;
 
  private:
-  [[nodiscard]] bool is_last_to_leave() const;
-  [[nodiscard]] bool is_own_disk_stuck() const;
+  /// A relay that we count on, or we ourselves.
+  struct Witness {
+    std::vector<Sweep::Counted> copies;
+    std::map<Question, Instant> asked;
+    Instant ask_at = kLongAgo;
+    Instant trusted_until = kLongAgo;
+    Instant confirmed_at = kLongAgo;
+  };
+
   void sweep_on();
+  void end_sweep();
+  void question_witnesses();
+  void note_progress();
+  [[nodiscard]] std::string owed(bool alone) const;
 
   Host& host_;
   Outbox& outbox_;
+  Keeper& keeper_;
   Figures& figures_;
-  State state_ = State::kOwing;
-  bool swept_clean_ = false;
-  Instant sweep_at_ = kLongAgo;
-  std::uint64_t pieces_short_ = 0;  ///< When the last sweep began. A later one may be on our disk alone.
-  std::size_t owed_ = 0;            ///< By the last sweep that ended.
+  Debt debt_;
+
+  bool listed_all_ = false;                    ///< By a sweep that has ended, or is under way.
+  std::pair<std::uint64_t, bool> own_damage_;  ///< Usage::losses and Usage::salvaging, when that began.
+  std::set<MatchId> doubted_;                  ///< For the next sweep.
+  std::size_t owed_ = 0;                       ///< By the last that ended.
   std::set<MatchId> copied_;
   std::uint64_t audit_ = 0;  ///< The same for all its sweeps.
-  int copying_sweeps_ = 0;
+  Instant sweep_at_ = kLongAgo;
+  std::map<RelayId, Witness> witnesses_;
 
-  std::size_t most_safe_ = 0;
-  std::uint64_t pieces_kept_ = 0;
-  Instant stalled_since_ = kNever;
+  int fruitful_sweeps_ = 0;
+  std::uint64_t safe_before_ = 0;   ///< Summed over the sweeps that have ended.
+  std::uint64_t pieces_short_ = 0;  ///< When the last began.
 };
 
 }  // namespace tw::recording

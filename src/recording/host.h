@@ -28,6 +28,8 @@ class Host {
   [[nodiscard]] virtual bool stays(RelayId relay) const = 0;
   /// It is draining, or was when it was last heard. Or no relay has been heard since our start.
   [[nodiscard]] virtual bool is_leaving(RelayId relay) const = 0;
+  /// Its disk fails, hangs or is full, as it last said.
+  [[nodiscard]] virtual bool is_failing(RelayId relay) const = 0;
   /// How long to wait for an answer that needs no disk.
   [[nodiscard]] virtual Duration patience_with(RelayId relay) const = 0;
   virtual Question new_question() = 0;

@@ -21,6 +21,7 @@ void Keeper::on(RelayId from, Task task) {
     job.from_disk = offer->age_us.has_value();
     job.frames_sent = offer->frames_sent;
     job.cost_bytes += offer->frame.size();
+    if (closed_ && from != host_.self()) return answer(job, refusal_of(task), true);
   } else if (const auto* const seek = std::get_if<Seek>(&task)) {
     job.match = seek->match;
   }
@@ -32,13 +33,20 @@ void Keeper::on(RelayId from, Task task) {
 
 void Keeper::task_done(TaskDone task_done) {
   TW_CHECK(task_done.answers.size() <= jobs_.size());
+  const Attrition before = attrition();
   figures_.usage = std::move(task_done.usage);
-  knows_usage_ = true;
   for (Answer& given : task_done.answers) {
+    // What went in this batch may have gone after a copy was seen, and before one was missed.
+    if (auto* const holdings = std::get_if<Holdings>(&given))
+      holdings->attrition = holdings->is_empty() ? attrition() : before;
     queued_bytes_ -= jobs_.front().cost_bytes;
     answer(jobs_.front(), std::move(given), !figures_.usage.trouble.empty());
     jobs_.pop_front();
   }
+}
+
+Attrition Keeper::attrition() const {
+  return {run_, figures_.usage.losses, figures_.usage.evictions, figures_.usage.evicted_through};
 }
 
 void Keeper::answer(const Job& job, Answer answer, bool busy) {
@@ -48,6 +56,7 @@ void Keeper::answer(const Job& job, Answer answer, bool busy) {
     if (busy && offered->state == Offered::State::kRefused) offered->state = Offered::State::kBusy;
     offered->frames_sent = job.frames_sent;
     offered->leaving = leaving;
+    if (closed_ && offered->state == Offered::State::kHeld) written_.insert(job.match);
     if (offered->state == Offered::State::kHeld && !job.from_disk && growing_[0].size() < kGrowingMax)
       growing_[0].insert(job.match);
   } else if (auto* const holdings = std::get_if<Holdings>(&answer)) {

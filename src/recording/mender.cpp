@@ -5,12 +5,10 @@ namespace {
 
 /// Relays that start together share a sweep.
 constexpr Duration kSweepDelay = 2s;
-/// For a home that is up and did not answer, and to see that copies arrived.
-constexpr Duration kSweepAgainAfter = 1min;
 constexpr Duration kRepeatPeriod = 500ms;
 /// A relay that misses them all was out of touch, and doubts the sender when it is back.
 constexpr int kConfessions = 8;
-/// A home whose budget is spent evicts all the time.
+/// A home whose budget is spent evicts all the time, and has seen to other copies first.
 constexpr Duration kRoutineNewsGap = 5min;
 /// Longer than a restart or an upgrade takes.
 constexpr Duration kGoneAfter = 5min;
@@ -34,9 +32,11 @@ void Mender::on(RelayId from, Lost lost) {
 /// The others may hold the only copy of something that we should have, or we can now take what we could not.
 bool Mender::has_news() const {
   const auto [less, more] = std::minmax(figures_.usage.allowed_bytes, told_.usage.allowed_bytes);
-  const bool shrinking = figures_.usage.bytes < told_.usage.bytes / 2;
+  const bool evicted_unchecked =
+      figures_.usage.evictions > std::max(told_.usage.evictions, eviction_check_.evictions_covered());
   return figures_.usage.losses != told_.usage.losses || (setbacks_in(figures_) > 0 && less < more / 2) ||
-         (setbacks_in(figures_) != setbacks_in(told_) && (shrinking || host_.now() >= routine_news_at_));
+         (setbacks_in(figures_) != setbacks_in(told_) &&
+          (evicted_unchecked || host_.now() >= routine_news_at_));
 }
 
 void Mender::confess() {
@@ -59,7 +59,11 @@ void Mender::count_absences() {
   std::erase_if(lost_since_, [&](const auto& entry) { return !host_.is_lost(entry.first); });
   std::erase_if(gone_, [&](RelayId relay) { return !lost_since_.contains(relay); });
   for (const Relay& relay : host_.mesh().listed()) {
-    if (relay.entry || !host_.is_lost(relay.id)) continue;
+    if (relay.entry) continue;
+    const bool was_failing = failing_.erase(relay.id) != 0;
+    if (host_.is_failing(relay.id)) failing_.insert(relay.id);
+    if (host_.is_failing(relay.id) != was_failing) doubt(relay.id);
+    if (!host_.is_lost(relay.id)) continue;
     const Instant since = lost_since_.try_emplace(relay.id, host_.now()).first->second;
     if (host_.now() >= since + kGoneAfter && gone_.insert(relay.id).second) doubt(relay.id);
   }
@@ -68,21 +72,40 @@ void Mender::count_absences() {
 void Mender::beat() {
   confess();
   if (host_.now() >= count_at_) count_absences();
+  // A salvage numbers the recordings anew, so a sweep under way may have missed some.
+  if (std::exchange(own_losses_, figures_.usage.losses) != figures_.usage.losses && sweep) doubt_all();
   const bool holds_any = figures_.usage.recordings > 0;
-  if (!sweep && holds_any && host_.now() >= sweep_at_) {
-    sweep_at_ = kNever;
-    sweeping_ = std::exchange(doubted_, {});
-    sweep.emplace(host_, outbox_, figures_, Sweep::Mending{sweeping_, gone_});
-  }
+  if (!sweep && holds_any) begin_sweep();
   if (sweep) sweep->advance();
   if (sweep && sweep->is_done()) end_sweep();
-  figures_.mending = confessions_owed_ > 0 || sweep || (holds_any && sweep_at_ <= host_.now() + kSweepDelay);
+  const bool has_work = !doubted_.empty() || !unfinished_.empty() || !awaited_.empty();
+  figures_.mending = confessions_owed_ > 0 || sweep || (holds_any && has_work);
+}
+
+void Mender::begin_sweep() {
+  if (host_.now() >= sweep_at_) {
+    sweep_at_ = kNever;
+    retried_ = 0;
+    std::erase_if(awaited_,
+                  [&](RelayId home) { return doubted_.contains(home) || doubted_.contains(host_.self()); });
+    sweep.emplace(host_, outbox_, figures_, Sweep::Mending{std::exchange(doubted_, {}), gone_});
+    // Whatever has changed may have unblocked those too.
+    if (!unfinished_.empty()) retry_at_ = host_.now();
+  } else if (host_.now() >= retry_at_) {
+    retry_at_ = kNever;
+    retried_ = unfinished_.size();
+    sweep.emplace(host_, outbox_, figures_, Sweep::Mending{{host_.self()}, gone_});
+    sweep->limit_to(std::exchange(unfinished_, {}));
+  }
 }
 
 void Mender::end_sweep() {
-  if (!sweep->tally().silent.empty() || !sweep->tally().copied.empty()) {
-    doubted_.merge(sweeping_);
-    sweep_at_ = std::min(sweep_at_, host_.now() + kSweepAgainAfter);
+  const Sweep::Tally& tally = sweep->tally();
+  awaited_.insert(tally.awaited.begin(), tally.awaited.end());
+  if (tally.has_work_left()) {
+    unfinished_.insert(tally.owed.begin(), tally.owed.end());
+    const bool in_vain = tally.owed.size() == retried_;
+    retry_at_ = std::min(retry_at_, host_.now() + (in_vain ? Sweep::kRetryPause : kRepeatPeriod));
   }
   sweep.reset();
 }

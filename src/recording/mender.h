@@ -1,16 +1,17 @@
 // Makes second copies again, after a home has lost, refused or evicted pieces, or the homes have moved.
 //
-// When a relay comes back, stays away for long, or says that it is short of pieces, every other sweeps the
-// recordings that it holds and that relay is a home of.
+// When a relay comes back, stays away for long, or says that its disk fails or is short of pieces, every
+// other sweeps the recordings that it holds and that relay is a home of.
 #pragma once
 
-#include "recording/sweep.h"
+#include "recording/eviction_check.h"
 
 namespace tw::recording {
 
 class Mender {
  public:
-  Mender(Host& host, Outbox& outbox, Figures& figures) : host_(host), outbox_(outbox), figures_(figures) {}
+  Mender(Host& host, Outbox& outbox, const EvictionCheck& eviction_check, Figures& figures)
+      : host_(host), outbox_(outbox), eviction_check_(eviction_check), figures_(figures) {}
 
   /// The relay may have lost anything.
   void doubt(RelayId relay);
@@ -28,17 +29,24 @@ class Mender {
   [[nodiscard]] bool has_news() const;
   void confess();
   void count_absences();
+  void begin_sweep();
   void end_sweep();
 
   Host& host_;
   Outbox& outbox_;
+  const EvictionCheck& eviction_check_;
   Figures& figures_;
   std::set<RelayId> doubted_;  ///< For the next sweep.
-  std::set<RelayId> sweeping_;
   Instant sweep_at_ = kNever;
+  std::set<MatchId> unfinished_;  ///< Left by sweeps that copied something, or met silence.
+  std::size_t retried_ = 0;       ///< How many of those the sweep under way has, if that is its job.
+  Instant retry_at_ = kNever;
+  std::set<RelayId> awaited_;  ///< As in Sweep::Tally.
+  std::uint64_t own_losses_ = 0;
 
   std::map<RelayId, Instant> lost_since_;
   std::set<RelayId> gone_;
+  std::set<RelayId> failing_;
   Instant count_at_ = kLongAgo;
 
   std::map<RelayId, Question> losses_heard_;

@@ -54,6 +54,16 @@ struct Seek {
   void fields(auto& io) { io(question, match, audit); }
 };
 
+/// Every way in which a relay's recordings go. The counts are those of Usage, and begin anew with each run.
+struct Attrition {
+  std::uint64_t run = 0;
+  std::uint64_t losses = 0;
+  std::uint64_t evictions = 0;
+  std::int64_t evicted_through = 0;
+
+  void fields(auto& io) { io(Fixed<8>(run), losses, evictions, evicted_through); }
+};
+
 struct Holdings {
   static constexpr std::size_t kSpansMax = 4096;
 
@@ -64,14 +74,20 @@ struct Holdings {
   std::optional<Position> length;  ///< The least end of any last piece.
   std::vector<Span> spans;
   std::uint64_t age_us = 0;  ///< Since a seat last added to it.
-  /// If it was evicted: one that is younger than this would not be among the next to go.
+  /// One that is younger than this would not be among the next to go.
   std::uint64_t kept_age_us = 0;
   Room room;
-  bool leaving = false;  ///< As in Offered.
-  bool partial = false;  ///< Its relay has yet to read the pieces that it saved with results.
+  bool leaving = false;             ///< As in Offered.
+  bool partial = false;             ///< Its relay has yet to read the pieces that it saved with results.
+  std::uint64_t oldest_age_us = 0;  ///< Among all that its relay holds.
+  std::int64_t written = 0;         ///< Its place in the order of evictions there.
+  Attrition attrition{};
+
+  [[nodiscard]] bool is_empty() const { return spans.empty() && !length; }
 
   void fields(auto& io) {
-    io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving, partial);
+    io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving, partial,
+       oldest_age_us, written, attrition);
   }
 };
 
@@ -97,10 +113,16 @@ struct Pulled {
 
 /// A page of the recordings that it holds, in the order that they first came. Start from 0.
 struct List {
+  static constexpr std::uint16_t kOldestMax = 2048;
+
   Question question = 0;
   std::uint64_t after = 0;
+  std::uint16_t oldest = 0;  ///< If set, the only page has so many of the next to be evicted.
 
-  void fields(auto& io) { io(question, after); }
+  void fields(auto& io) {
+    io(question, after, oldest);
+    io.require(oldest <= kOldestMax);
+  }
 };
 
 struct Listed {
@@ -108,8 +130,8 @@ struct Listed {
 
   Question question = 0;
   bool readable = false;
-  std::vector<MatchId> matches;  ///< None at the end.
-  std::uint64_t next = 0;
+  std::vector<MatchId> matches;
+  std::uint64_t next = 0;  ///< 0 at the end.
 
   void fields(auto& io) { io(question, readable, matches, next); }
 };

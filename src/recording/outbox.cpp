@@ -108,6 +108,14 @@ bool Outbox::has_unsafe_piece(bool anywhere) const {
   });
 }
 
+bool Outbox::has_unsafe_piece_of(const MatchId& match) const {
+  for (auto entry = unplaced_.lower_bound({Label{match}, 0});
+       entry != unplaced_.end() && entry->first.match == match; ++entry) {
+    if (parcels_.at(entry->second).copies(true) == 0) return true;
+  }
+  return false;
+}
+
 Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
   parcel.since = host_.now();
   parcel.cost_bytes = parcel.cut.items.size() + parcel.frame.size() + kParcelBytes;

@@ -57,6 +57,8 @@ class Outbox {
   [[nodiscard]] bool empty() const { return parcels_.empty(); }
   /// Whether some piece of our seats has yet to reach a relay that stays, or if `anywhere`, any disk at all.
   [[nodiscard]] bool has_unsafe_piece(bool anywhere) const;
+  /// Whether any piece of the match, whoever cut it, has yet to reach a relay that stays.
+  [[nodiscard]] bool has_unsafe_piece_of(const MatchId& match) const;
 
  private:
   static constexpr std::size_t kWindowBytesMin = 32U << 10;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "recording/outbox.h"
 
@@ -10,43 +11,63 @@ namespace tw::recording {
 
 class Sweep {
  public:
+  /// Before another, if one got no further.
+  static constexpr Duration kRetryPause = 1min;
+
   /// Two copies, of the recordings that have a doubted home.
   struct Mending {
     std::set<RelayId> doubted;  ///< If we are among them, every recording.
     std::set<RelayId> gone;     ///< Down for so long that they are not waited for.
   };
-  /// One copy of every recording, on a relay that stays.
+  /// Two copies that outlast ours, of so many of our oldest.
+  struct Evicting {
+    std::uint16_t count = 0;
+  };
+  /// One verified copy of every recording, on a relay that stays and will keep it.
   struct Leaving {
     std::set<MatchId> copied;  ///< By earlier sweeps.
     std::uint64_t audit = 0;   ///< Seek::audit.
   };
-  using Purpose = std::variant<Mending, Leaving>;
+  using Purpose = std::variant<Mending, Evicting, Leaving>;
 
-  /// In recordings.
+  /// Another relay's copy, for whose sake we may leave ours behind.
+  struct Counted {
+    RelayId keeper{};
+    MatchId match;
+    Attrition attrition;
+    /// Holdings::written. None if the recording is so old that any relay would soon evict it.
+    std::optional<std::int64_t> written;
+  };
+
   struct Tally {
     std::size_t safe = 0;
-    std::size_t owed = 0;      ///< Found short, or not found to be safe. Only another sweep can clear them.
-    std::set<MatchId> copied;  ///< Of those.
-    std::set<RelayId> silent;
+    std::set<MatchId> owed;     ///< Found short, or not found to be safe. Only another sweep can clear them.
+    std::set<MatchId> copied;   ///< Of those.
+    bool met_silence = false;   ///< A relay that is up said nothing of one of those.
+    std::set<RelayId> awaited;  ///< Homes that are down, and hold up the mending of some recording.
+    std::vector<Counted> counted;
+
+    [[nodiscard]] bool has_work_left() const { return met_silence || !copied.empty(); }
   };
 
   Sweep(Host& host, Outbox& outbox, Figures& figures, Purpose purpose)
       : host_(host), outbox_(outbox), figures_(figures), purpose_(std::move(purpose)) {}
 
+  /// Before it begins.
+  void limit_to(const std::set<MatchId>& matches);
+
   void on(const Listed& listed);
   void on(RelayId from, const Holdings& holdings);
-  void on(Pulled pulled);
+  void on(const Pulled& pulled);
   void advance();
 
   [[nodiscard]] bool is_done() const;
   [[nodiscard]] const Tally& tally() const { return tally_; }
-  /// Since when our own disk has left a question open, or kNever.
-  [[nodiscard]] Instant own_disk_asked_at() const { return own_disk_asked_at_; }
 
  private:
   struct Check {
     MatchId match;
-    std::vector<RelayId> keepers;  ///< Those whose copies count, the best first.
+    std::vector<RelayId> keepers;  ///< Those whose copies may count, the best first.
     std::map<RelayId, Holdings> heard;
   };
   struct Shortage {
@@ -54,18 +75,32 @@ class Sweep {
     Span span;
     Outbox::Errand errand;
   };
+  using Test = std::function<bool(const Holdings& theirs)>;
 
   [[nodiscard]] bool is_leaving() const { return std::holds_alternative<Leaving>(purpose_); }
+  [[nodiscard]] const Holdings& ours_in(const Check& check) const { return check.heard.at(host_.self()); }
+  [[nodiscard]] std::size_t copies_wanted(const Check& check) const;
   /// Nothing if the recording is not this sweep's business.
-  [[nodiscard]] std::optional<std::vector<RelayId>> keepers_of(const MatchId& match) const;
+  std::optional<std::vector<RelayId>> keepers_of(const MatchId& match);
   [[nodiscard]] std::vector<RelayId> silent_in(const Check& check) const;
-  [[nodiscard]] std::vector<const Holdings*> copies_in(const Check& check) const;
-  [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, bool old) const;
-  [[nodiscard]] bool are_all_others_full(const Check& check) const;
+  [[nodiscard]] bool awaits_answers(const Check& check) const;
+  /// The keepers that have answered, and pass the test.
+  [[nodiscard]] std::vector<RelayId> those_in(const Check& check, const Test& test) const;
+  [[nodiscard]] std::vector<Span> short_in(const Check& check, const Test& counts, std::size_t wanted) const;
+  [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, const Test& takes) const;
+  void begin_checks();
   void seek(RelayId relay, Question question, const MatchId& match);
   void ask_about_checks();
-  bool conclude(const Check& check);
+  void ask_beyond_the_homes(Check& check);
   void ask_own_disk(Task task);
+
+  /// Each of these returns whether the check is done with.
+  bool conclude(Check& check);
+  bool conclude_staying(const Check& check, const Test& counts, const Test& takes);
+  bool conclude_leaving(Check& check);
+  bool find_safe(const Check& check, const Test& counts);
+  bool copy(const Check& check, const Test& counts, const Test& takes);
+  void owe(const Check& check);
 
   Host& host_;
   Outbox& outbox_;
@@ -74,12 +109,14 @@ class Sweep {
   Tally tally_;
 
   std::optional<std::uint64_t> next_page_ = 0;
+  std::deque<MatchId> listed_;
   std::map<Question, Check> checks_;
   Instant checks_began_at_;
+  std::set<RelayId> overdue_;               ///< We make do without them, until they answer again.
+  std::map<RelayId, Holdings> last_heard_;  ///< For their room.
   std::deque<Shortage> shortages_;
   Question question_ = 0;  ///< To our own disk.
   Instant ask_at_ = kLongAgo;
-  Instant own_disk_asked_at_ = kNever;
   TokenBucket copied_bytes_;
 };
 

@@ -104,6 +104,9 @@ struct Room {
 
   /// It can take more without evicting anything.
   [[nodiscard]] bool has_spare() const { return bytes < allowed_bytes / 8 * 7; }
+  /// Its budget or its disk has become too small for what it has, so any of that may go.
+  [[nodiscard]] bool is_shrinking() const { return bytes > allowed_bytes; }
+  [[nodiscard]] std::uint64_t size() const { return std::max(bytes, allowed_bytes); }
 
   void fields(auto& io) { io(bytes, allowed_bytes); }
 };
@@ -118,6 +121,9 @@ struct Usage {
   std::uint64_t losses = 0;  ///< Times that it found pieces to be gone that it had not evicted.
   std::string trouble;       ///< Why the disk last failed. Empty if it has worked since.
   bool crowded_out = false;  ///< It has a budget, but what the disk has left is kept for results.
+  bool salvaging = false;    ///< A damaged file has pages that could not be read yet.
+  /// The latest Holdings::written among the evictions.
+  std::int64_t evicted_through = INT64_MIN;
 
   [[nodiscard]] Room room() const { return {bytes, allowed_bytes}; }
   /// Why it stores nothing, for an operator. Empty if it does, or is not meant to.
@@ -126,7 +132,7 @@ struct Usage {
   }
 };
 
-/// Totals since the relay started, but for the last four.
+/// Totals since the relay started, but for the last three.
 struct Figures {
   std::uint64_t bytes_sent = 0;      ///< Of pieces, to homes.
   std::uint64_t pieces_kept = 0;     ///< Cut here, and known to be on two sites.
@@ -136,7 +142,6 @@ struct Figures {
   std::uint64_t bytes_downloaded = 0;
   std::uint64_t waiting_bytes = 0;
   bool mending = false;
-  std::string drain_debt;  ///< What a drain waits for, once its seats are gone.
   Usage usage;
 };
 

@@ -68,6 +68,7 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
     if (!file_) file_.emplace(path_, usage_);
     salvager_.salvage_into(*file_);
   }
+  usage_.salvaging = salvager_.is_unfinished();
   const bool exists = file_ || fs::exists(path_);
   fs::space_info disk = measure_(path_.parent_path());
   // Wrecks give way before any recording has to.

@@ -239,21 +239,19 @@ Answer RecordingsFile::perform(const Offer& offer) {
 
 Answer RecordingsFile::perform(const Seek& seek) {
   const std::optional<Entry> entry = find(seek.match);
-  const bool evicted = is_evicted(seek.match);
-  if (!entry)
-    return Holdings{.question = seek.question,
+  Holdings holdings{.question = seek.question,
                     .readable = true,
-                    .evicted = evicted,
-                    .kept_age_us = evicted ? kept_age_us() : 0};
+                    .evicted = is_evicted(seek.match),
+                    .kept_age_us = kept_age_us(),
+                    .oldest_age_us = oldest_age_us()};
+  if (!entry) return holdings;
   verify(seek, *entry);
-  std::vector<Span> held = spans(*entry, {0, std::numeric_limits<Position>::max()});
-  held.resize(std::min(held.size(), Holdings::kSpansMax));
-  return Holdings{.question = seek.question,
-                  .readable = true,
-                  .evicted = evicted,
-                  .length = entry->length,
-                  .spans = std::move(held),
-                  .age_us = age_of(entry->written)};
+  holdings.spans = spans(*entry, {0, std::numeric_limits<Position>::max()});
+  holdings.spans.resize(std::min(holdings.spans.size(), Holdings::kSpansMax));
+  holdings.length = entry->length;
+  holdings.age_us = age_of(entry->written);
+  holdings.written = entry->written;
+  return holdings;
 }
 
 Answer RecordingsFile::perform(const Pull& pull) {
@@ -311,6 +309,13 @@ void RecordingsFile::drop_damaged(std::int64_t row) {
 
 Answer RecordingsFile::perform(const List& list) {
   Listed listed{list.question, true};
+  if (list.oldest > 0) {
+    for (sqlite::Rows rows =
+             database_.query("SELECT id FROM recordings ORDER BY written LIMIT ?", std::int64_t{list.oldest});
+         rows.next();)
+      listed.matches.push_back(decode<MatchId>(rows.blob(0)).value_or(MatchId{}));
+    return listed;
+  }
   for (sqlite::Rows rows =
            database_.query("SELECT number, id FROM recordings WHERE number > ? ORDER BY number LIMIT ?",
                            static_cast<std::int64_t>(list.after), Listed::kMatchesMax);
@@ -351,10 +356,14 @@ std::uint64_t RecordingsFile::age_of(std::int64_t written) const {
   return static_cast<std::uint64_t>(now_us_ - std::clamp<std::int64_t>(written, 0, now_us_));
 }
 
+std::uint64_t RecordingsFile::oldest_age_us() {
+  return usage_.recordings > 0 ? age_of(database_.integer("SELECT min(written) FROM recordings")) : 0;
+}
+
 /// Homes date a recording a little differently, so the oldest eighth of our range counts as about to go.
 std::uint64_t RecordingsFile::kept_age_us() {
   if (usage_.recordings == 0) return 0;
-  const std::uint64_t oldest = age_of(database_.integer("SELECT min(written) FROM recordings"));
+  const std::uint64_t oldest = oldest_age_us();
   const std::uint64_t newest = age_of(database_.integer("SELECT max(written) FROM recordings"));
   return oldest - std::min(oldest, (oldest - newest) / 8 + kAgeSkewUs);
 }
@@ -476,6 +485,8 @@ void RecordingsFile::make_room() {
 bool RecordingsFile::evict_oldest() {
   const std::int64_t oldest = database_.integer("SELECT number FROM recordings ORDER BY written LIMIT 1");
   if (oldest == 0) return false;
+  usage_.evicted_through =
+      std::max(usage_.evicted_through, database_.integer("SELECT min(written) FROM recordings"));
   database_.run("INSERT OR IGNORE INTO evicted SELECT id FROM recordings WHERE number = ?", oldest);
   database_.run("DELETE FROM pieces WHERE recording = ?", oldest);
   database_.run("DELETE FROM recordings WHERE number = ?", oldest);

@@ -59,6 +59,7 @@ class RecordingsFile : public Refuge {
   void drop_damaged(std::int64_t row);
   bool is_evicted(const MatchId& match);
   [[nodiscard]] std::uint64_t age_of(std::int64_t written) const;
+  std::uint64_t oldest_age_us();
   std::uint64_t kept_age_us();
   bool holds(const Entry& entry, const recording::Label& label);
   Entry find_or_add(const MatchId& match);

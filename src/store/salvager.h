@@ -39,6 +39,8 @@ class Salvager {
   bool set_aside_if_damaged();
 
   [[nodiscard]] bool has_work();
+  /// After that, and any salvage that it called for: whether some pages are still to be read.
+  [[nodiscard]] bool is_unfinished() const { return !debts_.empty(); }
   /// Throws while rows may yet turn up, since the database must then deny nothing. Pages that stay
   /// unreadable count as damaged, but are tried again now and then. Returns whether it found any row.
   bool salvage_into(Refuge& refuge);

@@ -105,7 +105,10 @@ std::vector<store::Outcome> SqliteStore::attempt(const std::vector<store::Job>& 
   std::vector<store::Outcome> outcomes = file_->execute(jobs, refusal);
   if (file_->has_moved()) throw std::runtime_error("the file or its log was deleted");
   for (store::Outcome& outcome : outcomes) {
-    if (auto* const summary = std::get_if<store::Summary>(&outcome.answer)) summary->space = room;
+    if (auto* const summary = std::get_if<store::Summary>(&outcome.answer)) {
+      summary->space = room;
+      summary->salvaging = salvager_.is_unfinished();
+    }
   }
   return outcomes;
 }

@@ -30,7 +30,7 @@ void plant(Recorded& story, Node relay, std::uint8_t count) {
           0, {recording::recorded_id(number), {first, first + 1}, first == 63}, Bytes(16'000, number)});
     }
   }
-  story.machines[relay]->recording_store.execute(offers);
+  story.machines[relay]->recording_store.execute(offers, story.machines[relay]->now());
 }
 
 std::uint8_t planted_on_others(Recorded& story, Node relay, std::uint8_t count) {

@@ -20,6 +20,7 @@ class Searcher : public Host {
   [[nodiscard]] bool is_lost(RelayId /*relay*/) const override { return false; }
   [[nodiscard]] bool stays(RelayId /*relay*/) const override { return true; }
   [[nodiscard]] bool is_leaving(RelayId /*relay*/) const override { return false; }
+  [[nodiscard]] bool is_failing(RelayId /*relay*/) const override { return false; }
   [[nodiscard]] Duration patience_with(RelayId /*relay*/) const override { return {}; }
   Question new_question() override { return ++question; }
   void send(RelayId /*to*/, Message /*message*/) override {}

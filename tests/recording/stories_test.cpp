@@ -1,6 +1,6 @@
 // Recordings in the simulator: the production shards, control plane and tables, under faults.
+#include "control/drain_proof.h"
 #include "lab/sim/storm.h"
-#include "recording/hand_over.h"
 #include "tests/recording/recorded.h"
 
 namespace tw::sim {
@@ -281,9 +281,9 @@ TEST(Recordings, HoldUpNoDrainThatLeavesACopyBehindOrCouldNotMakeOne) {
     // It says what it waits for, and is stuck, not finished, when it leaves.
     Machine& leaver = *story.machines[story.home(match, 1)];
     leaver.drain();
-    story.run_for(own_disk_hangs ? 9s : recording::HandOver::kPatience);
+    story.run_for(own_disk_hangs ? 9s : control::DrainProof::kPatience);
     ASSERT_TRUE(leaver.is_running());
-    EXPECT_NE(story.figures(leaver.node()).drain_debt, "");
+    EXPECT_NE(std::get<reply::Status>(story.ask(leaver.node(), request::Status{})).drain_debt, "");
     if (own_disk_hangs) {
       EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 6s));
     }

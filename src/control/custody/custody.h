@@ -59,6 +59,8 @@ class Custody {
   void give_up_for(const Mesh& next);
   void take_up(const Mesh& mesh);
   void disk_damaged();
+  /// We have taken results under another roster, so those that had compared with us must do so again.
+  void took_strays() { begin_stint(); }
   /// What our disk holds. Call it before any legacy is given.
   void note_slots(std::span<const store::SlotDigest> held);
   /// We have compared with the fellow homes of all our slots.

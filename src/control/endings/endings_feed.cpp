@@ -49,8 +49,18 @@ RelayId stand_in_keeper(const Context& context, const Watch& watch) {
   return drained && !staff.empty() ? staff.front() : kNoRelay;
 }
 
-bool EndingsFeed::needs_log_of(RelayId source) const {
-  return !read_through_.contains(source) && stand_in_keeper(context_, watch_) == context_.self;
+bool EndingsFeed::keeps_feed() const {
+  return is_keeper(context_.self) || stand_in_keeper(context_, watch_) == context_.self;
+}
+
+/// A keeper that does not write falls behind, and its readers with it.
+bool EndingsFeed::leaves_readers_to_others() const {
+  const std::span<const RelayId> keepers = keepers_of(context_.homes);
+  const auto is_better = [&](RelayId keeper) {
+    return !lags(context_, keeper) && StandIns(context_, watch_).stays(keeper);
+  };
+  if (context_.handing_over && stand_in_keeper(context_, watch_) != kNoRelay) return true;
+  return (context_.handing_over || lags(context_, context_.self)) && std::ranges::any_of(keepers, is_better);
 }
 
 std::uint64_t EndingsFeed::pulled_from(RelayId source) const {
@@ -74,10 +84,8 @@ bool EndingsFeed::is_caught_up() const {
 void EndingsFeed::on(RelayId from, const ReadLog& read) {
   store::ReadEndings task{.after = read.after, .limit = read.limit};
   if (read.for_backend) {
-    // A keeper that cannot write falls behind, and its readers with it. So it leaves them to one that can.
+    if (leaves_readers_to_others()) return;
     const std::span<const RelayId> keepers = keepers_of(context_.homes);
-    const auto is_better = [&](RelayId keeper) { return !lags(context_, keeper) && !watch_.is_lost(keeper); };
-    if (lags(context_, context_.self) && std::ranges::any_of(keepers, is_better)) return;
     task.others.assign(keepers.begin(), keepers.end());
   }
   context_.on_disk(std::move(task), [this, from, question = read.question](store::Answer answer) {
@@ -88,7 +96,13 @@ void EndingsFeed::on(RelayId from, const ReadLog& read) {
   });
 }
 
+void EndingsFeed::reached_end(RelayId source, Question question) {
+  read_through_.insert(source);
+  if (needs_log_of(source) && question > taking_.at(source)) taking_.erase(source);
+}
+
 void EndingsFeed::pull(RelayId source) {
+  if (context_.handing_over) return;
   const Pull begun{context_.new_question(), marks_.try_emplace(source, LogMark{source}).first->second,
                    context_.now + kPullTimeMax};
   pulls_[source] = begun;
@@ -105,21 +119,22 @@ void EndingsFeed::on(RelayId from, LogRead read) {
   whole_keepers_.erase(from);
   if (read.whole) whole_keepers_.insert(from);
   if (page.end == after && (partial_ || !partial)) {
-    read_through_.insert(from);
+    reached_end(from, read.question);
     return void(pulls_.erase(entry));
   }
 
   entry->second.give_up_at = kNever;
   context_.on_disk(
       store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end, partial}},
-      [this, from, partial, again = page.more, end = page.end](const store::Answer& answer) {
+      [this, from, partial, question = read.question, again = page.more,
+       end = page.end](const store::Answer& answer) {
         pulls_.erase(from);
         const auto* const mark = std::get_if<LogMark>(&answer);
         if (mark == nullptr) return;
         marks_[from] = *mark;
         partial_ |= partial;
         if (!again && *mark == end) {
-          read_through_.insert(from);
+          reached_end(from, question);
         } else if (!is_refilling()) {
           pull(from);
         }
@@ -128,8 +143,10 @@ void EndingsFeed::on(RelayId from, LogRead read) {
 
 void EndingsFeed::beat() {
   std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
-  if (!is_keeper(context_.self) && stand_in_keeper(context_, watch_) != context_.self)
-    return read_through_.clear();
+  for (const auto& [source, question] : taking_) {
+    if (!is_refilling() && !pulls_.contains(source) && !watch_.is_lost(source)) pull(source);
+  }
+  if (!keeps_feed()) return read_through_.clear();
   if (is_refilling()) return;
 
   const std::span<const Relay> relays = context_.mesh->listed();

@@ -40,8 +40,11 @@ class EndingsFeed {
 
   /// As far as it depends on us, the feed would lose nothing with the relays of any one site.
   [[nodiscard]] bool is_caught_up() const;
-  /// We stand in for the keepers, and have yet to get to the end of that relay's log.
-  [[nodiscard]] bool needs_log_of(RelayId source) const;
+  /// The relay drains. Keeper or not, we are to have its log up to where that ends now.
+  void take_log_of(RelayId source) { taking_[source] = context_.new_question(); }
+  void forget_take(RelayId source) { taking_.erase(source); }
+  /// We have yet to get there.
+  [[nodiscard]] bool needs_log_of(RelayId source) const { return taking_.contains(source); }
   [[nodiscard]] std::uint64_t pulled_from(RelayId source) const;
 
  private:
@@ -52,6 +55,9 @@ class EndingsFeed {
   };
 
   void pull(RelayId source);
+  void reached_end(RelayId source, Question question);
+  [[nodiscard]] bool keeps_feed() const;
+  [[nodiscard]] bool leaves_readers_to_others() const;
   [[nodiscard]] bool is_keeper(RelayId relay) const {
     return std::ranges::count(keepers_of(context_.homes), relay) != 0;
   }
@@ -67,10 +73,11 @@ class EndingsFeed {
   const Watch& watch_;
   std::map<RelayId, LogMark> marks_;  ///< As our disk last gave them. It refuses a page from any other.
   std::map<RelayId, Pull> pulls_;
-  std::set<RelayId> read_through_;   ///< Since the homes last changed.
-  std::set<RelayId> whole_keepers_;  ///< As each last said.
-  bool partial_ = false;             ///< Our disk has been told so.
-  std::size_t turn_ = 0;             ///< In the mesh's relays.
+  std::map<RelayId, Question> taking_;  ///< Only a pull with a later question will do.
+  std::set<RelayId> read_through_;      ///< Since the homes last changed.
+  std::set<RelayId> whole_keepers_;     ///< As each last said.
+  bool partial_ = false;                ///< Our disk has been told so.
+  std::size_t turn_ = 0;                ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;
 };
 

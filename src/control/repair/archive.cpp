@@ -17,6 +17,11 @@ std::uint16_t offset_in(const Survey& survey, Slot slot) {
   return static_cast<std::uint16_t>((slot + kSlotCount - survey.first) % kSlotCount);
 }
 
+/// Under another mesh file we might yet take a result that this home will think it has seen the last of.
+bool may_answer(const Context& context, const Survey& survey) {
+  return survey.only_taking ? context.handing_over : survey.layout == context.homes.layout();
+}
+
 }  // namespace
 
 void Archive::answer_with(RelayId asker, auto answer, Instant asked_at) {
@@ -47,7 +52,7 @@ Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summ
   Surveyed page{.question = survey.question,
                 .covered = survey.span,
                 .legacy = context_.custody.legacy_for(home, survey.run, survey.former_keys)};
-  if (survey.wants_births || hand_over_.has_begun()) add_births(home, survey, page);
+  if (survey.wants_births || context_.handing_over) add_births(home, survey, page);
   const std::vector<store::SlotDigest>& slots = summary.slots;
   const std::size_t start =
       std::ranges::lower_bound(slots, survey.first, {}, &store::SlotDigest::slot) - slots.begin();
@@ -67,11 +72,10 @@ Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summ
 
 void Archive::on(RelayId from, const Survey& survey, Instant arrival) {
   context_.custody.learn_absence({from, survey.absence});
-  // Under another mesh file we might yet take a result that this home will think it has seen the last of.
-  if (survey.layout != context_.homes.layout()) return;
+  if (!may_answer(context_, survey)) return;
   context_.on_disk(store::Summarize{}, [this, from, survey, arrival](const store::Answer& answer) {
     const auto* const summary = std::get_if<store::Summary>(&answer);
-    if (summary == nullptr || survey.layout != context_.homes.layout()) return;
+    if (summary == nullptr || !may_answer(context_, survey)) return;
     context_.custody.note_slots(summary->slots);
     answer_with(from, page_for(from, survey, *summary), arrival);
   });

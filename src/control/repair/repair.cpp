@@ -51,6 +51,7 @@ Repair::Repair(Context& context, const Watch& watch, const EndingsFeed& feed,
 
 void Repair::start_over() {
   passes_.clear();
+  takes_.clear();
   errands_.clear();
   claimed_.clear();
   due_at_.clear();
@@ -169,6 +170,10 @@ void Repair::count_stragglers() {
 }
 
 void Repair::beat() {
+  if (context_.handing_over) {
+    while (!passes_.empty()) end_pass(passes_.begin()->first, false);
+    return;
+  }
   const Instant now = context_.now;
   std::set<RelayId> failed;
   for (auto& [question, errand] : errands_) {
@@ -203,12 +208,13 @@ void Repair::begin_due_passes() {
   scheduled_at_ = context_.now;
   while (!agenda_.empty() && agenda_.begin()->first <= context_.now && passes_.size() < kPassesMax) {
     const RelayId peer = agenda_.extract(agenda_.begin()).value().second;
-    // It is hurried when either changes.
-    if (watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
+    // It is hurried when any of this changes.
+    const bool only_taking = !watch_.shares_layout(peer);
+    if (watch_.is_lost(peer) || (only_taking && !is_taking_over(peer))) continue;
     const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
-    passes_.emplace(
-        peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
-                   context_.custody.stint_of(peer), takes_[peer].question, context_.custody.is_settled()});
+    passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
+                               context_.custody.stint_of(peer), takes_[peer].question,
+                               context_.custody.is_settled(), only_taking});
     advance(peer);
   }
 }
@@ -230,7 +236,7 @@ void Repair::advance(RelayId peer) {
       send(errands_.at(question),
            Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys(),
                   context_.run, context_.custody.may_lack_births_from(peer),
-                  context_.custody.absences().count_of(context_.self)});
+                  context_.custody.absences().count_of(context_.self), pass.only_taking});
     } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
       Chore chore = std::move(pass.chores.front());
       pass.chores.pop_front();
@@ -264,7 +270,7 @@ void Repair::fetch_open_again(RelayId peer, Slot slot) {
 /// An old mark may be wrong, and must not pass for a copy. So a relay that drains is asked for each of ours.
 bool Repair::is_taking_over(RelayId peer) const {
   const auto taken = takes_.find(peer);
-  return taken != takes_.end() && taken->second.question != 0 && !taken->second.done;
+  return taken != takes_.end() && taken->second.question != 0 && !taken->second.taken;
 }
 
 void Repair::add_fetches(Pass& pass, const Claim& claim, std::span<const MatchId> ids, bool marked) {
@@ -327,7 +333,8 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
   Pass& pass = passes_.at(from);
   const Question question = surveyed.question;
   pass.surveying = false;
-  const bool has_all = context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh);
+  const bool has_all =
+      pass.only_taking || context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh);
   note_former_homes();
   if (!has_all) return close_errand(question);
   pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
@@ -351,7 +358,7 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
                (needs_dates_from(errand.peer, theirs.slot) || is_taking_over(errand.peer))))
             same.differing.push_back(theirs);
           same.lacking += theirs.count - std::min(own.count, theirs.count);
-          if (!context_.homes.includes(theirs.slot, errand.peer)) same.strays.push_back(theirs);
+          same.listed.push_back(theirs);
         }
         close_errand(question);
       });
@@ -387,7 +394,10 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
     if (marked && store::dating_of(copy) == store::Dating::kOpen) passes_.at(from).disputed = true;
     // Only homes' copies count: it is they who could deny the result.
     const Slot slot = slot_of(copy.match);
-    copy.settled |= context_.homes.includes(slot, from) && context_.homes.includes(slot, context_.self);
+    const bool only_taking = passes_.at(from).only_taking;
+    copy.settled |=
+        !only_taking && context_.homes.includes(slot, from) && context_.homes.includes(slot, context_.self);
+    took_strays_ |= only_taking;
     batch_.bytes += copy.result.size() + kBytesPerCopy;
     batch_.copies.push_back(store::as_fetched_from(from, std::move(copy)));
   }
@@ -467,47 +477,58 @@ void Repair::end_pass(RelayId peer, bool complete) {
   std::erase_if(errands_, [&](const auto& entry) { return entry.second.peer == peer; });
   const Pass pass = std::move(passes_.extract(peer).mapped());
   for (const Claim& claim : pass.claims) claimed_.erase(claim->slot);
-  for (std::span left(pass.strays); complete && !left.empty();) {
-    const std::span page = left.first(std::min(left.size(), kPageSlotsMax));
-    context_.send(peer, Absorbed{context_.homes.layout(), {page.begin(), page.end()}});
-    left = left.subspan(page.size());
-  }
   const Duration wait = complete ? routine_period(peer) : kRepairRetryPeriod;
   // A joined relay compares only to learn the mesh's past, and has no writes to lose.
   if (!complete || !is_joined(context_.self))
     schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
-  if (complete && behind_.erase(peer) != 0) count_stragglers();
-  if (complete && !context_.custody.compared(peer, pass.stint)) hurry(peer);
-  if (complete && pass.settled) passed_settled_.insert(peer);
-  if (complete && second_passes_due_ && needs_second_pass(peer)) hurry(peer);
-  Taken& taken = takes_[peer];
-  if (!complete || taken.question == 0 || taken.done) return;
+  if (pass.only_taking && watch_.shares_layout(peer)) hurry(peer);
+  if (complete && !pass.only_taking) note_compared(peer, pass);
+  if (complete && is_taking_over(peer)) note_taken(peer, pass);
+}
+
+void Repair::note_compared(RelayId peer, const Pass& pass) {
+  std::vector<store::SlotDigest> strays = pass.listed;
+  std::erase_if(strays,
+                [&](const store::SlotDigest& held) { return context_.homes.includes(held.slot, peer); });
+  for (std::span left(strays); !left.empty();) {
+    const std::span page = left.first(std::min(left.size(), kPageSlotsMax));
+    context_.send(peer, Absorbed{context_.homes.layout(), {page.begin(), page.end()}});
+    left = left.subspan(page.size());
+  }
+  if (behind_.erase(peer) != 0) count_stragglers();
+  if (!context_.custody.compared(peer, pass.stint)) hurry(peer);
+  if (pass.settled) passed_settled_.insert(peer);
+  if (second_passes_due_ && needs_second_pass(peer)) hurry(peer);
+}
+
+void Repair::note_taken(RelayId peer, const Pass& pass) {
+  Taking& taking = takes_.at(peer);
   if (pass.disputed) {
-    disputed_[peer] = std::exchange(taken.question, 0);  // If the peer asks again, we look again.
-    return;
+    taking.disputed = std::exchange(taking.question, 0);  // If the peer asks again, we look again.
+  } else if (pass.take != taking.question) {
+    hurry(peer);
+  } else {
+    taking.taken = pass.listed;
+    if (pass.only_taking && took_strays_) context_.custody.took_strays();
   }
-  taken.done = pass.take == taken.question;
-  taken.done ? answer_take(peer) : hurry(peer);
 }
 
-void Repair::on(RelayId from, const Take& take) {
-  context_.custody.learn_absence({from, take.absence});
-  if (takes_[from].question != take.question) {
-    takes_[from] = {take.question};
-    hurry(from);
-  }
-  answer_take(from);
+void Repair::take_from(RelayId peer, Question question) {
+  Taking& taking = takes_[peer];
+  if (std::exchange(taking.question, question) == question) return;
+  taking.taken.reset();
+  hurry(peer);
 }
 
-void Repair::answer_take(RelayId peer) {
-  if (context_.draining) return;
-  Taken taken = takes_.at(peer);
-  taken.absence = context_.custody.absences().count_of(peer);
-  taken.done = taken.done && !feed_.needs_log_of(peer);
-  taken.fetched =
-      context_.counters.results_repaired + (feed_.needs_log_of(peer) ? feed_.pulled_from(peer) : 0);
-  if (disputed_[peer] == taken.question) taken.fetched = 0;  // To fetch the same again is no progress.
-  context_.send(peer, taken);
+const std::vector<store::SlotDigest>* Repair::taken_from(RelayId peer) const {
+  const auto taking = takes_.find(peer);
+  return taking != takes_.end() && taking->second.taken ? &taking->second.taken.value() : nullptr;
+}
+
+std::uint64_t Repair::progress_with(RelayId peer) const {
+  // To fetch the same again is no progress.
+  const bool fetching = is_taking_over(peer) && takes_.at(peer).disputed != takes_.at(peer).question;
+  return fetching || is_refilling() ? context_.counters.results_repaired : 0;
 }
 
 }  // namespace tw::control

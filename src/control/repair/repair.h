@@ -41,8 +41,15 @@ class Repair {
   void on(RelayId from, Surveyed surveyed, Instant arrival);
   void on(RelayId from, const Compared& compared, Instant arrival);
   void on(RelayId from, Fetched fetched, Instant arrival);
-  void on(RelayId from, const Take& take);
   void beat();
+
+  /// The peer drains, and we are to fetch all that it lists for us now. Once for each question.
+  void take_from(RelayId peer, Question question);
+  void forget_take(RelayId peer) { takes_.erase(peer); }
+  /// The slots that it listed, once all is durable here, and until we start over. Otherwise null.
+  [[nodiscard]] const std::vector<store::SlotDigest>* taken_from(RelayId peer) const;
+  /// Rises while we are getting on with that, or with a refill that comes first.
+  [[nodiscard]] std::uint64_t progress_with(RelayId peer) const;
 
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
@@ -77,6 +84,7 @@ class Repair {
     Custody::Stint stint = 0;  ///< The peer's, when the pass began.
     Question take = 0;         ///< The peer's last Take before that.
     bool settled = false;      ///< Custody has been, since before that.
+    bool only_taking = false;  ///< The peer has another layout, so the pass serves only its Take.
     std::uint16_t span = kSlotCount;
     bool surveying = false;
     bool disputed = false;  ///< The peer has a result that our old mark keeps out until its date is fixed.
@@ -85,7 +93,14 @@ class Repair {
     std::vector<Claim> claims;
     std::deque<Chore> chores;
     std::size_t errands = 0;
-    std::vector<store::SlotDigest> strays;  ///< Slots that the peer holds but is no home of.
+    std::vector<store::SlotDigest> listed;  ///< All the slots that the peer holds for us.
+  };
+
+  /// How far we are with a peer's last Take.
+  struct Taking {
+    Question question = 0;
+    Question disputed = 0;  ///< The last whose pass was Pass::disputed.
+    std::optional<std::vector<store::SlotDigest>> taken;
   };
 
   /// One step of a pass. It waits for the peer while `request` is set, and otherwise for our disk.
@@ -127,7 +142,8 @@ class Repair {
   void send(Errand& errand, Message request);
   void close_errand(Question question);
   void end_pass(RelayId peer, bool complete);
-  void answer_take(RelayId peer);
+  void note_compared(RelayId peer, const Pass& pass);
+  void note_taken(RelayId peer, const Pass& pass);
   void count_stragglers();
   void note_former_homes();
   [[nodiscard]] bool needs_second_pass(RelayId peer) const;
@@ -149,8 +165,8 @@ class Repair {
   bool holders_behind_ = true;  ///< Any but entry relays.
   bool said_caught_up_ = false;
   std::map<RelayId, Pass> passes_;
-  std::map<RelayId, Taken> takes_;        ///< How far we are with each peer's last Take.
-  std::map<RelayId, Question> disputed_;  ///< Each peer's last Take whose pass was Pass::disputed.
+  std::map<RelayId, Taking> takes_;
+  bool took_strays_ = false;  ///< Some pass that was Pass::only_taking has brought a copy.
   std::map<Question, Errand> errands_;
   std::set<Slot> claimed_;
   std::set<std::pair<RelayId, Slot>> wanted_;  ///< By fetch_open_again().

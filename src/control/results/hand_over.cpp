@@ -1,7 +1,5 @@
 #include "control/results/hand_over.h"
 
-#include <fmt/format.h>
-
 #include <numeric>
 
 #include "control/endings/endings_feed.h"
@@ -9,14 +7,21 @@
 namespace tw::control {
 
 void HandOver::start_over() {
-  progress_at_ = context_.now;
-  takers_.clear();
+  for (auto& [relay, asked] : asked_) {
+    asked.stands_in_for.reset();
+    ask_anew(asked);
+  }
+  owe_all();
+}
+
+void HandOver::owe_all() {
+  counted_on_.clear();
   owed_.resize(kSlotCount);
   std::iota(owed_.begin(), owed_.end(), Slot{0});
 }
 
 bool HandOver::waits_for_joined(Instant drain_began_at) const {
-  if (has_begun()) return false;
+  if (context_.handing_over) return false;
   const MeshView& view = *watch_.view();
   bool seated = false;
   bool stopping = false;
@@ -50,131 +55,160 @@ bool HandOver::waits_for_joined(Instant drain_began_at) const {
   return false;
 }
 
-bool HandOver::may_exit(MeshStop::Verdict stop, Duration patience) {
-  if (is_joined(context_.self)) return true;
-  if (!has_begun()) start_over();
-  if (disk_ == Disk::kUnread) read_disk();
-  const bool alone = std::ranges::none_of(context_.mesh->listed(), [&](const Relay& relay) {
-    return !relay.entry && stand_ins_.stays(relay.id);
-  });
-  if (!alone) {
-    const auto is_done = [&](Slot slot) {
+Debt HandOver::beat() {
+  if (!std::exchange(context_.handing_over, true)) {
+    began_at_ = context_.now;
+    owe_all();
+  }
+  if (context_.now >= read_at_) read_disk();
+  const auto has_results = [&](RelayId relay) { return confirmation(relay, &Taken::has_results); };
+  if (!std::ranges::all_of(counted_on_, [&](RelayId relay) { return has_results(relay).has_value(); }))
+    owe_all();
+  // Even a relay that cannot read its disk leaves its duties to others.
+  if (log_end_ || context_.now >= began_at_ + kDrainGrace) {
+    std::erase_if(owed_, [&](Slot slot) {
       const std::vector<RelayId> staff = stand_ins_.staff_of(slot);
       const bool relieved = hand_over_duties(slot, staff);
-      return hand_over_results(slot, staff) && relieved;
-    };
-    if (std::erase_if(owed_, is_done) > 0) progress_at_ = context_.now;
-  } else if (disk_ == Disk::kRead && held_.none()) {
-    owed_.clear();
-  } else if (stop == MeshStop::Verdict::kCertain ||
-             (stop == MeshStop::Verdict::kUnsure && disk_ != Disk::kReading)) {
-    return true;
+      return log_end_ && hand_over_results(slot, staff) && relieved;
+    });
   }
-  if (owed_.empty()) return true;
-  if (disk_ == Disk::kFailed && context_.store_trouble().empty()) disk_ = Disk::kUnread;
-  if (context_.now >= progress_at_ + patience && !std::exchange(stuck_, true)) {
-    context_.host.log(ControlHost::Severity::kWarning,
-                      fmt::format("drain_stuck waited_for=\"{}\" advice=\"keep this disk\"", debt()));
-  }
-  return stuck_;
+  if (owed_.size() < fewest_owed_) ++debt_.progress;
+  fewest_owed_ = std::min(fewest_owed_, owed_.size());
+
+  const std::optional<Instant> log_taken_at = hand_over_log();
+  debt_.owed = owed(log_taken_at.has_value());
+  debt_.confirmed_at = std::min(unchanged_at_, log_taken_at.value_or(kLongAgo));
+  for (const RelayId relay : counted_on_)
+    debt_.confirmed_at = std::min(debt_.confirmed_at, has_results(relay).value_or(kLongAgo));
+  return debt_;
+}
+
+std::string HandOver::owed(bool log_is_taken) const {
+  if (unchanged_at_ == kLongAgo) return "its own disk, to read its results";
+  if (!owed_.empty()) return "another relay to take its results";
+  if (!log_is_taken) return "another relay to take its endings";
+  if (tails_.may_have_last_copy())
+    return "another relay to take the ends of recordings that came with results";
+  return salvaging_ ? "its own disk, to read the rest of a damaged file of results" : "";
 }
 
 void HandOver::read_disk() {
-  disk_ = Disk::kReading;
-  context_.on_disk(store::Summarize{}, [this](const store::Answer& answer) {
-    const auto* const summary = std::get_if<store::Summary>(&answer);
-    disk_ = summary != nullptr ? Disk::kRead : Disk::kFailed;
-    if (summary == nullptr) return;
-    for (const store::SlotDigest& digest : summary->slots) held_.set(digest.slot);
+  read_at_ = kNever;
+  const auto first = std::make_shared<store::Answer>();
+  context_.on_disk(store::Summarize{}, [first](store::Answer answer) { *first = std::move(answer); });
+  context_.on_disk(store::ReadEndings{}, [this, first, asked_at = context_.now](const store::Answer& answer) {
+    read_at_ = asked_at + watch_.patience_with(context_.self);
+    const auto* const summary = std::get_if<store::Summary>(first.get());
+    const auto* const page = std::get_if<EndingsPage>(&answer);
+    if (summary == nullptr || page == nullptr) return void(unchanged_at_ = kLongAgo);
+    unchanged_at_ = asked_at;
+    note_disk(*summary, page->end);
   });
+}
+
+void HandOver::note_disk(const store::Summary& summary, const LogMark& log_end) {
+  ++debt_.own_reads;
+  salvaging_ = summary.salvaging;
+  if (summary.slots == held_ && log_end == log_end_) return;
+  held_ = summary.slots;
+  log_end_ = log_end;
+  start_over();
 }
 
 bool HandOver::hand_over_duties(Slot slot, const std::vector<RelayId>& staff) {
   const Homes& homes = context_.homes;
   const auto is_home = [&](RelayId relay) { return homes.includes(slot, relay); };
-  const RelayId keeper = slot == kKeepersSlot ? stand_in_keeper(context_, watch_) : kNoRelay;
-  bool done = true;
-  if (is_home(context_.self)) {
-    if ((keeper != kNoRelay || !std::ranges::all_of(staff, is_home)) && context_.custody.go_away()) {
-      for (auto& [relay, taker] : takers_) ask_anew(taker);
-      watch_.tell_all();
-    }
-    // Each must say that it stays, or two homes that drain at once could count on each other.
-    const auto staying = std::ranges::count_if(staff, [&](RelayId relay) { return ask(relay).has_value(); });
-    done = std::cmp_greater_equal(staying, std::min(staff.size(), homes.copies_needed()));
+  if (!is_home(context_.self)) return true;
+  const bool leaves_feed = slot == kKeepersSlot && stand_in_keeper(context_, watch_) != kNoRelay;
+  if ((leaves_feed || !std::ranges::all_of(staff, is_home)) && context_.custody.go_away()) {
+    for (auto& [relay, asked] : asked_) ask_anew(asked);
+    watch_.tell_all();
   }
-  if (keeper == kNoRelay || disk_ == Disk::kFailed || !watch_.shares_layout(keeper)) return done;
-  return has_all(keeper) && done;
+  // Each must say that it stays, or two homes that drain at once could count on each other.
+  const auto staying =
+      std::ranges::count_if(staff, [&](RelayId relay) { return ask(relay).answer.has_value(); });
+  return std::cmp_greater_equal(staying, std::min(staff.size(), homes.copies_needed()));
 }
 
 bool HandOver::hand_over_results(Slot slot, const std::vector<RelayId>& staff) {
   const Homes& homes = context_.homes;
-  const bool failing = disk_ == Disk::kFailed || !context_.store_trouble().empty();
-  if (disk_ != Disk::kRead && !failing) return false;
-  const bool ours = homes.includes(slot, context_.self);
-  const bool held = disk_ == Disk::kRead ? held_.test(slot) : ours;
+  const bool held = std::ranges::binary_search(held_, slot, {}, &store::SlotDigest::slot);
+  const bool stands_in = !staff.empty() && !homes.includes(slot, staff.front());
+  // Whoever is left with the slot is also to learn of the matches that have no result.
+  if (!held && !stands_in && (staff.empty() || !homes.includes(slot, context_.self))) return true;
 
-  // With no home left, a stand-in is also to learn of the matches that have no result.
-  if (!staff.empty() && !homes.includes(slot, staff.front())) {
-    Taker& taker = takers_[staff.front()];
-    if (!taker.stands_in_for.test(slot)) ask_anew(taker);
-    taker.stands_in_for.set(slot);
-    if (has_all(staff.front())) return true;
-    if (!held) return failing || !watch_.shares_layout(staff.front());
-  }
-  if (!held) return true;
-
-  bool all_stay = true;
-  bool comparable = false;
-  for (const RelayId home : homes.of(slot)) {
-    if (home == context_.self) continue;
-    const bool stays = stand_ins_.stays(home);
-    if (stays && has_all(home)) return true;
-    all_stay = all_stay && stays && ask(home);
-    comparable = comparable || (stays && watch_.shares_layout(home));
-  }
-  // If nobody can compare with us, it has to do that each saved result has a second home.
-  return all_stay && (failing || !comparable);
+  const auto takes = [&](RelayId relay) {
+    if (!confirmation(relay, &Taken::has_results)) return false;
+    counted_on_.insert(relay);
+    return true;
+  };
+  if (!stands_in) return std::ranges::any_of(homes.of(slot), takes);
+  Asked& asked = asked_[staff.front()];
+  if (!asked.stands_in_for.test(slot)) ask_anew(asked);
+  asked.stands_in_for.set(slot);
+  return takes(staff.front());
 }
 
-void HandOver::ask_anew(Taker& taker) {
-  // In the next beat, when the other slots have been added.
-  taker = {context_.new_question(), taker.stands_in_for, context_.now + kBeat};
-}
-
-const std::optional<Taken>& HandOver::ask(RelayId relay) {
-  Taker& taker = takers_[relay];
-  if (taker.question == 0) taker.question = context_.new_question();
-  if (context_.now >= taker.ask_at && !(taker.answer && taker.answer->done)) {
-    taker.ask_at = context_.now + watch_.patience_with(relay);
-    context_.send(relay, Take{taker.question, context_.custody.absences().count_of(context_.self)});
+/// The keepers have nearly all of it. But they read every relay's log, so any other will do.
+std::optional<Instant> HandOver::hand_over_log() {
+  if (!log_end_) return std::nullopt;
+  if (log_end_->position == 0) return kNever;
+  const std::span<const RelayId> keepers = keepers_of(context_.homes);
+  std::vector<RelayId> takers(keepers.begin(), keepers.end());
+  if (const std::vector<RelayId> staff = stand_ins_.staff_of(kKeepersSlot); !staff.empty())
+    takers.push_back(staff.front());
+  std::optional<Instant> latest;
+  for (const RelayId relay : takers) {
+    asked_[relay].with_log = true;
+    latest = std::max(latest, confirmation(relay, &Taken::has_log));
   }
-  return taker.answer;
+  return latest;
 }
 
-bool HandOver::has_all(RelayId relay) {
-  const std::optional<Taken>& answer = ask(relay);
-  return answer && answer->done;
+void HandOver::ask_anew(Asked& asked) {
+  asked.question = context_.new_question();
+  asked.ask_at = context_.now + kBeat;  // By then the other slots have been added.
+  asked.answer.reset();
+}
+
+HandOver::Asked& HandOver::ask(RelayId relay) {
+  Asked& asked = asked_[relay];
+  if (asked.question == 0) ask_anew(asked);
+  if (context_.now >= asked.ask_at) {
+    asked.ask_at = context_.now + watch_.patience_with(relay);
+    context_.send(relay, Take{asked.question, context_.run, to_us(context_.now.time_since_epoch()),
+                              context_.custody.absences().count_of(context_.self), asked.with_log});
+  }
+  return asked;
+}
+
+std::optional<Instant> HandOver::confirmation(RelayId relay, Claim claim) {
+  if (!stand_ins_.stays(relay)) return std::nullopt;
+  const std::optional<Taken>& answer = ask(relay).answer;
+  if (!answer || !(*answer.*claim)) return std::nullopt;
+  const Instant asked_at{std::chrono::microseconds(answer->clock_us)};
+  return context_.now < asked_at + Debt::kConfirmationLife ? std::optional(asked_at) : std::nullopt;
 }
 
 void HandOver::on(RelayId from, const Taken& taken) {
-  const auto taker = takers_.find(from);
-  if (taker == takers_.end() || taker->second.question != taken.question) return;
+  const auto found = asked_.find(from);
+  if (found == asked_.end() || found->second.question != taken.question) return;
   // Our disk had forgotten how often we were away, so it took our count for an old one.
   if (context_.custody.learn_absence({context_.self, taken.absence})) return;
-  std::optional<Taken>& answer = taker->second.answer;
-  if (answer && taken.fetched > answer->fetched) progress_at_ = context_.now;
-  if (!answer || !answer->done) answer = taken;
+  Asked& asked = found->second;
+  const std::int64_t earliest_us =
+      asked.answer ? asked.answer->clock_us : to_us(began_at_.time_since_epoch());
+  if (taken.clock_us < earliest_us || taken.clock_us > to_us(context_.now.time_since_epoch())) return;
+  asked.answer = taken;
+  for (std::size_t step = 0; step < taken.progress.size(); ++step) {
+    if (taken.progress[step] > asked.furthest[step]) ++debt_.progress;
+    asked.furthest[step] = std::max(asked.furthest[step], taken.progress[step]);
+  }
 }
 
 bool HandOver::leaves_to(RelayId relay, Slot slot) const {
-  const auto taker = takers_.find(relay);
-  return taker != takers_.end() && taker->second.stands_in_for.test(slot);
-}
-
-std::string HandOver::debt() const {
-  if (owed_.empty()) return {};
-  return disk_ == Disk::kRead ? "another relay to take its results" : "its own disk, to read its results";
+  const auto asked = asked_.find(relay);
+  return asked != asked_.end() && asked->second.stands_in_for.test(slot);
 }
 
 }  // namespace tw::control

@@ -223,6 +223,7 @@ struct SlotDigest {
   Digest digest = 0;
   std::uint64_t count = 0;
 
+  bool operator==(const SlotDigest&) const = default;
   void fields(auto& io) {
     io(slot, Fixed<8>(digest), count);
     io.require(slot < kSlotCount);
@@ -240,6 +241,7 @@ struct Summary {
   std::vector<SlotDigest> slots;  ///< Those that are not empty, in rising order.
   Space space;
   bool may_have_open = false;
+  bool salvaging = false;  ///< A damaged file has pages that could not be read yet.
 };
 
 struct Ids {

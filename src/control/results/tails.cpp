@@ -41,6 +41,7 @@ void Tails::send(RelayId home, const store::Copy& copy, const std::vector<Piece>
 }
 
 void Tails::on(Piece piece) {
+  if (context_.handing_over) return;
   const MatchId match = piece.label.match;
   outbox_.hold(std::move(piece));
   const auto early =
@@ -73,6 +74,12 @@ Context::Then Tails::noting(const std::vector<Piece>& tail, Context::Then then) 
 void Tails::recall(std::vector<Piece> pieces) {
   for (const Piece& piece : pieces) written_[piece.label.match].insert(piece.label);
   outbox_.recall(std::move(pieces));
+}
+
+bool Tails::may_have_last_copy() const {
+  return !outbox_.has_recalled() || std::ranges::any_of(written_, [&](const auto& tail) {
+    return outbox_.has_unsafe_piece_of(tail.first);
+  });
 }
 
 void Tails::beat() {

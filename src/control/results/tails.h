@@ -44,6 +44,8 @@ class Tails {
   /// Once, with what an earlier run left on the disk.
   void recall(std::vector<recording::Piece> pieces);
   void beat();
+  /// Whether our disk may have a piece that no relay which stays has taken.
+  [[nodiscard]] bool may_have_last_copy() const;
 
  private:
   [[nodiscard]] Context::Then noting(const std::vector<recording::Piece>& tail, Context::Then then);
