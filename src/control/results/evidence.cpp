@@ -106,6 +106,7 @@ void Evidence::weigh_copies(Summary& summary) const {
     summary.young_homes += is_home && dated ? 1 : 0;
     if (summary.copy == nullptr || tell.copy.stored_at_s >= summary.copy->stored_at_s)
       summary.copy = &tell.copy;
+    summary.settled |= tell.copy.settled;
     summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=
                                                           context_.homes.copies_needed());
   }

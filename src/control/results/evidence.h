@@ -14,6 +14,7 @@ class Evidence {
   struct Summary {
     const store::Copy* copy = nullptr;  ///< The youngest that is not due.
     bool saved = false;
+    bool settled = false;                      ///< A home has been told so.
     bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
     Duration silent_for = Duration::max();     ///< The least.

@@ -29,6 +29,7 @@ void Inquiries::open(Query query) {
 
 void Inquiries::pose(Inquiry inquiry) {
   inquiry.ask_at = context_.now;
+  inquiry.pages_awaited.reset();
   inquiry.evidence.emplace(context_, watch_, inquiry.match, inquiry.started_at);
   const auto entry = open_.emplace(context_.new_question(), std::move(inquiry)).first;
   if (take_turn(entry->second, false)) ask(entry);
@@ -116,13 +117,31 @@ bool Inquiries::is_running(const Inquiry& inquiry, const Evidence::Summary& evid
          (!evidence.whereabouts->ending || inquiry.first_seen);
 }
 
+bool Inquiries::awaits_pages(Open::iterator entry, const Evidence::Summary& evidence) {
+  if (evidence.settled || evidence.aged) return false;
+  std::optional<std::size_t>& awaited = entry->second.pages_awaited;
+  if (!awaited) {
+    const std::vector<MatchId> pages = receipt_page_ids_of(evidence.copy->result);
+    awaited = pages.size();
+    const auto count = [this, question = entry->first](const Finding& found) {
+      const auto waiting = open_.find(question);
+      if (waiting != open_.end() && !std::holds_alternative<reply::Unavailable>(found.reply))
+        --*waiting->second.pages_awaited;
+    };
+    for (const MatchId& page : pages) {
+      if (open_.size() < kOpenMax) open({Purpose::kLookUp, page, context_.now, count});
+    }
+  }
+  return *awaited > 0;
+}
+
 void Inquiries::judge(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
   const Evidence::Summary evidence = inquiry.evidence->weigh();
   const std::size_t needed = context_.homes.copies_needed();
 
   if (inquiry.evidence->proves_expiry(evidence)) return finish(entry, reply::Expired{});
-  if (evidence.saved && !inquiry.evidence->leaves_expiry_open(evidence))
+  if (evidence.saved && !inquiry.evidence->leaves_expiry_open(evidence) && !awaits_pages(entry, evidence))
     return read(entry, evidence.copy->result);
   if (context_.now >= inquiry.started_at + kTimeMax) return give_up(entry, evidence);
   if (evidence.aged || evidence.saved) return;
@@ -173,7 +192,7 @@ void Inquiries::judge_silence(Open::iterator entry, const Evidence::Summary& evi
 }
 
 void Inquiries::give_up(Open::iterator entry, const Evidence::Summary& evidence) {
-  if (evidence.saved)
+  if (evidence.saved && entry->second.pages_awaited.value_or(0) == 0)
     return finish(entry,
                   reply::Unavailable{"too few of the match's homes answer to tell whether it has expired",
                                      kRetryAfter});
@@ -197,7 +216,7 @@ bool Inquiries::take_turn(const Inquiry& inquiry, bool waited) {
 void Inquiries::ask_again(Open::iterator entry) {
   ask(entry);
   const Evidence::Summary evidence = entry->second.evidence->weigh();
-  if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
+  if (evidence.copy != nullptr && !awaits_pages(entry, evidence)) saver_.complete(*evidence.copy);
   if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kLocate)
     visit(entry, *evidence.whereabouts, true);
 }

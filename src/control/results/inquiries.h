@@ -71,9 +71,10 @@ class Inquiries {
     Instant ask_at{};
     std::optional<Evidence> evidence{};  ///< From when it is posed.
     std::size_t rounds = 0;
-    bool seats_asked = false;                 ///< In this round.
-    std::optional<Epoch> visited{};           ///< The epoch whose seats were last visited.
-    std::optional<Whereabouts> first_seen{};  ///< As the latest authority to answer first gave them.
+    std::optional<std::size_t> pages_awaited{};  ///< Of its result's receipts, once it has looked for them.
+    bool seats_asked = false;                    ///< In this round.
+    std::optional<Epoch> visited{};              ///< The epoch whose seats were last visited.
+    std::optional<Whereabouts> first_seen{};     ///< As the latest authority to answer first gave them.
   };
   using Open = std::map<Question, Inquiry>;
 
@@ -88,6 +89,9 @@ class Inquiries {
   void ask_again(Open::iterator entry);
   void repeat_questions();
   [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence::Summary& evidence);
+  /// A seat's disk can hold a result whose pages of receipts are nowhere else. So one that nobody has yet
+  /// called saved waits for those, which this looks up, and so completes.
+  [[nodiscard]] bool awaits_pages(Open::iterator entry, const Evidence::Summary& evidence);
   void judge(Open::iterator entry);
   /// What the homes hold is saved.
   void read(Open::iterator entry, ByteView packed);

@@ -17,6 +17,10 @@ MatchId page_id(const MatchId& match, std::size_t number) {
   return in_slot(id, slot_of(match));
 }
 
+std::size_t pages_in(const MatchResult& result) {
+  return (result.orders.count - result.orders.receipts.size() + kReceiptsPerPage - 1) / kReceiptsPerPage;
+}
+
 std::optional<Receipt> find_in(std::span<const Receipt> receipts, const OrderKey& key) {
   const auto found = std::ranges::find(receipts, key, &Receipt::key);
   return found != receipts.end() ? std::optional(*found) : std::nullopt;
@@ -37,14 +41,20 @@ std::vector<store::Copy> receipt_pages_of(const MatchResult& result) {
   return pages;
 }
 
+std::vector<MatchId> receipt_page_ids_of(ByteView packed) {
+  const std::optional<MatchResult> result = unpack_result(packed);
+  std::vector<MatchId> ids;
+  while (result && ids.size() < pages_in(*result)) ids.push_back(page_id(result->match, ids.size()));
+  return ids;
+}
+
 bool is_receipt_page(ByteView packed) {
   return !packed.empty() && packed[0] == kPageMark;
 }
 
 ReceiptSearch::ReceiptSearch(const MatchResult& result, const OrderKey& key)
     : match_(result.match), key_(key), found_(find_in(result.orders.receipts, key)) {
-  if (!found_)
-    end_ = (result.orders.count - result.orders.receipts.size() + kReceiptsPerPage - 1) / kReceiptsPerPage;
+  if (!found_) end_ = pages_in(result);
 }
 
 std::optional<MatchId> ReceiptSearch::next() const {

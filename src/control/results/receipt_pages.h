@@ -10,6 +10,8 @@ namespace tw::control {
 
 /// None for most matches.
 std::vector<store::Copy> receipt_pages_of(const MatchResult& result);
+/// Those of a stored result. None for anything else.
+std::vector<MatchId> receipt_page_ids_of(ByteView packed);
 /// Whether a stored copy is such a page, and no result.
 bool is_receipt_page(ByteView packed);
 

@@ -42,7 +42,8 @@ bool Saver::save_pages(const MatchResult& result) {
 }
 
 void Saver::save(const MatchResult& result) {
-  if (!open_.contains(result.match) && !save_pages(result)) return;
+  const auto known = open_.find(result.match);
+  if ((known == open_.end() || !known->second.ours) && !save_pages(result)) return;
   Saving* const saving = open({result.match, pack_result(result)});
   if (saving == nullptr) return;
   saving->ours = true;
