@@ -12,8 +12,10 @@
 | **A thread that ends the child that has grown most** | It does what the kernel does without the flag. The match is restored, and nobody is blamed |
 
 Only a child whose game keeps memory between calls can leak, so only those are watched. With none, the thread sleeps. It reads the nearest limit as often as 8 GB a second could fill what is left, from 5 ms to a second.
-Under a fifth of the limit, it ends the child that has grown by more than is left, less a little for the relay. A child that has grown by under 8 MiB is spared, or another program's greed would have every game restarted in vain.
+It ends the child that has grown by more than is left, less a little for the relay. A child that has grown by under 8 MiB is spared, or another program's greed would have every game restarted in vain.
 It kills through the child's lifeline, since a process id may have been given again.
+
+The first version waited until under a fifth of the limit was left. The script then lost no match, but still one relay. A restored match steps its past again at full speed, and so probably used that fifth between two readings.
 
 **What is left.** Leaks of under 8 MiB in each of very many children can still fill a container, and so can one call that takes the whole rest at once.
 

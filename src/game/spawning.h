@@ -10,6 +10,8 @@
 namespace tw::spawning {
 
 inline constexpr const char* kProgramName = "tw-spawner";
+/// What a child may map beyond what the game had once it was loaded.
+inline constexpr std::size_t kGrowthBytesMax = std::size_t{1} << 30;
 
 /// The spawner's descriptors. A lifeline is the reading end of a pipe: the kernel kills whoever holds it when
 /// the relay's end closes. What the module writes to standard error as it loads goes to kLoadingOutput.

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <map>
 
+#include "game/spawning.h"
 #include "net/process_tree.h"
 
 namespace tw {
@@ -66,12 +67,11 @@ LeakWatch::LeakWatch(std::function<FreeMemory()> measure)
       }) {}
 
 void LeakWatch::look(const FreeMemory& memory) {
-  // Seats book four fifths at most, with what their games are known to keep.
-  if (memory.left >= memory.limit / 5) return;
   // The relay's own needs come before a leak's. But nothing is gained by ending a child that has hardly
   // grown.
   const std::uint64_t kept = std::min<std::uint64_t>({memory.left, memory.limit / 16, 128 << 20});
   std::uint64_t most = std::max<std::uint64_t>(memory.left - kept, 8 << 20);
+  if (most >= spawning::kGrowthBytesMax) return;
 
   Watched& all = watched();
   std::unique_lock lock(all.mutex);

@@ -30,8 +30,6 @@ namespace {
 
 using namespace spawning;
 
-/// What a child may map beyond what the game had once it was loaded.
-constexpr std::size_t kGrowthBytesMax = std::size_t{1} << 30;
 /// The spawner keeps its children's descriptors from here up, clear of any that the module has opened.
 constexpr int kFirstChildFile = 512;
 
