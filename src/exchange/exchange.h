@@ -317,6 +317,8 @@ struct Load {
   bool allowance_probing = false;
   std::optional<double> datagrams_proven_ahead{};
   std::uint64_t memory_booked = 0;  ///< For all its seats, in bytes.
+  double processes_booked = 0;
+  double processes_max = std::numeric_limits<double>::max();
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t lacking_a_seat = 0;  ///< Of those that it leads: see Membership::lacks_a_seat().

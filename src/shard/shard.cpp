@@ -85,6 +85,7 @@ class Shard::Parts {
         company_{.self = {view->self, settings.port}} {
     context_.wills.set_secret(context_.mesh().secret);
     context_.trunks_apart = settings.trunks_apart;
+    matches_.limit_processes(host.game_host().processes_for_seats());
   }
 
   void obey(Order order);

@@ -38,5 +38,35 @@ TEST(ProcessLimit, F707EitherStandbyTakesOverWithTheVoteOfOneThatCannotStartAPro
   }
 }
 
+TEST(ProcessLimit, F707AMeshWithNoMoreProcessesSaysSoAndOpensAgainAsMatchesEnd) {
+  Build build;
+  build.processes = 1;
+  Layout layout = prop_region({.tick_rate = 20}, 3);
+  const std::shared_ptr<const Game> sharing = layout.game;
+  layout.game = std::make_shared<const Game>(sharing->table(), sharing->version(), &build);
+  Stage stage(layout);
+  for (const auto& machine : stage.machines) {
+    machine->game_processes.for_seats = 12;
+    fault::crash(stage, machine->node(), 100ms);
+  }
+  stage.run_for(5s);
+
+  std::vector<MatchId> created;
+  Reply reply = stage.ask(0, stage.lobby(1));
+  for (; created.size() <= 12 && std::holds_alternative<reply::Created>(reply);
+       reply = stage.ask(0, stage.lobby(1)))
+    created.push_back(std::get<reply::Created>(reply).match);
+  ASSERT_TRUE(std::holds_alternative<reply::Full>(reply));
+  EXPECT_EQ(std::get<reply::Full>(reply).shortage, Shortage::kProcesses);
+  EXPECT_GE(created.size(), 9U);
+
+  for (const MatchId& match : created) {
+    EXPECT_EQ(stage.roll(match).newest().seats.size(), 3U);
+    ASSERT_TRUE(stage.saves(0, match));
+  }
+  stage.run_for(35s);  // Seats may stay that long for their players.
+  EXPECT_TRUE(std::holds_alternative<reply::Created>(stage.ask(0, stage.lobby(1))));
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -108,6 +108,11 @@ Resources Capacity::Lane::open(const Resources& price) const {
   return if_quiet.worth(price) > beside_reserve.worth(price) ? if_quiet : beside_reserve;
 }
 
+bool Capacity::Lane::has_processes(double each) const {
+  constexpr double kForNewMatches = 0.75;  // The rest replace the seats of a site that is lost.
+  return each == 0 || last.processes_booked + (ordered + 1) * each <= kForNewMatches * last.processes_max;
+}
+
 double Capacity::Lane::kept_from_guests() const {
   return kKeptFromGuests * (seats + ordered_price.cores + worst_reserve.cores);
 }
@@ -325,6 +330,11 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
   const double size = report::GameLoad::size_of(players);
   const Price price = price_of(spec.game, costs_.to_try(spec.game), players);
   if (seats_left(price.leading.memory, &spec) < 1) return {.shortage = Shortage::kMemory};
+  const auto game = std::ranges::find(context_.games, spec.game, &Game::version);
+  const auto lacks_process = [&](const Lane& lane) {
+    return game != context_.games.end() && !lane.has_processes((*game)->processes());
+  };
+  if (std::ranges::all_of(lanes_, lacks_process)) return {.shortage = Shortage::kProcesses};
   const double doubt = unproven();
   // However dear the last matches were, an empty relay can try another.
   const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
@@ -353,7 +363,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
                         each.ordered_price.cores + each.worst_reserve.cores;
     Resources spare = each.spare();
     spare.cores = kBusyLimit - busy;
-    return std::tuple(is_barred(each), each.left().memory < price.leading.memory,
+    return std::tuple(is_barred(each), each.left().memory < price.leading.memory || lacks_process(each),
                       -spare.worth(price.leading));
   });
   // A thread's datagrams are what bounds its peers.
@@ -376,6 +386,12 @@ std::string Capacity::explain(Shortage shortage, const MatchSpec& spec) const {
       figures =
           fmt::format("a seat needs {:.0f} KiB, here and at each standby's site, and {:.0f} are spare here",
                       price.memory / 1024, seat_room() / 1024);
+      break;
+    case Shortage::kProcesses:
+      figures = fmt::format(
+          "each match of this game takes a process, and the limits on open files and processes allow a "
+          "thread {:.0f}",
+          load.processes_max);
       break;
     case Shortage::kBytes:
       figures = fmt::format("its roomiest thread uses {:.0f}% of {} bytes a second, before its reserve",

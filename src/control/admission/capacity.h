@@ -39,7 +39,7 @@ class Capacity {
   /// What the seats of all threads together may book. Nothing until it has been told its memory.
   [[nodiscard]] std::optional<std::uint64_t> seat_memory() const { return seat_memory_; }
 
-  /// A match that is pinned here is taken whenever there is memory for it. A guest from another region
+  /// A match that is pinned here is taken whenever it has memory and a process. A guest from another region
   /// may have only one of `guest_ports`, and only while there is plenty of room.
   [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned,
                               const std::optional<Guests::Ports>& guest_ports = {});
@@ -80,6 +80,8 @@ class Capacity {
 
     [[nodiscard]] Resources left() const { return free - ordered_price; }
     [[nodiscard]] Resources spare() const { return left() - worst_reserve; }
+    /// For one more match, which takes `each`.
+    [[nodiscard]] bool has_processes(double each) const;
     /// The cores' worth of room that no guest may have.
     [[nodiscard]] double kept_from_guests() const;
     /// What it offers to its own site's matches of that price.

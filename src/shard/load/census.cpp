@@ -58,6 +58,8 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     game.replaying += saved;
   });
   load.memory_booked = matches.memory_booked();
+  load.processes_booked = matches.processes_booked();
+  load.processes_max = matches.processes_max();
 }
 
 }  // namespace tw
