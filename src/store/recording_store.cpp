@@ -39,7 +39,8 @@ RecordingStore::RecordingStore(const DataFolder& folder, std::uint64_t budget_by
       path_(folder.path() / "recordings.db"),
       budget_bytes_(budget_bytes),
       measure_(std::move(measure)),
-      salvager_(path_, measure_, read_patience) {}
+      salvager_(path_, measure_, read_patience),
+      for_evictions_(folder.path() / "recordings.reserve") {}
 
 TaskDone RecordingStore::execute(std::span<const Task> tasks, const TaskTime& time) {
   try {
@@ -63,6 +64,7 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
     count_as_lost();
   }
   if (const auto why = file_ ? std::nullopt : folder_.claim()) throw std::runtime_error(*why);
+  tend_reserve();
   if (!file_ || salvager_.wants_a_look()) close_and_inspect();
   if (salvager_.has_work()) {
     if (!file_) file_.emplace(path_, usage_);
@@ -86,10 +88,19 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
     return answers;
   }
   if (!file_) file_.emplace(path_, usage_);
-  std::vector<Answer> answers = file_->execute(tasks, time);
+  std::vector<Answer> answers = file_->execute(tasks, time, disk.available);
   if (file_->has_moved()) throw sqlite::Error(SQLITE_IOERR, "it or its log was deleted");
   if (ours > std::max(usage_.bytes, usage_.allowed_bytes)) file_->give_back();
   return answers;
+}
+
+void RecordingStore::tend_reserve() {
+  const fs::space_info disk = measure_(path_.parent_path());
+  if (disk.available < RecordingsFile::kWritingBytesMin) {
+    for_evictions_.release();
+  } else if (file_) {
+    for_evictions_.replenish(disk);
+  }
 }
 
 void RecordingStore::recover_from(const sqlite::Error& error) {
@@ -99,11 +110,8 @@ void RecordingStore::recover_from(const sqlite::Error& error) {
     if (salvager_.note(error)) {
       close_and_inspect();
     } else if (error.code() == SQLITE_FULL && measure_(path_.parent_path()).available < kWorkingBytes &&
-               !give_up_a_wreck()) {
-      // Even eviction needs some room to write in, and results need it more.
-      delete_database(path_);
-      usage_.evictions += usage_.recordings;
-      count_as_lost();
+               !for_evictions_.release()) {
+      give_up_a_wreck();
     }
   } catch (const fs::filesystem_error& failure) {
     usage_.trouble = failure.what();
@@ -117,12 +125,11 @@ void RecordingStore::close_and_inspect() {
   count_as_lost();
 }
 
-/// For a disk that is full, on which even a salvage cannot go on. Returns false if there is none.
-bool RecordingStore::give_up_a_wreck() {
-  if (delete_oldest_wreck(path_)) return true;
+/// For a disk that is full, on which even a salvage cannot go on.
+void RecordingStore::give_up_a_wreck() {
+  if (delete_oldest_wreck(path_)) return;
   const std::vector<fs::path> wrecks = unsalvaged_wrecks(path_);
   if (!wrecks.empty()) delete_database(wrecks.front());
-  return !wrecks.empty();
 }
 
 /// The other relays then make second copies again.

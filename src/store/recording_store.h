@@ -22,9 +22,11 @@ class RecordingStore {
  private:
   std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks,
                                          const recording::TaskTime& time);
+  /// Frees or takes again what evictions need.
+  void tend_reserve();
   void recover_from(const sqlite::Error& error);
   void close_and_inspect();
-  bool give_up_a_wreck();
+  void give_up_a_wreck();
   void count_as_lost();
 
   DataFolder folder_;
@@ -32,6 +34,7 @@ class RecordingStore {
   std::uint64_t budget_bytes_;
   MeasureDisk measure_;
   Salvager salvager_;
+  Reserve for_evictions_;
   recording::Usage usage_;
   std::optional<RecordingsFile> file_;
 };

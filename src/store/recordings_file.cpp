@@ -213,13 +213,14 @@ void RecordingsFile::check_format() {
       kPageBytes, kSchema, kApplicationId, kSchemaVersion));
 }
 
-std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks, const TaskTime& time) {
+std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks, const TaskTime& time,
+                                            std::uint64_t free_bytes) {
   std::vector<Answer> answers;
   begin();
   keep_time(time);
   for (const Task& task : tasks)
     answers.push_back(std::visit([this](const auto& kind) { return this->perform(kind); }, task));
-  make_room();
+  make_room(free_bytes);
   commit();
   return answers;
 }
@@ -467,10 +468,12 @@ std::vector<Span> RecordingsFile::spans(const Entry& entry, Span starts) {
   return joined;
 }
 
-void RecordingsFile::make_room() {
+void RecordingsFile::make_room(std::uint64_t free_bytes) {
+  const auto shed = std::min(
+      kPagesShedMax, static_cast<std::int64_t>(std::max(free_bytes, kWritingBytesMin) / 4 / kPageBytes));
   std::int64_t pages = database_.integer("PRAGMA page_count");
   const auto allowed_pages =
-      std::max(static_cast<std::int64_t>(usage_.allowed_bytes / kPageBytes), pages - kPagesShedMax);
+      std::max(static_cast<std::int64_t>(usage_.allowed_bytes / kPageBytes), pages - shed);
   if (pages > allowed_pages) {
     while (pages - database_.integer("PRAGMA freelist_count") > allowed_pages && evict_oldest()) {
     }

@@ -14,14 +14,17 @@ class RecordingsFile : public Refuge {
  public:
   /// With less room than this, it takes no pieces.
   static constexpr std::uint64_t kUsefulBytesMin = 256 * 1024;
+  /// With less of the disk free, it may be unable even to shrink.
+  static constexpr std::uint64_t kWritingBytesMin = 1 << 20;
 
   /// Makes the file if there is none. It adds to the counters in `usage`, which outlives it.
   RecordingsFile(const std::filesystem::path& file, recording::Usage& usage);
 
-  /// One transaction, which ends by shrinking the file to `usage.allowed_bytes`, or a step toward that. If it
-  /// throws, the object is of no further use.
+  /// One transaction, which ends by shrinking the file to `usage.allowed_bytes`, or as far as `free_bytes` of
+  /// the disk let it. If it throws, the object is of no further use.
   std::vector<recording::Answer> execute(std::span<const recording::Task> tasks,
-                                         const recording::TaskTime& time);
+                                         const recording::TaskTime& time,
+                                         std::uint64_t free_bytes = ~std::uint64_t{0});
 
   /// The file only shrinks on disk at a checkpoint. This makes one now.
   void give_back() { database_.run("PRAGMA wal_checkpoint(TRUNCATE)"); }
@@ -69,7 +72,7 @@ class RecordingsFile : public Refuge {
   void restore(const MatchId& match, std::optional<recording::Position> length, std::int64_t written);
   /// Of the pieces that begin within `starts`, joined where they meet.
   std::vector<recording::Span> spans(const Entry& entry, recording::Span starts);
-  void make_room();
+  void make_room(std::uint64_t free_bytes);
   bool evict_oldest();
 
   sqlite::Database database_;

@@ -34,9 +34,9 @@ std::int64_t Reserve::replenish(const fs::space_info& disk) {
   return available - bytes;
 }
 
-void Reserve::release() {
+bool Reserve::release() {
   std::error_code gone_already;
-  fs::remove(file_, gone_already);
+  return fs::remove(file_, gone_already);
 }
 
 }  // namespace tw

@@ -17,7 +17,8 @@ class Reserve {
   /// Makes the file again if there is room to spare. Returns the free bytes beyond the reserve, which are
   /// negative if it has been drawn on.
   std::int64_t replenish(const std::filesystem::space_info& disk);
-  void release();
+  /// False if there was none.
+  bool release();
 
  private:
   std::filesystem::path file_;

@@ -281,7 +281,7 @@ TEST_F(OnDisk, AStatementThatFailsInASoundFileLosesNothing) {
   }
 }
 
-TEST_F(OnDisk, AWriteThatFindsNoRoomCostsTheFileOnlyIfTheDiskIsStillFull) {
+TEST_F(OnDisk, AWriteThatFindsNoRoomCostsNoRecordingThoughTheDiskIsStillFull) {
   // A connection that may not grow its file fails as it would on a full disk.
   const auto forbid_growth = +[](sqlite3* handle, char** /*error*/, const sqlite3_api_routines* /*api*/) {
     return sqlite3_exec(handle, "PRAGMA max_page_count = 1", nullptr, nullptr, nullptr);
@@ -293,13 +293,13 @@ TEST_F(OnDisk, AWriteThatFindsNoRoomCostsTheFileOnlyIfTheDiskIsStillFull) {
   EXPECT_THAT(usage.trouble, HasSubstr("full"));
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
 
-  recording_store.emplace(folder, 2 * kMib, [free = kCapacity](const fs::path& /*directory*/) mutable {
-    return fs::space_info{.capacity = kCapacity, .available = std::exchange(free, 0)};
+  recording_store.emplace(folder, 2 * kMib, [looks = 0](const fs::path& /*directory*/) mutable {
+    return fs::space_info{.capacity = kCapacity, .available = ++looks <= 2 ? kCapacity : 0};
   });
   EXPECT_EQ(put(1, {8, 9}, 50'000), State::kRefused);
   sqlite3_reset_auto_extension();
-  EXPECT_EQ(usage.evictions, 1U);
-  EXPECT_TRUE(fs::is_empty(folder));
+  reopen();
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
 }
 
 TEST_F(OnDisk, ABackupThatTakesTheFilesPlaceIsUsed) {
