@@ -10,6 +10,12 @@ class MemoryRecordings {
  public:
   recording::TaskDone execute(std::span<const recording::Task> tasks, Instant now = {}) {
     time.clock_us = std::max(time.clock_us, to_us(now.time_since_epoch()));
+    if (unreadable) {
+      recording::TaskDone refused{.usage = usage};
+      refused.usage.trouble = "the disk cannot be read";
+      std::ranges::transform(tasks, std::back_inserter(refused.answers), recording::refusal_of);
+      return refused;
+    }
     if (!file_) file_.emplace(":memory:", usage);
     return {file_->execute(tasks, time), usage};
   }
@@ -21,6 +27,7 @@ class MemoryRecordings {
 
   recording::TaskTime time;
   Duration extra_latency{};
+  bool unreadable = false;
   recording::Usage usage{.allowed_bytes = 1U << 30};
 
  private:

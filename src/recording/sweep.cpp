@@ -236,8 +236,12 @@ bool Sweep::conclude_leaving(Check& check) {
   if (awaits_answers(check)) return false;
   if (copy(check, lasts, lasts)) return true;
 
-  // No relay as large as we are would keep it. The largest that would has to do.
-  if (const std::vector<RelayId> smaller = those_in(check, keeps); !smaller.empty()) {
+  // No relay as large as we are would keep it. If no wait could bring one, the largest that would has to do.
+  const bool none_is_missing =
+      silent_in(check).empty() && std::ranges::all_of(host_.mesh().listed(), [&](const Relay& relay) {
+        return relay.entry || relay.id == host_.self() || may_be_counted_on(host_, relay.id);
+      });
+  if (const std::vector<RelayId> smaller = those_in(check, keeps); none_is_missing && !smaller.empty()) {
     const auto budget_of = [&](RelayId relay) { return check.heard.at(relay).room.allowed_bytes; };
     budget_min = std::min(budget_min, as_good_as(budget_of(std::ranges::max(smaller, {}, budget_of))));
     if (find_safe(check, lasts) || copy(check, lasts, lasts)) return true;

@@ -28,6 +28,10 @@ void MemoryStore::corrupt(const MatchId& match) {
   damaged_ = true;
 }
 
+void MemoryStore::check(const MatchId& match) {
+  if (is_rotten(match)) corrupt(match);
+}
+
 bool MemoryStore::add_tail(const std::vector<recording::Piece>& tail) {
   if (full_) return tail.empty();
   for (const recording::Piece& piece : tail) tails_.emplace(piece.label, piece.frame);
@@ -41,6 +45,7 @@ store::Answer MemoryStore::perform(const store::DropTail& drop) {
 
 store::Answer MemoryStore::keep(const store::Put& put, std::int64_t now_s) {
   if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
+  check(put.copy.match);
   if (const auto held = copies_.find(put.copy.match); held != copies_.end()) {
     held->second.settled |= put.copy.settled;
     if (const auto learned = store::learned_from(put.copy, held->second)) hold(*learned);
@@ -73,6 +78,7 @@ store::Answer MemoryStore::perform(const store::Settle& settle) {
 store::Answer MemoryStore::perform(const store::Get& get) {
   store::Copies found;
   for (const MatchId& match : get.matches) {
+    check(match);
     if (const auto held = copies_.find(match); held != copies_.end()) found.copies.push_back(held->second);
   }
   return found;
@@ -81,7 +87,8 @@ store::Answer MemoryStore::perform(const store::Get& get) {
 store::Answer MemoryStore::perform(const store::Summarize& /*summarize*/) {
   store::Summary summary{.count = copies_.size(),
                          .space = space_,
-                         .may_have_open = !by_age_.empty() && by_age_.begin()->first == store::kUndated};
+                         .may_have_open = !by_age_.empty() && by_age_.begin()->first == store::kUndated,
+                         .salvaging = salvaging_};
   for (const auto& [slot, digest] : digests_) summary.slots.push_back(digest);
   return summary;
 }
@@ -96,7 +103,8 @@ store::Answer MemoryStore::perform(const store::List& list) {
   return held;
 }
 
-store::Answer MemoryStore::perform(const store::Scrub& /*scrub*/) {
+store::Answer MemoryStore::perform(const store::Scrub& scrub) {
+  for (const MatchId& match : ids_in({scrub.slot})) check(match);
   return store::Done{};
 }
 
@@ -175,6 +183,7 @@ void MemoryStore::hold(const store::Copy& copy) {
 void MemoryStore::erase(const MatchId& match) {
   by_age_.erase(age_of(copies_.at(match)));
   copies_.erase(match);
+  rotten_.erase(match);
   tally(match);
 }
 

@@ -24,6 +24,11 @@ class MemoryStore : public Store {
   void set_time(std::int64_t now_s) { calendar_s_ = now_s; }
   /// Loses one copy, as a failed checksum would. The next outcome says so.
   void corrupt(const MatchId& match);
+  /// Likewise, but only once a job reads it.
+  void rot(const MatchId& match) { rotten_.insert(match); }
+  [[nodiscard]] bool is_rotten(const MatchId& match) const { return rotten_.contains(match); }
+  /// What it says in a Summary.
+  void set_salvaging(bool salvaging) { salvaging_ = salvaging; }
   /// In place of the copy that it has.
   void hold(const store::Copy& copy);
 
@@ -53,6 +58,7 @@ class MemoryStore : public Store {
   store::Answer perform(const store::Redate& redate);
   store::Answer perform(const store::Tidy& tidy);
   [[nodiscard]] std::vector<MatchId> ids_in(const IdRange& range) const;
+  void check(const MatchId& match);
   void erase(const MatchId& match);
   void tally(const MatchId& match);
 
@@ -61,12 +67,14 @@ class MemoryStore : public Store {
   std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< The open ones, then those not emptied.
   std::map<MatchId, std::string> unfinished_;
   std::map<recording::Label, Bytes> tails_;
+  std::set<MatchId> rotten_;
   MemoryEndings endings_;
   std::int64_t calendar_s_ = 0;
   std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.
   store::Space space_;
   bool full_ = false;
   bool unreadable_ = false;
+  bool salvaging_ = false;
   bool damaged_ = false;
 };
 
