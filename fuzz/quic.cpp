@@ -28,7 +28,8 @@ class Visit {
       step();
 
     if (one_in(2)) server_.stop();
-    server_.pass(kLinkIdleMax + 2 * tunnel::kOpeningMax);
+    // Each turn reads only some of the relay's answers, and those keep the connection open.
+    for (int turn = 0; turn < 100 && server_.connections() > 0; ++turn) server_.pass(kLinkIdleMax);
     TW_CHECK(server_.connections() == 0);
     listen();
   }
@@ -159,7 +160,7 @@ class Visit {
 
   void meddle() {
     QuicClient::Space& space = client_.spaces.at(below(3));
-    switch (below(5)) {
+    switch (below(6)) {
       case 0:
         return damage(space.tls_output);
       case 1:
@@ -171,13 +172,16 @@ class Visit {
       case 3:
         space.next_number += static_cast<std::uint32_t>(number());
         break;
+      case 4:
+        space.next_number -= static_cast<std::uint32_t>(below(4));
+        break;
       default:
         client_.update_keys();
     }
   }
 
   void step() {
-    switch (below(20)) {
+    switch (below(22)) {
       case 0:
       case 1:
       case 2:
@@ -211,6 +215,11 @@ class Visit {
         return meddle();
       case 14:
         return send(joined({take_packet(), take_packet()}));
+      case 15:
+        return send(client_.seal(QuicClient::kApplication, Bytes(1 + below(40), QuicFrame::kPing)));
+      case 16:
+        for (std::size_t turns = below(30); turns > 0; --turns) server_.pass(30ms);
+        break;
       default:
         return send(take_packet());
     }

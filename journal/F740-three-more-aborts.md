@@ -5,7 +5,7 @@
 | Script in `specs/` | Cause | Fix |
 |---|---|---|
 | `bare-hello-kills-relay` | Only transport parameters set the version. ngtcp2 misses them when the handshake ends, but asserts the version at its first write. | The callback for a new key fails without them, and the client is told `missing_extension`. |
-| `second-move-kills-relay` | After a rebinding two paths share the client's id. Once a spare takes over, each retires it, and a second retirement is "unreachable". | `hide_spare_ids` |
+| `second-move-kills-relay` | After a rebinding two paths share the client's id. Once a spare takes over, each retires it, and a second retirement is "unreachable". | `QuicFilter` |
 | `repeated-new-id-kills-relay` | An id below Retire Prior To is retired each time that its frame arrives. | The same |
 
 Eleven places in ngtcp2 retire an id, and from outside we cannot tell which will. But all need a second id. So the callback that decrypts a packet blanks each

@@ -109,8 +109,14 @@ Certificate::Certificate(const TlsFiles& files)
   facts_ = facts_of(first_of(credentials())).value_or(CertificateFacts{});
 }
 
+bool Certificate::has_common_key() const {
+  const int kind = gnutls_x509_crt_get_pk_algorithm(first_of(credentials()).get(), nullptr);
+  return kind == GNUTLS_PK_RSA || kind == GNUTLS_PK_ECDSA;
+}
+
 std::optional<std::string> Certificate::flaw_for(std::string_view address, std::time_t now) const {
   if (now > facts_.expires_s) return "it has expired";
+  if (!has_common_key()) return "its key is neither plain RSA nor ECDSA, which native players need too";
   std::string host(address.substr(0, address.rfind(':')));
   std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
   // GnuTLS would make do with the subject, which browsers ignore.

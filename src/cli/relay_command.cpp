@@ -149,6 +149,12 @@ class RunningRelay {
     if (const auto key = key_needing_restart(file_, file, name_)) {
       throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
     }
+    // A relay that started with such a key must still be able to reload.
+    if (const auto& renewed = context.gateway_certificate;
+        renewed && !renewed->has_common_key() && context_.gateway_certificate->has_common_key()) {
+      throw std::runtime_error(
+          "the new `gateway_key` is neither plain RSA nor ECDSA, so players could not connect");
+    }
     GameList hosted = with_retired(context.games, hosted_);
     if (const auto refusal = relay_.reload(mesh_of(context), hosted)) {
       throw std::runtime_error(*refusal);

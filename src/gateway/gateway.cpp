@@ -8,7 +8,6 @@
 #include "gateway/quic_listener.h"
 #include "gateway/websocket_listener.h"
 #include "net/clock.h"
-#include "net/socket_port.h"
 
 namespace tw::gateway {
 namespace {
@@ -27,11 +26,7 @@ class Worker {
       : shared_{terms, {}, net::now()},
         connections_(shared_, settings.limits),
         websockets_(settings.bind, settings.threads > 1, connections_) {
-    if (terms.credentials) {
-      quic_.emplace(
-          net::open_socket_port(settings.bind, {.coalesce = false, .shares_port = settings.threads > 1}),
-          connections_);
-    }
+    if (terms.credentials) quic_.emplace(open_quic_port(settings.bind, settings.threads), connections_);
     shared_.directory.follow(listing);
   }
 

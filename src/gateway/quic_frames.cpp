@@ -103,25 +103,4 @@ std::optional<QuicFrame> take_frame(ByteView& payload) {
   return frame;
 }
 
-void hide_spare_ids(ByteSpan payload, std::uint64_t& in_use) {
-  for (ByteView rest = payload; !rest.empty();) {
-    const ByteSpan from_here = payload.last(rest.size());
-    const std::optional<QuicFrame> frame = take_frame(rest);
-    if (!frame) {
-      // ngtcp2 takes many unknown types for streams, and would read on. At this one it closes.
-      from_here[0] = QuicFrame::kUndefined;
-      return;
-    }
-    if (frame->type != QuicFrame::kNewConnectionId) continue;
-    if (const std::uint64_t retires_below = frame->numbers[1]; retires_below > in_use) {
-      in_use = frame->numbers[0];
-      continue;
-    }
-    // An answer to no challenge is ignored. Like the frame that it replaces, it is acknowledged, and does not
-    // count as a move to the address that it came from.
-    std::ranges::fill(from_here.first(from_here.size() - rest.size()), QuicFrame::kPadding);
-    from_here[0] = QuicFrame::kPathResponse;
-  }
-}
-
 }  // namespace tw::gateway

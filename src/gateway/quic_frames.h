@@ -46,10 +46,4 @@ struct QuicFrame {
 /// Takes one off the front, unless it is cut short or of no known type.
 std::optional<QuicFrame> take_frame(ByteView& payload);
 
-/// Edits a client's packet so that ngtcp2 holds only one of the client's connection ids at a time, and hears
-/// of each only once. Given a spare or a repeat, ngtcp2 before 1.4 may retire an id twice, and then aborts.
-///
-/// So a NEW_CONNECTION_ID passes only if it retires the id numbered `in_use`, and then takes its place.
-void hide_spare_ids(ByteSpan payload, std::uint64_t& in_use);
-
 }  // namespace tw::gateway

@@ -1,7 +1,10 @@
 #include "gateway/quic_listener.h"
 
+#include <linux/filter.h>
+
 #include "gateway/webtransport_connection.h"
 #include "net/socket_address.h"
+#include "net/socket_port.h"
 
 namespace tw::gateway {
 namespace {
@@ -9,6 +12,26 @@ namespace {
 constexpr std::size_t kPendingPacketsMax = 1024;
 
 }  // namespace
+
+std::unique_ptr<net::Port> open_quic_port(const Address& bind, unsigned sockets) {
+  std::unique_ptr<net::Port> port =
+      net::open_socket_port(bind, {.coalesce = false, .shares_port = sockets > 1});
+  if (sockets == 1) return port;
+  // The id begins at byte 6 of a long header, and at byte 1 of a short one.
+  std::array<sock_filter, 7> steps{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kLongHeader, 0, 2),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 6),
+      BPF_STMT(BPF_JMP | BPF_JA, 1),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 1),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, sockets),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  const sock_fprog program{steps.size(), steps.data()};
+  net::checked(setsockopt(port->descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+               "cannot share UDP " + bind.to_string());
+  return port;
+}
 
 QuicListener::QuicListener(std::unique_ptr<net::Port> port, Connections& connections)
     : connections_(connections), endpoint_{std::move(port)} {
@@ -55,7 +78,7 @@ void QuicListener::open(ByteView packet, const Address& from) {
   const ngtcp2_tstamp now = stamp_of(connections_.shared().now);
 
   if (first.token.len == 0 || first.token.base[0] != NGTCP2_CRYPTO_TOKEN_MAGIC_RETRY) {
-    const ngtcp2_cid ours = cid_of(endpoint_.random());
+    const ngtcp2_cid ours = cid_of(endpoint_.new_id(first.dcid.data[0]));
     std::array<std::uint8_t, NGTCP2_CRYPTO_MAX_RETRY_TOKENLEN> token{};
     const ngtcp2_ssize token_bytes = ngtcp2_crypto_generate_retry_token(
         token.data(), retry_secret_.data(), retry_secret_.size(), first.version, &source.any, source.size(),

@@ -14,13 +14,20 @@ class WebTransportConnection;
 
 /// What the listener shares with its connections. They enter and remove themselves.
 struct QuicEndpoint {
-  using Id = std::uint64_t;  ///< Our connection ids are random, and of this size.
+  using Id = std::uint64_t;  ///< Our connection ids are of this size.
+
+  /// Random but for its first byte, by which the kernel finds this thread. That is the same in all of a
+  /// connection's ids, from the one that its client made up.
+  Id new_id(std::uint8_t first_byte) { return random() << 8 | first_byte; }
 
   std::unique_ptr<net::Port> port;
   Random random{fresh_secret()};
   std::unordered_map<Id, WebTransportConnection*> by_id{};
   std::set<std::pair<Instant, WebTransportConnection*>> timers{};
 };
+
+/// One of that many sockets at `bind`. Each gets all packets of some connections, from wherever they come.
+std::unique_ptr<net::Port> open_quic_port(const Address& bind, unsigned sockets);
 
 class QuicListener {
  public:

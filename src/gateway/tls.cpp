@@ -68,7 +68,6 @@ TlsSession::TlsSession(Credentials credentials, Over over) : credentials_(std::m
   gnutls_priority_set(session_, (is_quic ? for_quic : for_tcp).get());
   gnutls_credentials_set(session_, GNUTLS_CRD_CERTIFICATE, credentials_.get());
   gnutls_handshake_set_timeout(session_, 0);
-  gnutls_handshake_set_max_packet_length(session_, kRecordBytesMax);
   std::string protocol = is_quic ? "h3" : "http/1.1";
   const gnutls_datum_t offered{reinterpret_cast<unsigned char*>(protocol.data()),
                                static_cast<unsigned>(protocol.size())};
@@ -102,7 +101,8 @@ bool TlsStream::read(ByteView bytes, const std::function<void(ByteView)>& take) 
     if (result < 0 || (result == 0 && std::exchange(established_, true))) return false;
     if (result > 0) take({text.data(), static_cast<std::size_t>(result)});
   }
-  return true;
+  if (!established_) handshake_bytes_ += bytes.size();
+  return handshake_bytes_ <= kHandshakeBytesMax;
 }
 
 bool TlsStream::write(ByteView text) {

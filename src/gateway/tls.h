@@ -7,6 +7,10 @@
 
 namespace tw::gateway {
 
+/// The most that a client may send in its handshake. GnuTLS's own limit counts our certificates too, and
+/// applies only once it holds a whole message, of up to 16 MiB.
+inline constexpr std::size_t kHandshakeBytesMax = 32 * 1024;
+
 /// Credentials, as they pass from one process to another.
 struct Pem {
   Bytes chain;
@@ -50,6 +54,7 @@ class TlsStream {
   TlsSession session_;
   Bytes& output_;
   ByteView input_;
+  std::size_t handshake_bytes_ = 0;
   bool established_ = false;
 };
 

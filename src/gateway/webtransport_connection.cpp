@@ -3,7 +3,6 @@
 #include <ngtcp2/ngtcp2_crypto_gnutls.h>
 
 #include "base/check.h"
-#include "gateway/quic_frames.h"
 #include "gateway/quic_path.h"
 #include "gateway/requests.h"
 
@@ -29,6 +28,12 @@ constexpr std::array<std::uint8_t, 12> kControlStream{
 /// HEADERS frames with one entry of QPACK's static table.
 constexpr std::array<std::uint8_t, 5> kStatus200{0x01, 3, 0, 0, 0xc0 | 25};
 constexpr std::array<std::uint8_t, 5> kStatus404{0x01, 3, 0, 0, 0xc0 | 27};
+
+QuicFilter::Nonce nonce_at(const std::uint8_t* bytes) {
+  QuicFilter::Nonce nonce{};
+  std::copy_n(bytes, nonce.size(), nonce.begin());
+  return nonce;
+}
 
 QuicEndpoint::Id id_of(const ngtcp2_cid& cid) {
   QuicEndpoint::Id id = 0;
@@ -57,7 +62,21 @@ struct WebTransportConnection::Callbacks {
                      std::size_t nonce_size, const std::uint8_t* header, std::size_t header_size) {
     const int error =
         ngtcp2_crypto_decrypt_cb(text, cipher, key, sealed, size, nonce, nonce_size, header, header_size);
-    if (error == 0) hide_spare_ids({text, size - cipher->max_overhead}, reading->clients_id_);
+    if (error != 0) return error;
+    return reading->filter_.edit({header, header_size}, nonce_at(nonce), {text, size - cipher->max_overhead})
+               ? 0
+               : NGTCP2_ERR_DECRYPT;
+  }
+
+  static int update_key(ngtcp2_conn* quic, std::uint8_t* read_secret, std::uint8_t* write_secret,
+                        ngtcp2_crypto_aead_ctx* read_key, std::uint8_t* read_iv,
+                        ngtcp2_crypto_aead_ctx* write_key, std::uint8_t* write_iv,
+                        const std::uint8_t* last_read_secret, const std::uint8_t* last_write_secret,
+                        std::size_t size, void* connection) {
+    const int error =
+        ngtcp2_crypto_update_key_cb(quic, read_secret, write_secret, read_key, read_iv, write_key, write_iv,
+                                    last_read_secret, last_write_secret, size, connection);
+    if (error == 0) of(connection).filter_.expect_key(nonce_at(read_iv));
     return error;
   }
 
@@ -72,7 +91,8 @@ struct WebTransportConnection::Callbacks {
   /// obey.
   static int take_handshake(ngtcp2_conn* quic, ngtcp2_crypto_level level, std::uint64_t offset,
                             const std::uint8_t* bytes, std::size_t size, void* connection) {
-    if (level == NGTCP2_CRYPTO_LEVEL_APPLICATION) return NGTCP2_ERR_CRYPTO;
+    if (level == NGTCP2_CRYPTO_LEVEL_APPLICATION || offset + size > kHandshakeBytesMax)
+      return NGTCP2_ERR_CRYPTO;
     return ngtcp2_crypto_recv_crypto_data_cb(quic, level, offset, bytes, size, connection);
   }
 
@@ -94,7 +114,7 @@ struct WebTransportConnection::Callbacks {
 
   static int add_id(ngtcp2_conn*, ngtcp2_cid* cid, std::uint8_t* reset_token, std::size_t, void* connection) {
     WebTransportConnection& self = of(connection);
-    *cid = cid_of(self.ids_.emplace_back(self.endpoint_.random()));
+    *cid = cid_of(self.ids_.emplace_back(self.endpoint_.new_id(self.first_id_byte_)));
     self.endpoint_.by_id[self.ids_.back()] = &self;
     self.endpoint_.random.fill({reset_token, NGTCP2_STATELESS_RESET_TOKENLEN});
     return 0;
@@ -119,7 +139,7 @@ struct WebTransportConnection::Callbacks {
           },
       .get_new_connection_id = add_id,
       .remove_connection_id = remove_id,
-      .update_key = ngtcp2_crypto_update_key_cb,
+      .update_key = update_key,
       .delete_crypto_aead_ctx = ngtcp2_crypto_delete_crypto_aead_ctx_cb,
       .delete_crypto_cipher_ctx = ngtcp2_crypto_delete_crypto_cipher_ctx_cb,
       .recv_datagram = take_datagram,
@@ -135,7 +155,8 @@ WebTransportConnection::WebTransportConnection(Connections& all, QuicEndpoint& e
       endpoint_(endpoint),
       tls_(shared().terms.credentials, TlsSession::Over::kQuic),
       reference_{[](ngtcp2_crypto_conn_ref* own) { return Callbacks::of(own->user_data).quic_; }, this},
-      ids_{id_of(first.dcid)} {
+      ids_{id_of(first.dcid)},
+      first_id_byte_(first.dcid.data[0]) {
   ngtcp2_settings settings;
   ngtcp2_settings_default(&settings);
   settings.initial_ts = stamp_of(shared().now);
@@ -201,14 +222,16 @@ void WebTransportConnection::answer_request() {
 }
 
 void WebTransportConnection::write_all() {
-  while (!is_closed()) {
+  for (bool has_credit = true; !is_closed();) {
     Packet packet;
-    const auto [stream, bytes] =
-        stream_output_.empty() ? std::pair<std::int64_t, ByteView>{-1, {}} : stream_output_.front();
+    const auto [stream, bytes] = stream_output_.empty() || !has_credit
+                                     ? std::pair<std::int64_t, ByteView>{-1, {}}
+                                     : stream_output_.front();
     ngtcp2_ssize taken = -1;
     const ngtcp2_ssize size =
         ngtcp2_conn_write_stream(quic_, packet.to.get(), nullptr, packet.bytes.data(), packet.bytes.size(),
                                  &taken, 0, stream, bytes.data(), bytes.size(), stamp_of(shared().now));
+    if (size == NGTCP2_ERR_STREAM_DATA_BLOCKED && std::exchange(has_credit, false)) continue;
     if (taken > 0) stream_output_.front().second = bytes.subspan(taken);
     std::erase_if(stream_output_, [](const auto& output) { return output.second.empty(); });
     if (!send(packet, size)) return;

@@ -6,6 +6,7 @@
 #include <ngtcp2/ngtcp2_crypto.h>
 
 #include "gateway/connection.h"
+#include "gateway/quic_filter.h"
 #include "gateway/quic_listener.h"
 #include "gateway/tls.h"
 
@@ -50,8 +51,9 @@ class WebTransportConnection final : public Connection {
   ngtcp2_crypto_conn_ref reference_;
   ngtcp2_conn* quic_ = nullptr;
   std::vector<QuicEndpoint::Id> ids_;
-  std::uint64_t clients_id_ = 0;  ///< The number of the client's id that our packets bear.
-  int error_ = 0;                 ///< ngtcp2's, if that is why it closes.
+  std::uint8_t first_id_byte_;
+  QuicFilter filter_;
+  int error_ = 0;  ///< ngtcp2's, if that is why it closes.
   Instant wake_at_ = kNever;
 
   bool has_control_stream_ = false;

@@ -84,6 +84,16 @@ TEST_F(GatewayProcess, F700AnAbortEndsNoMatchAndTheNextProcessHasTheLastCertific
   finish(match);
 }
 
+TEST_F(GatewayProcess, F731AReloadKeepsTheOldCertificateIfNoPlayerCouldUseTheNewKey) {
+  start_relays();
+  fs::rename(files_.certificate, folder_ / "old.pem");
+  for (const char* const key : {"ed25519", "rsa-pss"}) {
+    certify(key);
+    EXPECT_THAT(reload(kRelay), HasSubstr("RSA nor ECDSA"));
+    EXPECT_TRUE(serves(folder_ / "old.pem"));
+  }
+}
+
 TEST_F(GatewayProcess, OneThatHangsIsReplaced) {
   start_relays();
   kill(gateway(), SIGSTOP);

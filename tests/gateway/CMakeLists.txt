@@ -1,1 +1,1 @@
-tidewater_tests(gateway tw_gateway)
+tidewater_tests(gateway tw_client tw_gateway)

@@ -314,6 +314,10 @@ void QuicClient::take(Level level, const QuicFrame& frame) {
     case QuicFrame::kDatagram + 1:
       datagrams.push_back(joined({frame.data}));
       break;
+    case QuicFrame::kStream | QuicFrame::kHasLength:
+    case QuicFrame::kStream | QuicFrame::kHasLength | QuicFrame::kHasOffset:
+      if (frame.numbers[0] == 0) answer = joined({answer, frame.data});
+      break;
     case QuicFrame::kPathChallenge:
       responses_ = joined({responses_, varints({QuicFrame::kPathResponse}), frame.data});
       break;

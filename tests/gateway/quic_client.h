@@ -84,6 +84,7 @@ class QuicClient {
   std::map<std::uint64_t, Bytes> servers_ids;
   Bytes addressed_as;  ///< The id on its last packet.
   std::vector<Bytes> datagrams;
+  Bytes answer;  ///< On the stream of the request, in the order that it came.
 
  private:
   struct Hooks;

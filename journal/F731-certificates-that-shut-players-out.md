@@ -1,0 +1,16 @@
+# F731: a reload took certificates that shut players out
+
+**Found** by a tester, with `connectors/certificate-locks-native-out` and `outside/large-chain-closes-gateway`.
+
+| Case | Cause | Now |
+|---|---|---|
+| A chain of 17 kB | GnuTLS's limit on a handshake counts the server's messages too. | Only the client's count (F801). GnuTLS's default limit still bounds the whole. |
+| An Ed25519 or RSA-PSS key | The client's Mbed TLS 2.28 offers neither signature. | A reload to such a key is refused. A relay that starts with one logs it and serves, since its matches do not depend on it. |
+| A proxy with only TLS 1.3 | Mbed TLS 2.28 has no TLS 1.3. | **Open.** |
+
+For the last, we looked for a switch or a package. Debian 12 has only 2.28, whose experimental TLS 1.3 is compiled out. What is left is another TLS library in the
+client, on each of its platforms, which we did not try. A gateway itself always offers TLS 1.2.
+
+**Cost.** A reload that 0.6.0 took may now be refused.
+
+**Tests.** `Quic.F731…` failed with the old limit. `GatewayProcess.F731…` failed against a program without the refusal. `Proxy.F731…` is marked as a known bug.
