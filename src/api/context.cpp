@@ -44,8 +44,10 @@ void Context::take_shared_settings(ByteView settings) {
 }
 
 Keyring::Keyring(const MeshFile& file) : keys_{{digest_of(file.token), {"", Scope::kOperate}}} {
-  for (const ScopedToken& token : file.tokens)
+  for (const ScopedToken& token : file.tokens) {
     keys_.push_back({digest_of(token.token), {token.name, token.scope, token.games}});
+    if (!token.other_token.empty()) keys_.back().other_digest = digest_of(token.other_token);
+  }
 }
 
 std::optional<Scope> Keyring::scope_of(std::string_view authorization) const {
@@ -67,7 +69,8 @@ const Bearer* Keyring::bearer_of(std::string_view authorization) const {
   const Secret digest = digest_of(token);
   const Bearer* bearer = nullptr;
   for (const Key& key : keys_) {
-    if (secrets_equal(key.digest, digest)) bearer = &key.bearer;
+    if (secrets_equal(key.digest, digest) || (key.other_digest && secrets_equal(*key.other_digest, digest)))
+      bearer = &key.bearer;
   }
   return bearer;
 }

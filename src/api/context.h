@@ -47,8 +47,9 @@ class Keyring {
   struct Key {
     Secret digest{};  ///< Digests all have one length, so comparing them does not reveal a token's.
     Bearer bearer;
+    std::optional<Secret> other_digest{};
 
-    void fields(auto& io) { io(digest, bearer); }
+    void fields(auto& io) { io(digest, bearer, other_digest); }
   };
 
   std::vector<Key> keys_;

@@ -10,8 +10,8 @@
 namespace tw::api {
 
 struct Creation {
-  request::Create request;  ///< It names its game by version, and has a seed.
-  std::shared_ptr<const Game> game;
+  request::Create request;           ///< It names its game by version, and has a seed.
+  std::shared_ptr<const Game> game;  ///< May be null if the request can only be a repeat.
   std::set<std::string> ignored_sites;
   std::vector<std::optional<control::EntryWish>> entries;  ///< For each player.
   std::vector<std::vector<std::string>> near{};            ///< Each player's sites, the nearest first.

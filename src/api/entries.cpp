@@ -6,7 +6,8 @@ namespace tw::api {
 
 using control::EntryWish;
 
-std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh, Unsaid unsaid) {
+std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh, Unsaid unsaid,
+                                      Misfit& misfit) {
   const nlohmann::json* const value = player.find("entries");
   if (value == nullptr) {
     const bool wanted =
@@ -14,25 +15,26 @@ std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh
     return wanted ? std::optional(EntryWish{}) : std::nullopt;
   }
   if (*value == "none") {
-    if (control::needs_entries(mesh))
-      player.fail("entries", "cannot be \"none\": the mesh has private relays");
-    return std::nullopt;
+    if (!control::needs_entries(mesh)) return std::nullopt;
+    misfit.note(player, "entries", "cannot be \"none\": the mesh has private relays");
+    return EntryWish{};
   }
   if (*value != "nearest" && (!value->is_array() || value->empty() || value->size() > EntryWish::kNamedMax)) {
     player.fail("entries", fmt::format(R"(must be "nearest", "none", or a list of 1 to {} relays or sites)",
                                        EntryWish::kNamedMax));
   }
-  if (!control::has_entries(mesh)) player.fail("entries", "needs a relay with entry = true in the mesh file");
+  if (!control::has_entries(mesh))
+    misfit.note(player, "entries", "needs a relay with entry = true in the mesh file");
   EntryWish wish;
   if (!value->is_array()) return wish;
   for (const nlohmann::json& name : *value) {
-    if (!name.is_string() || !control::is_way_in(mesh, name.get<std::string>())) {
-      player.fail(
-          "entries",
-          fmt::format(
-              "holds {}, which is neither a relay that players can reach nor a site with an entry relay",
-              excerpt(name.dump())));
-    }
+    const auto complaint = [&] {
+      return fmt::format(
+          "holds {}, which is neither a relay that players can reach nor a site with an entry relay",
+          excerpt(name.dump()));
+    };
+    if (!name.is_string()) player.fail("entries", complaint());
+    if (!control::is_way_in(mesh, name.get<std::string>())) misfit.note(player, "entries", complaint());
     wish.named.push_back(name);
   }
   return wish;

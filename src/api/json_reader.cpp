@@ -15,13 +15,6 @@ namespace {
 
 using nlohmann::json;
 
-/// Languages with one type of number may write 1 as 1.0. Past 2^53 such a number may have been rounded.
-bool is_natural(const json& value) {
-  if (!value.is_number_float()) return value.is_number_unsigned();
-  const auto number = value.get<double>();
-  return number >= 0 && number < 0x1p53 && number == std::floor(number);
-}
-
 /// Either alphabet, padded or not: backends' libraries differ.
 std::optional<Bytes> from_any_base64(std::string text) {
   std::ranges::replace(text, '+', '-');
@@ -72,6 +65,12 @@ std::string excerpt(std::string_view text) {
   constexpr std::size_t kBytesMax = 200;
   const std::string shown = without_secrets(text);
   return shown.size() <= kBytesMax ? shown : shown.substr(0, kBytesMax) + "...";
+}
+
+bool is_natural(const json& value) {
+  if (!value.is_number_float()) return value.is_number_unsigned();
+  const auto number = value.get<double>();
+  return number >= 0 && number < 0x1p53 && number == std::floor(number);
 }
 
 json parse_body(std::string_view text) {
@@ -141,8 +140,12 @@ bool JsonObject::flag(std::string_view key) const {
   return value != nullptr && value->get<bool>();
 }
 
+std::string JsonObject::describe(std::string_view key, std::string_view complaint) const {
+  return fmt::format("{}{}{} {}", place_, place_.empty() ? "" : ".", key, complaint);
+}
+
 void JsonObject::fail(std::string_view key, std::string_view complaint) const {
-  throw BadRequest(fmt::format("{}{}{} {}", place_, place_.empty() ? "" : ".", key, complaint));
+  throw BadRequest(describe(key, complaint));
 }
 
 }  // namespace tw::api

@@ -28,6 +28,9 @@ class BadRequest : public std::runtime_error {
 /// Throws BadRequest for text that is not JSON, passes a limit, or repeats a key.
 nlohmann::json parse_body(std::string_view text);
 
+/// Languages with one type of number may write 1 as 1.0. Past 2^53 such a number may have been rounded.
+bool is_natural(const nlohmann::json& value);
+
 /// A view of one object in a body. A key whose value is null is absent. Every call may throw BadRequest.
 class JsonObject {
  public:
@@ -44,11 +47,26 @@ class JsonObject {
   /// False if it is absent.
   [[nodiscard]] bool flag(std::string_view key) const;
 
+  [[nodiscard]] std::string describe(std::string_view key, std::string_view complaint) const;
   [[noreturn]] void fail(std::string_view key, std::string_view complaint) const;
 
  private:
   const nlohmann::json& value_;
   std::string place_;
+};
+
+/// The first thing in a body that today's mesh file does not allow. Unlike other mistakes, it may have been
+/// right when the request first came, so it must not refuse a repeat.
+class Misfit {
+ public:
+  void note(const JsonObject& object, std::string_view key, std::string_view complaint) {
+    if (why_.empty()) why_ = object.describe(key, complaint);
+  }
+  /// Empty if there is none.
+  [[nodiscard]] const std::string& why() const { return why_; }
+
+ private:
+  std::string why_;
 };
 
 /// As much of a user's text as belongs in a message.

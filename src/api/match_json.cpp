@@ -66,7 +66,7 @@ Json echo_json(const Creation& creation) {
     if (player.open) players.back()["open"] = true;
   }
   return {{"reference", creation.request.reference},
-          {"game", game_json(creation.game->table().name, creation.game->version())},
+          {"game", creation.game ? game_json(creation.game->table().name, creation.game->version()) : Json()},
           {"seed", creation.request.seed.value_or(0)},
           {"ignored_sites", creation.ignored_sites},
           {"players", std::move(players)}};
@@ -81,7 +81,7 @@ Json created_json(const reply::Created& created, const Json& echo) {
   json.update(echo);
   if (created.origin) {
     json["seed"] = created.origin->seed;
-    json["game"]["version"] = to_hex(created.origin->game);
+    json["game"] = game_json(created.origin->game_name, created.origin->game);
   }
   for (const Ticket& ticket : created.tickets)
     json["players"][ticket.player]["ticket"] = ticket_to_text(ticket);

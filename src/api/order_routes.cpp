@@ -11,7 +11,7 @@ namespace {
 
 using Kind = BackendOrder::Kind;
 
-HttpResponse refusal(const reply::Refused& refused) {
+HttpResponse refusal(const reply::Refused& refused, const Misfit& misfit) {
   const auto limit = [](std::string_view what, std::size_t most) {
     return error_response(kLimitReached, fmt::format("{} at most {}", what, most));
   };
@@ -36,6 +36,8 @@ HttpResponse refusal(const reply::Refused& refused) {
       return limit("the replacements in one match are", kReplacementsMax);
     case OrderRefusal::kTooManyTickets:
       return limit("the tickets for one player's place are", kTicketsPerPlayerMax);
+    case OrderRefusal::kNoRepeat:
+      return error_response(kInvalidRequest, misfit.why());
     case OrderRefusal::kMatchOver:
       break;
   }
@@ -65,19 +67,21 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
     order.player = static_cast<PlayerIndex>(*player);
   }
   const bool issues_ticket = order.issues_ticket();
+  Misfit misfit;
   // The match does not remember how the player came in, and must not show its seats to one who never saw
   // them. A fill describes its player in full, as a creation does.
-  auto entries =
-      read_entries(body, call.context.mesh, order.kind == Kind::kFill ? Unsaid::kDirect : Unsaid::kNearest);
+  auto entries = read_entries(body, call.context.mesh,
+                              order.kind == Kind::kFill ? Unsaid::kDirect : Unsaid::kNearest, misfit);
   std::vector<std::string> near;
   if (order.kind == Kind::kFill || body.find("rtt_ms") != nullptr) {
     std::set<std::string> ignored_sites;
-    const MeasuredTrips trips = read_round_trips(body, call.context.mesh, ignored_sites);
+    const MeasuredTrips trips = read_round_trips(body, call.context.mesh, ignored_sites, misfit);
     for (const auto& [site, rtt_ms] : trips) order.trips.push_back({site, rtt_ms});
     near = nearest_first(trips);
     if (entries) entries->near = near;
     echo["ignored_sites"] = ignored_sites;
   }
+  order.only_as_repeat = !misfit.why().empty();
   return ask(
       request::Order{match, std::move(order)},
       [echo = std::move(echo), has_player, issues_ticket, near = std::move(near),
@@ -93,7 +97,7 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
                                      : Json();
         return json_response(200, reply_body);
       },
-      [](const reply::Refused& refused, const Context&) { return refusal(refused); },
+      [misfit](const reply::Refused& refused, const Context&) { return refusal(refused, misfit); },
       [](const reply::OutcomeUnknown&, const Context&) { return outcome_unknown(); },
       [](const reply::Unavailable& away, const Context&) {
         return away.interrupted ? outcome_unknown() : failure(away);

@@ -59,7 +59,8 @@ Question locate(const Result& result) {
 Question download_recording(const MatchId& match) {
   return {request::ReadResult{match}, [match](const Reply& reply, const Context& /*context*/) {
             const auto* const saved = std::get_if<reply::Saved>(&reply);
-            if (!recording::is_recorded(match) && !std::holds_alternative<reply::NoSuchMatch>(reply))
+            if (!recording::is_recorded(match) &&
+                (saved != nullptr || std::holds_alternative<reply::Running>(reply)))
               return error_response(kNotRecorded, R"(the match was created without "record": true)");
             if (saved == nullptr) return failure(reply);
             return defer_to(locate(std::make_shared<const MatchResult>(saved->result)));

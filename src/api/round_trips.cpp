@@ -13,9 +13,9 @@ constexpr double kRttMsMax = 60'000;
 }  // namespace
 
 MeasuredTrips read_round_trips(const JsonObject& player, const Mesh& mesh,
-                               std::set<std::string>& ignored_sites) {
+                               std::set<std::string>& ignored_sites, Misfit& misfit) {
   const nlohmann::json* table = player.find("rtt_ms");
-  if (table == nullptr || !table->is_object()) {
+  if (table == nullptr || !table->is_object() || table->empty()) {
     player.fail("rtt_ms",
                 fmt::format(R"(must give round trips by site, as in {{"{}": 25}})", mesh.sites[0].name));
   }
@@ -32,7 +32,8 @@ MeasuredTrips read_round_trips(const JsonObject& player, const Mesh& mesh,
     }
   }
   if (round_trips.empty()) {
-    player.fail("rtt_ms", fmt::format("names no site of this mesh, such as \"{}\"", mesh.sites[0].name));
+    misfit.note(player, "rtt_ms",
+                fmt::format("names no site of this mesh, such as \"{}\"", mesh.sites[0].name));
   }
   return round_trips;
 }

@@ -69,6 +69,10 @@ void refuse_keys(const Call& call) {
     throw BadRequest(fmt::format("{} is an unknown key; this call takes none", excerpt(body.begin().key())));
 }
 
+HttpResponse creation_id_reused() {
+  return error_response(kCreationIdReused, "a different request has had this creation_id");
+}
+
 Outcome create(const Call& call) {
   Creation creation = read_creation(call.http.body, call.context, call.entropy, call.bearer());
   if (!creation.request.pin.empty() && call.bearer().scope != Scope::kOperate)
@@ -76,17 +80,16 @@ Outcome create(const Call& call) {
   Json echo = echo_json(creation);
   return ask(
       std::move(creation.request),
-      [echo = std::move(echo), entries = std::move(creation.entries), near = std::move(creation.near)](
-          reply::Created created, const Context& context) {
+      [echo = std::move(echo), entries = std::move(creation.entries), near = std::move(creation.near),
+       bearer = call.bearer()](reply::Created created, const Context& context) {
+        if (created.origin && !bearer.may_see(created.origin->game_name)) return creation_id_reused();
         const std::shared_ptr<const MeshView> view = context.view();
         for (Ticket& ticket : created.tickets)
           ticket = with_gateways(with_entries(ticket, entries.at(ticket.player), *view), *view,
                                  near.at(ticket.player));
         return json_response(201, created_json(created, echo));
       },
-      [](const reply::Refused&, const Context&) {
-        return error_response(kCreationIdReused, "a different request has had this creation_id");
-      });
+      [](const reply::Refused&, const Context&) { return creation_id_reused(); });
 }
 
 Outcome look_up(const Call& call) {
@@ -130,6 +133,9 @@ Outcome status(const Call& call) {
     body["token_scope"] = to_string(bearer.scope);
     std::erase_if(body["games"].get_ref<Json::array_t&>(),
                   [&](const Json& game) { return !bearer.may_see(game["name"].get<std::string>()); });
+    // It may name another game's module.
+    if (!bearer.games.empty() && !context.reload_refusal.empty())
+      body["reload_refusal"] = "only a token that is not limited to games is told why";
     return json_response(200, body);
   });
 }

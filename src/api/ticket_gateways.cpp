@@ -14,7 +14,12 @@ Ticket with_gateways(Ticket ticket, const MeshView& view, std::span<const std::s
                                      static_cast<std::uint64_t>(ticket.pass) + ticket.player);
   const bool is_ping = ticket.player == kPingPlayer;
   const std::size_t count = is_ping ? mesh.sites.size() : tunnel::kGatewaysNamed;
-  for (const Relay* const relay : choose_gateways(view, near, origin, draw, count))
+  const bool is_behind_entries =
+      std::ranges::count(ticket.relays, TicketRelay::kEntry, &TicketRelay::site) != 0;
+  const EntryGateways stand_in = is_ping             ? EntryGateways::kAtTheirSites
+                                 : is_behind_entries ? EntryGateways::kEverywhere
+                                                     : EntryGateways::kNowhere;
+  for (const Relay* const relay : choose_gateways(view, near, origin, draw, count, stand_in))
     ticket.gateways.push_back({relay->gateway, is_ping ? mesh.sites[relay->site].name : ""});
   // Nobody knows where a spectator is, and a crowd must not all come through one site.
   if (ticket.player == kSpectatorPlayer && !ticket.gateways.empty())

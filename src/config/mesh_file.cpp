@@ -29,7 +29,10 @@ const RelayEntry* MeshFile::find(std::string_view relay_name) const {
 std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesystem::path& own) const {
   std::set files{secret_file, token_file};
   if (other_secret) files.insert(other_secret_file);
-  for (const ScopedToken& entry : tokens) files.insert(entry.file);
+  for (const ScopedToken& entry : tokens) {
+    files.insert(entry.file);
+    if (!entry.other_token.empty()) files.insert(entry.other_file);
+  }
   for (const RelayEntry& relay : relays) {
     if (relay.tls) files.insert(relay.tls->key);
     if (relay.gateway && relay.gateway->tls) files.insert(relay.gateway->tls->key);
@@ -68,7 +71,8 @@ std::string MeshFile::fingerprint() const {
   const Mesh shared = mesh();
   Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s, expired_through);
   for (const ScopedToken& entry : tokens) {
-    chain = derive(chain, "token", bytes_of(to_string(entry.scope)), entry.token);
+    chain =
+        derive(chain, "token", entry.name, bytes_of(to_string(entry.scope)), entry.token, entry.other_token);
     if (!entry.games.empty()) chain = derive(chain, "its games", entry.games);
   }
   for (const GameEntry& game : games)

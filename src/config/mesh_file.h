@@ -28,6 +28,8 @@ struct ScopedToken {
   std::string token;
   std::filesystem::path file{};      ///< Where it was read from, if not from the mesh file.
   std::vector<std::string> games{};  ///< By name. If not empty, it sees no other game's matches.
+  std::string other_token{};         ///< If not empty, a second value, for a rotation that keeps the name.
+  std::filesystem::path other_file{};
 
   bool operator==(const ScopedToken&) const = default;
 };

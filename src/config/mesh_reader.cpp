@@ -89,15 +89,16 @@ void read_secrets(const TomlTable& top, MeshFile& file) {
 void read_tokens(const TomlTable& top, MeshFile& file) {
   Unique<std::string> names;
   Unique<std::string> values;
-  const auto read = [&](const TomlTable& table, std::string& token, std::filesystem::path& path) {
-    const SecretSource source(table, "token");
+  const auto read = [&](const TomlTable& table, const char* key, std::string& token,
+                        std::filesystem::path& path) {
+    const SecretSource source(table, key);
     token = source.as_token(file);
     path = source.file();
     values.claim(token, table, source.key());
   };
-  read(top, file.token, file.token_file);
+  read(top, "token", file.token, file.token_file);
   for (const TomlTable& table : tables_up_to(top, "tokens", kTokensMax)) {
-    table.allow_only({"name", "scope", "token", "token_file", "games"});
+    table.allow_only({"name", "scope", "token", "token_file", "other_token", "other_token_file", "games"});
     ScopedToken& entry = file.tokens.emplace_back();
     entry.name = read_name(table, "name");
     entry.scope = static_cast<Scope>(table.choice("scope", {"read", "matchmake", "operate"}));
@@ -109,7 +110,9 @@ void read_tokens(const TomlTable& top, MeshFile& file) {
         table.fail("games", "cannot limit the scope \"operate\", which drains every game's relays");
     }
     names.claim(entry.name, table, "name");
-    read(table, entry.token, entry.file);
+    read(table, "token", entry.token, entry.file);
+    if (table.has("other_token") || table.has("other_token_file"))
+      read(table, "other_token", entry.other_token, entry.other_file);
   }
 }
 

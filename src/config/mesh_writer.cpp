@@ -106,6 +106,7 @@ std::string to_toml(const MeshFile& file) {
     out.put("scope", std::string(to_string(token.scope)));
     if (!token.games.empty()) out.put_list("games", token.games);
     out.put_secret("token", token.token, token.file);
+    if (!token.other_token.empty()) out.put_secret("other_token", token.other_token, token.other_file);
   }
   for (const GameEntry& game : file.games) {
     out.begin("games");

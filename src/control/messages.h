@@ -268,7 +268,7 @@ struct Deliver {
   MatchId match;
   BackendOrder order;
 
-  void fields(auto& io) { io(question, match, order, order.trips); }
+  void fields(auto& io) { io(question, match, order, order.trips, order.only_as_repeat); }
 };
 
 // ---- Expiry ----

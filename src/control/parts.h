@@ -83,13 +83,13 @@ class Parts {
   Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
-  KeyedCreations keyed_creations_{context, watch, detours_, creations_};
   Tails tails_{context, detours_, recorder.outbox, [this](RelayId from, store::Put put) {
                  if (!context.handing_over) home_.keep(from, std::move(put));
                }};
   Saver saver_{context, watch, detours_, tails_, [this](const MatchId& match) { saved(match); }};
   SeatCopies seat_copies_{context, detours_, tails_};
   Inquiries inquiries_{context, watch, detours_, saver_};
+  KeyedCreations keyed_creations_{context, watch, detours_, creations_, inquiries_};
   BackendOrders backend_orders_{context, watch, inquiries_};
   PlayerSearches player_searches_{context, inquiries_};
   EndingsFeed endings_feed_{context, watch};

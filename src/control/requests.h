@@ -53,6 +53,8 @@ struct Create {
   struct Once {
     CreationKey key{};
     CreationContent content{};
+    std::optional<CreationContent> content_as_spelled{};  ///< Bindings of 0.6.0 hold this.
+    std::string misfit{};  ///< If not empty, why it is Invalid unless it is a repeat.
   };
   std::optional<Once> once{};  ///< All requests with that key get one match.
   std::uint32_t empty_timeout_s = MatchSpec::kUsualEmptyTimeoutS;
@@ -138,6 +140,7 @@ struct Created {
   struct Origin {
     std::uint64_t seed = 0;
     GameVersion game{};
+    std::string game_name{};
   };
   std::optional<Origin> origin{};  ///< With a key, since a repeat's own request may have drawn others.
 };

@@ -107,6 +107,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  },
                  [&](report::Stillborn& stillborn) { births_.on(stillborn); },
                  [&](report::Seeding& seeding) { births_.on(seeding); },
+                 [&](report::Unplayed& unplayed) { keyed_creations_.on(unplayed); },
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Unsaved& unsaved) {
                    is_joined(context.self) ? saver_.save(unsaved.result) : seat_copies_.on(unsaved);

@@ -184,6 +184,13 @@ struct Stillborn {
   bool by_game = false;  ///< The game refused the setup, so no other relay would do better.
 };
 
+/// Its game is over, but nobody has joined it or given it an order, so it may be a spare of its key. Repeated
+/// until order::End.
+struct Unplayed {
+  MatchId match;
+  CreationKey key{};
+};
+
 /// A match that has no standby yet is sending its state to some. Repeated until they have it.
 struct Seeding {
   MatchId match;
@@ -395,7 +402,7 @@ struct Divergence {
 using Report =
     std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Seeding, report::Finished,
                  report::Unsaved, report::Orphaned, report::Seeking, report::Details, report::Load,
-                 report::Activity, report::Obeyed, report::Divergence, recording::Cut>;
+                 report::Activity, report::Obeyed, report::Divergence, report::Unplayed, recording::Cut>;
 
 /// The shards that judge one shard's health.
 struct Company {

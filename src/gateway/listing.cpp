@@ -9,7 +9,8 @@ bool Lister::follow(const MeshView& view) {
   if (is_another_mesh) list_ports(view.self);
   std::vector<std::string> urls;
   for (const Relay* const relay : choose_gateways(
-           view, {}, view.me().site, static_cast<std::uint64_t>(view.self), tunnel::kGatewaysNamed))
+           view, {}, view.me().site, static_cast<std::uint64_t>(view.self), tunnel::kGatewaysNamed,
+           view.me().entry ? EntryGateways::kEverywhere : EntryGateways::kNowhere))
     urls.push_back(relay->gateway);
   // Round trips waver, and a new order is no news.
   if (std::ranges::is_permutation(listing_.offer.urls, urls)) return is_another_mesh;

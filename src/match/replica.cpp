@@ -7,9 +7,10 @@ namespace {
 
 OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
-  const auto last = std::span(book.receipts).last(std::min(book.receipts.size(), OrderHistory::kReceiptsMax));
-  OrderHistory history{static_cast<std::uint32_t>(book.receipts.size()), {last.begin(), last.end()}};
-  history.earlier.assign(book.receipts.begin(), book.receipts.end() - std::ssize(last));
+  const std::span<const Receipt> applied = book.applied();
+  const auto last = applied.last(std::min(applied.size(), OrderHistory::kReceiptsMax));
+  OrderHistory history{static_cast<std::uint32_t>(applied.size()), {last.begin(), last.end()}};
+  history.earlier.assign(applied.begin(), applied.end() - std::ssize(last));
   for (std::size_t player = 0; player < ledger.players().size(); ++player)
     history.kicked |= ledger.players()[player].pass.kicked ? 1U << player : 0;
   history.kicked &= ~book.unfilled();

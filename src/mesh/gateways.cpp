@@ -1,16 +1,28 @@
 #include "mesh/gateways.h"
 
+#include <set>
+
 #include "mesh/scatter.h"
 
 namespace tw {
 
 std::vector<const Relay*> choose_gateways(const MeshView& view, std::span<const std::string> near,
-                                          SiteIndex origin, std::uint64_t draw, std::size_t count) {
+                                          SiteIndex origin, std::uint64_t draw, std::size_t count,
+                                          EntryGateways stand_in) {
   std::vector<const Relay*> relays;
   for (const Relay& relay : view.mesh->relays) {
     if (!relay.gateway.empty()) relays.push_back(&relay);
   }
   if (relays.empty()) return {};
+
+  std::set<SiteIndex> entry_sites;
+  for (const Relay* const relay : relays) {
+    if (relay->entry && stand_in != EntryGateways::kNowhere) entry_sites.insert(relay->site);
+  }
+  std::erase_if(relays, [&](const Relay* relay) {
+    return !relay->entry && (stand_in == EntryGateways::kEverywhere ? !entry_sites.empty()
+                                                                    : entry_sites.contains(relay->site));
+  });
 
   std::vector<std::ptrdiff_t> nearness;
   for (const Site& site : view.mesh->sites)

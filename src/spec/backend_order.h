@@ -48,6 +48,7 @@ struct BackendOrder {
   SecretMark
       secret_mark{};  ///< Of the authority's secret. It is no part of the order's content, nor of its fields.
   std::vector<SiteTrip> trips{};  ///< A newcomer's. Nor are these: a repeat may have measured them again.
+  bool only_as_repeat = false;    ///< Nor is this. If the match has not had it, it is refused as kNoRepeat.
 
   [[nodiscard]] bool brings_newcomer() const { return kind == Kind::kReplace || kind == Kind::kFill; }
   [[nodiscard]] bool issues_ticket() const { return brings_newcomer() || kind == Kind::kReissue; }
@@ -73,7 +74,7 @@ struct Receipt {
 
 std::uint32_t content_of(BackendOrder order);
 
-/// Each is for good: no copy of the order that is still on its way can be applied either.
+/// All but the last are for good: no copy of the order that is still on its way can be applied either.
 enum class OrderRefusal : std::uint8_t {
   kMatchOver,
   kNoSuchPlayer,
@@ -84,7 +85,8 @@ enum class OrderRefusal : std::uint8_t {
   kNoOpenPlace,
   kPlaceUnfilled,
   kTooManyRefusals,
-  kLast = kTooManyRefusals
+  kNoRepeat,
+  kLast = kNoRepeat
 };
 
 using OrderOutcome = std::variant<Receipt, OrderRefusal>;

@@ -27,6 +27,9 @@ struct SiteLag {
   void fields(auto& io) { io(site, rtt_ms); }
 };
 
+/// A hash of the backend's name for a creation, and of its token's.
+using CreationKey = std::array<std::uint8_t, 12>;
+
 struct MatchSpec {
   static constexpr std::uint32_t kUsualEmptyTimeoutS = 60;
   static constexpr std::uint32_t kLengthMaxS = 24 * 60 * 60;
@@ -43,6 +46,7 @@ struct MatchSpec {
       ways_back{};  ///< The listed relays that its first tickets name, unless they lead through entry relays.
   std::uint32_t open_places = 0;  ///< A bit for each that has no player at first.
   std::uint32_t empty_timeout_s = kUsualEmptyTimeoutS;
+  std::optional<CreationKey> key{};  ///< Of the request that it was founded for, which may get another match.
 
   [[nodiscard]] bool allows(const std::string& site) const {
     return allowed_sites.empty() || std::ranges::count(allowed_sites, site) != 0;
@@ -52,6 +56,7 @@ struct MatchSpec {
     io(reference, game, setup, player_names, sites, allowed_sites, pinned_site, ways_back);
     marked_part(io, 1, open_places != 0, open_places);
     marked_part(io, 2, empty_timeout_s != kUsualEmptyTimeoutS, empty_timeout_s, kUsualEmptyTimeoutS);
+    marked_part(io, 3, key.has_value(), key);
     io.require(player_names.size() == setup.players.size());
   }
 };

@@ -61,9 +61,10 @@ TEST_F(EntriesTest, ATicketNamesWhatWasAskedForAndEnoughMoreToOutlastASite) {
 TEST_F(EntriesTest, ALaterTicketShowsNoSeatUnlessAskedTo) {
   const nlohmann::json silent = nlohmann::json::object();
   const Mesh mesh = file.mesh();
-  const auto wish = read_entries({silent, "", {"entries"}}, mesh, Unsaid::kNearest);
+  Misfit misfit;
+  const auto wish = read_entries({silent, "", {"entries"}}, mesh, Unsaid::kNearest, misfit);
   EXPECT_THAT(ids_in(with_entries(direct, wish, *test_context(file).view())), ElementsAre(5, AnyOf(3, 4)));
-  EXPECT_FALSE(read_entries({silent, "", {"entries"}}, test_mesh_file().mesh(), Unsaid::kNearest));
+  EXPECT_FALSE(read_entries({silent, "", {"entries"}}, test_mesh_file().mesh(), Unsaid::kNearest, misfit));
 }
 
 TEST_F(EntriesTest, ATicketHasTwoWaysInThatAreWell) {

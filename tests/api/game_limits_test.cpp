@@ -74,6 +74,22 @@ TEST_F(GameLimits, OnlyItsOwnGamesTokenGetsDivergedStates) {
   }
 }
 
+TEST_F(GameLimits, NoMatchIsCalledUnrecordedUntilItIsFound) {
+  const std::string path = "/v1/matches/" + to_string(recording::marked(MatchId{}, false)) + "/recording";
+  for (const std::string& token : {kOperator, std::string("ours-token")}) {
+    EXPECT_EQ(send("GET", path, token, reply::Unavailable{}).status, 503);
+    EXPECT_THAT(send("GET", path, token, saved).body, testing::HasSubstr("not_recorded"));
+  }
+}
+
+TEST_F(GameLimits, HideWhyAReloadWasRefused) {
+  context.reload_refusal = "secret-title.so is missing";
+  const reply::Status status{.self = {RelayId{1}, "paris-1", "paris"}};
+  EXPECT_THAT(send("GET", "/v1/status", kReader, status).body, testing::HasSubstr("secret-title"));
+  EXPECT_THAT(send("GET", "/v1/status", "ours-token", status).body,
+              testing::Not(testing::HasSubstr("secret-title")));
+}
+
 TEST_F(GameLimits, TheLogNamesWhoGaveEachOrder) {
   send("POST", match + "/end", "theirs-token", live);
   send("POST", match + "/end", "ours-token", live);

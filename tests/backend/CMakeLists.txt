@@ -10,7 +10,7 @@ if(NOT TIDEWATER_SANITIZE)
   list(APPEND suites commands_test.Commands renaming_test.Renaming dns_test.Dns deploy_test.Autoscaler)
 endif()
 
-list(APPEND suites reload_test.Reload)
+list(APPEND suites reload_test.Reload repeats_test.Repeats)
 
 foreach(suite IN LISTS suites)
   add_test(NAME backend.${suite} COMMAND ${TIDEWATER_PYTHON} -B -m unittest ${suite}

@@ -209,6 +209,19 @@ TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
   EXPECT_EQ(parse(to_toml(file)), file);
 }
 
+TEST(MeshFile, ATokensNameAndBothItsValuesAreInTheFingerprint) {
+  const MeshFile file = parse_mesh_file(
+      good_file() + fmt::format("[[tokens]]\nname = 'a'\nscope = 'read'\ntoken = '{}'\nother_token = '{}'\n",
+                                to_hex(derive({}, "old")), to_hex(derive({}, "new"))),
+      "mesh.toml");
+  EXPECT_EQ(parse_mesh_file(to_toml(file), "mesh.toml").tokens, file.tokens);
+  for (const auto key : {&ScopedToken::name, &ScopedToken::token, &ScopedToken::other_token}) {
+    MeshFile changed = file;
+    changed.tokens.back().*key += "2";
+    EXPECT_NE(changed.fingerprint(), file.fingerprint());
+  }
+}
+
 TEST(MeshFile, LimitsATokenToSomeGamesOrRefusesTo) {
   const auto with = [](const std::string& scope, const std::string& games) {
     return good_file() + fmt::format("[[tokens]]\nname = 'a'\nscope = '{}'\ngames = {}\ntoken = '{}'\n",

@@ -39,6 +39,14 @@ class OneWrongRelay : public testing::Test {
   const RelayId third = world.relay_at("amsterdam");
 };
 
+TEST_F(OneWrongRelay, ACalendarIsReportedThoughTooFewSitesAreLeftToOutvoteIt) {
+  world.kill(third);
+  world.machine(wrong).calendar_error += 2h;
+  world.run_for(10s);
+  EXPECT_GT(world.status(wrong).calendar_error, 119min);
+  EXPECT_LT(world.status(second).calendar_error, -119min);
+}
+
 TEST_F(OneWrongRelay, ACalendarThatRunsAheadExpiresNothing) {
   const MatchId match = world.play();
   world.machine(wrong).calendar_error += 24h * 365;

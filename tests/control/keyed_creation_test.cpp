@@ -60,6 +60,26 @@ TEST(KeyedCreation, RefusesAChangedRequestUnlessTheFirstMadeNoMatch) {
   EXPECT_EQ(world.shards().matches().size(), 1U);
 }
 
+TEST(KeyedCreation, ABindingOfRelease060StillAnswersOnceItsBuildAndItsSeatsAreGone) {
+  Keyed world(cities(0, 3));
+  const MatchId match = std::get<reply::Created>(world.ask(world.any(), world.lobby_in("london"))).match;
+  const CreationContent as_spelled{7};
+  const GameVersion retired{9};
+  const std::vector gone{RelayId{97}, RelayId{98}, RelayId{99}};
+  const Bytes row = encode(control::kBindingMark, as_spelled, match, gone, true, SecretMark{},
+                           std::uint64_t{42}, retired, std::uint8_t{60}, std::uint16_t{64});
+  const store::Put put{{control::row_id(world.request.once->key, 1), row, true}};
+  for (const RelayId home : world.homes) world.machine(home).disk.execute({{0, put}});
+  world.request.once->content_as_spelled = as_spelled;
+  world.request.once->misfit = "that build is not hosted here";
+
+  const auto again = std::get<reply::Created>(world.create_at(world.any()));
+  EXPECT_EQ(again.match, match);
+  EXPECT_EQ(again.origin->game, retired);
+  EXPECT_EQ(again.seats.at(0).site, "london");
+  EXPECT_FALSE(again.far_flung);
+}
+
 TEST(KeyedCreation, RivalsAtEveryRelayGetOneMatch) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Keyed world(cities(0, 8), seed);

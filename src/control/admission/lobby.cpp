@@ -129,20 +129,14 @@ std::string own_site(const Lobby& lobby, const MeshView& view) {
 
 }  // namespace
 
-std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,
-                                            const MeshView& view, Random& random) {
-  Lobby lobby{.game = find_game(games, request.game), .preferred_relay = request.prefer};
-  if (!lobby.game) return fmt::format("game: the mesh file has none named \"{}\"", request.game);
-  if (auto fault = fault_in(request, *lobby.game, *view.mesh)) return std::move(*fault);
-
-  lobby.record = request.record;
+Lobby lobby_of(const request::Create& request, const MeshView& view) {
+  Lobby lobby{.preferred_relay = request.prefer, .record = request.record};
   MatchSpec& spec = lobby.spec;
   spec.allowed_sites = request.sites;
   spec.empty_timeout_s = request.empty_timeout_s;
   spec.reference = request.reference;
-  spec.game = lobby.game->version();
-  // Of 53 bits, which any JSON reader keeps exactly.
-  spec.setup = {request.seed ? *request.seed : random() >> 11, request.setup};
+  spec.setup = {0, request.setup};
+  if (request.once) spec.key = request.once->key;
   std::vector<std::vector<std::uint16_t>> trips;
   for (const request::Create::Player& player : request.players) {
     spec.open_places |= player.open ? 1U << trips.size() : 0;
@@ -154,9 +148,25 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   for (const SiteLag& lag : lobby.sites) {
     if (spec.sites.size() < Lobby::kSpecSitesMax || lag.site == request.pin) spec.sites.push_back(lag);
   }
-  lobby.own_site = own_site(lobby, view);
   lobby.entry_sites.assign(request.entry_sites.begin(), request.entry_sites.end());
   spec.pinned_site = request.pin;
+  return lobby;
+}
+
+std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,
+                                            const MeshView& view, Random& random) {
+  const std::shared_ptr<const Game> game = find_game(games, request.game);
+  if (!game) return fmt::format("game: the mesh file has none named \"{}\"", request.game);
+  if (auto fault = fault_in(request, *game, *view.mesh)) return std::move(*fault);
+
+  Lobby lobby = lobby_of(request, view);
+  lobby.spec.game = game->version();
+  // Of 53 bits, which any JSON reader keeps exactly.
+  lobby.spec.setup.seed = request.seed ? *request.seed : random() >> 11;
+  lobby.game_name = game->table().name;
+  lobby.tick_rate = static_cast<std::uint8_t>(game->table().tick_rate);
+  lobby.view_bytes = static_cast<std::uint16_t>(game->table().view_bytes);
+  lobby.own_site = own_site(lobby, view);
   return lobby;
 }
 
@@ -204,7 +214,6 @@ std::vector<RelayId> listed_fallbacks(const MatchId& match, const MeshView& view
 reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
                              const Context& context) {
   const Mesh& mesh = *view.mesh;
-  const tw_game& game = lobby.game->table();
   reply::Created created{.match = born.match, .seats = context.seats_of(born.seats), .whole = born.whole};
   created.far_flung = is_far_flung(view, born.seats);
   const auto direct = std::ranges::find(lobby.sites, created.seats.front().site, &SiteLag::site);
@@ -219,8 +228,8 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
                   .key = player_key(mesh.secret, born.match, player),
                   .team = players[index].team,
                   .player_count = static_cast<std::uint8_t>(players.size()),
-                  .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
-                  .view_bytes = static_cast<std::uint16_t>(game.view_bytes)};
+                  .tick_rate = lobby.tick_rate,
+                  .view_bytes = lobby.view_bytes};
     for (const RelayId seat : born.seats) list_in(ticket, mesh.find(seat), mesh);
     ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
     list_detours(ticket, index, lobby.sites, born.seats.front(), view);

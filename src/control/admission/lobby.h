@@ -14,7 +14,9 @@ struct Lobby {
   static constexpr std::size_t kSpecSitesMax = 6;
 
   MatchSpec spec;
-  std::shared_ptr<const Game> game;
+  std::string game_name;
+  std::uint8_t tick_rate = 0;
+  std::uint16_t view_bytes = 0;
   std::vector<SiteLag> sites;  ///< All that are allowed, the lowest worst-player lag first.
   /// The best of them that has the game, even if it is down, unless its whole region is. Outside that region
   /// the match is a guest.
@@ -23,6 +25,9 @@ struct Lobby {
   std::string preferred_relay;
   bool record = false;
 };
+
+/// All but its game and seed. It checks nothing, so it serves for a request that the mesh has outgrown.
+Lobby lobby_of(const request::Create& request, const MeshView& view);
 
 /// The lobby, or what is wrong with the request.
 std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,

@@ -11,13 +11,11 @@
 
 #include "control/repair/id_range.h"
 #include "game/game.h"
-#include "spec/backend_order.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 
-/// A hash of the backend's name for a creation, and of its token's.
-using CreationKey = std::array<std::uint8_t, 12>;
-/// A hash of what it asked for.
+/// A hash of what a creation asked for.
 using CreationContent = std::array<std::uint8_t, 12>;
 
 namespace control {
@@ -57,9 +55,20 @@ struct Binding {
   std::uint8_t tick_rate = 0;
   std::uint16_t view_bytes = 0;
 
+  /// The rest of the first answer, which a later mesh file may not let us work out again.
+  struct Details {
+    std::string game_name;
+    std::uint16_t worst_rtt_ms = 0;
+    bool far_flung = false;
+
+    void fields(auto& io) { io(game_name, worst_rtt_ms, far_flung); }
+  };
+  std::optional<Details> details{};  ///< Rows of 0.6.0 have none.
+
   void fields(auto& io) {
     std::uint8_t mark = kBindingMark;
     io(mark, content, match, seats, whole, secret_mark, seed, game, tick_rate, view_bytes);
+    marked_part(io, 1, details.has_value(), details);
     io.require(mark == kBindingMark && !seats.empty());
   }
 };

@@ -1,5 +1,7 @@
 #include "control/keys/keyed_creations.h"
 
+#include "control/keys/bound_replies.h"
+
 namespace tw::control {
 namespace {
 
@@ -16,15 +18,16 @@ void KeyedCreations::start(RequestId id, request::Create request) {
     return context_.host.reply(
         id, reply::Unavailable{"this relay is creating too many matches at once", Inquiries::kRetryAfter});
   }
-  auto lobby = read_lobby(request, context_.games, *watch_.view(), context_.random);
-  if (auto* const fault = std::get_if<std::string>(&lobby))
-    return context_.host.reply(id, reply::Invalid{std::move(*fault)});
-  const MatchSpec& spec = std::get<Lobby>(lobby).spec;
-  request.seed = spec.setup.seed;
-  request.game = to_hex(spec.game);
   const PutKeyRow put{.layout = context_.homes.layout(), .key = request.once->key};
-  write({id, std::move(request), std::get<Lobby>(std::move(lobby)), context_.now,
-         context_.now + Inquiries::kTimeMax, put},
+  write({id, std::move(request), context_.now, context_.now + Inquiries::kTimeMax, put}, 0);
+}
+
+void KeyedCreations::on(const report::Unplayed& unplayed) {
+  if (open_.size() >= Creations::kOpenMax || !unplayed_.insert(unplayed.match).second) return;
+  write({.started_at = context_.now,
+         .give_up_at = context_.now + Inquiries::kTimeMax,
+         .put = {.layout = context_.homes.layout(), .key = unplayed.key},
+         .unplayed = unplayed.match},
         0);
 }
 
@@ -100,6 +103,9 @@ void KeyedCreations::judge(Open::iterator entry) {
     if (is_binding(top) && most([&](const KeyRows& rows) { return rows.top == top; }))
       return conclude(entry, answer.second.binding);
   }
+  // Its creation may still be under way, and the match will ask again.
+  if (attempt.unplayed && most([](const KeyRows& rows) { return rows.bound == 0; }))
+    return finish(entry, reply::NoSuchMatch{});
   const auto is_backing = [&](const KeyRows& rows) { return backs(rows, attempt.put); };
   if (most(is_backing)) return use_ballot(entry);
   // A request that reaches few homes must not disturb one that reaches most. Rivals wait for different times.
@@ -119,12 +125,33 @@ void KeyedCreations::use_ballot(Open::iterator entry) {
   if (highest != nullptr)
     return highest->binding ? rewrite(entry, rank, highest->binding) : finish(entry, reply::Expired{});
   if (attempt.own) return rewrite(entry, rank, attempt.own);
-  attempt.founding = true;
-  creations_.start(attempt.request,
-                   [this, question = entry->first](Reply reply) { founded(question, std::move(reply)); });
+  if (attempt.unplayed) return finish(entry, reply::NoSuchMatch{});
+  found(entry);
 }
 
-void KeyedCreations::founded(Question question, Reply reply) {
+/// Only now is the request known to be no repeat, and so held to today's mesh file.
+void KeyedCreations::found(Open::iterator entry) {
+  request::Create request = entry->second.request;
+  if (!request.once->misfit.empty()) return finish(entry, reply::Invalid{request.once->misfit});
+  auto read = read_lobby(request, context_.games, *watch_.view(), context_.random);
+  if (auto* const fault = std::get_if<std::string>(&read))
+    return finish(entry, reply::Invalid{std::move(*fault)});
+  const Lobby& lobby = std::get<Lobby>(read);
+  const Binding binding{.content = request.once->content,
+                        .seed = lobby.spec.setup.seed,
+                        .game = lobby.spec.game,
+                        .tick_rate = lobby.tick_rate,
+                        .view_bytes = lobby.view_bytes,
+                        .details = Binding::Details{lobby.game_name}};
+  request.seed = binding.seed;
+  request.game = to_hex(binding.game);
+  entry->second.founding = true;
+  creations_.start(std::move(request), [this, question = entry->first, binding](Reply reply) {
+    founded(question, binding, std::move(reply));
+  });
+}
+
+void KeyedCreations::founded(Question question, Binding binding, Reply reply) {
   const auto entry = open_.find(question);
   const auto* const created = std::get_if<reply::Created>(&reply);
   if (entry == open_.end()) {
@@ -133,47 +160,49 @@ void KeyedCreations::founded(Question question, Reply reply) {
   }
   if (created == nullptr) return finish(entry, std::move(reply));
   Attempt& attempt = entry->second;
-  const tw_game& game = attempt.lobby.game->table();
+  binding.match = created->match;
+  binding.whole = created->whole;
+  binding.secret_mark = secret_mark(context_.mesh->secret, created->match);
+  binding.details->worst_rtt_ms = created->worst_rtt_ms;
+  binding.details->far_flung = created->far_flung;
+  for (const reply::Seat& seat : created->seats) binding.seats.push_back(seat.id);
   attempt.founding = false;
-  attempt.own = Binding{.content = attempt.request.once->content,
-                        .match = created->match,
-                        .whole = created->whole,
-                        .secret_mark = secret_mark(context_.mesh->secret, created->match),
-                        .seed = attempt.lobby.spec.setup.seed,
-                        .game = attempt.lobby.spec.game,
-                        .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
-                        .view_bytes = static_cast<std::uint16_t>(game.view_bytes)};
-  for (const reply::Seat& seat : created->seats) attempt.own->seats.push_back(seat.id);
+  attempt.own = std::move(binding);
   rewrite(entry, attempt.put.rank + 1, attempt.own);
 }
 
 void KeyedCreations::conclude(Open::iterator entry, const std::optional<Binding>& chosen) {
   const Attempt& attempt = entry->second;
   if (!chosen) return finish(entry, reply::Expired{});
+  if (const std::optional<MatchId> match = attempt.unplayed) {
+    context_.host.order(
+        context_.me().port_for(*match),
+        order::End{*match, *match == chosen->match ? EndReason::kFinished : EndReason::kExpired});
+    return finish(entry, reply::Ending{});
+  }
   // If this is lost, the match expires as any does that nobody joins.
   if (attempt.own && attempt.own->match != chosen->match)
     context_.send(attempt.own->seats.front(), Unwanted{attempt.own->match});
-  if (chosen->content != attempt.request.once->content)
+  const request::Create::Once& once = *attempt.request.once;
+  if (chosen->content != once.content && chosen->content != once.content_as_spelled)
     return finish(entry, reply::Refused{OrderRefusal::kKeyReused});
-  finish(entry, tickets_of(*chosen, attempt.lobby));
+  answer(entry, *chosen);
 }
 
-reply::Created KeyedCreations::tickets_of(const Binding& binding, const Lobby& lobby) const {
-  const MeshView& view = *watch_.view();
-  Whereabouts born{.match = binding.match, .seats = binding.seats, .whole = binding.whole};
-  // Its first seats may all have left the mesh. A home knows where it went.
-  if (std::ranges::none_of(born.seats, [&](RelayId seat) { return view.mesh->find(seat) != nullptr; }))
-    born.seats = {context_.homes.of(binding.match).front()};
-  reply::Created created = issue_tickets(lobby, born, view, context_);
-  created.seats = context_.seats_of(binding.seats);
-  created.origin = {binding.seed, binding.game};
-  const Secret& secret = secret_with(binding.secret_mark, binding.match, *view.mesh);
-  for (Ticket& ticket : created.tickets) {
-    ticket.key = player_key(secret, binding.match, ticket.player);
-    ticket.tick_rate = binding.tick_rate;
-    ticket.view_bytes = binding.view_bytes;
-  }
-  return created;
+void KeyedCreations::answer(Open::iterator entry, const Binding& chosen) {
+  const Attempt& attempt = entry->second;
+  if (!needs_look_up(chosen, *watch_.view(), context_))
+    return finish(entry, reply_for(chosen, attempt.request, nullptr, *watch_.view(), context_));
+  const auto then = [this, id = attempt.id, request = attempt.request,
+                     chosen](const Inquiries::Finding& finding) {
+    context_.host.reply(id, reply_for(chosen, request, &finding.reply, *watch_.view(), context_));
+  };
+  const Instant latest_start =
+      attempt.started_at + kRequestTimeout - Inquiries::kRetryAfter - Inquiries::kTimeMax;
+  if (inquiries_.admit(attempt.id))
+    inquiries_.open(
+        {.match = chosen.match, .started_at = std::min(context_.now, latest_start), .then = then});
+  open_.erase(entry);
 }
 
 void KeyedCreations::beat() {
@@ -182,7 +211,7 @@ void KeyedCreations::beat() {
     Attempt& attempt = entry->second;
     if (context_.now >= attempt.give_up_at || attempt.put.layout != context_.homes.layout()) {
       // Its match may be chosen all the same, so it is left for a repeat to find.
-      ++context_.counters.matches_refused;
+      if (!attempt.unplayed) ++context_.counters.matches_refused;
       finish(entry, reply::Unavailable{attempt.outbid_until != kNever
                                            ? "another request with this creation_id is under way"
                                            : "too few homes of this creation_id are up and caught up",
@@ -200,7 +229,12 @@ void KeyedCreations::beat() {
 }
 
 void KeyedCreations::finish(Open::iterator entry, Reply reply) {
-  context_.host.reply(open_.extract(entry).mapped().id, std::move(reply));
+  const auto closed = open_.extract(entry);
+  if (closed.mapped().unplayed) {
+    unplayed_.erase(*closed.mapped().unplayed);
+  } else {
+    context_.host.reply(closed.mapped().id, std::move(reply));
+  }
 }
 
 }  // namespace tw::control

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/admission/creations.h"
 #include "control/results/inquiries.h"
@@ -15,11 +16,14 @@ namespace tw::control {
 
 class KeyedCreations {
  public:
-  KeyedCreations(Context& context, const Watch& watch, Detours& detours, Creations& creations)
-      : context_(context), watch_(watch), detours_(detours), creations_(creations) {}
+  KeyedCreations(Context& context, const Watch& watch, Detours& detours, Creations& creations,
+                 Inquiries& inquiries)
+      : context_(context), watch_(watch), detours_(detours), creations_(creations), inquiries_(inquiries) {}
 
   void start(RequestId id, request::Create request);
   void on(RelayId from, KeyRows rows);
+  /// Ends the match as finished if its key is bound to it, and as expired if to another.
+  void on(const report::Unplayed& unplayed);
   void beat();
 
   [[nodiscard]] bool idle() const { return open_.empty(); }
@@ -28,7 +32,6 @@ class KeyedCreations {
   struct Attempt {
     RequestId id = 0;
     request::Create request;
-    Lobby lobby;
     Instant started_at;
     Instant give_up_at;
     PutKeyRow put;  ///< The row that it is writing.
@@ -37,7 +40,8 @@ class KeyedCreations {
     std::map<RelayId, KeyRows> answers{};
     Instant outbid_until = kNever;  ///< Another request is ahead of it, and is given until then.
     bool founding = false;
-    std::optional<Binding> own{};  ///< Of the match that it founded.
+    std::optional<Binding> own{};       ///< Of the match that it founded.
+    std::optional<MatchId> unplayed{};  ///< It asks for that match, and not for a backend.
   };
   using Open = std::map<Question, Attempt>;  ///< By `put.question`.
 
@@ -48,16 +52,19 @@ class KeyedCreations {
   void drop_outdated_answers(Attempt& attempt) const;
   void judge(Open::iterator entry);
   void use_ballot(Open::iterator entry);
-  void founded(Question question, Reply reply);
+  void found(Open::iterator entry);
+  void founded(Question question, Binding binding, Reply reply);
   void conclude(Open::iterator entry, const std::optional<Binding>& chosen);
-  [[nodiscard]] reply::Created tickets_of(const Binding& binding, const Lobby& lobby) const;
+  void answer(Open::iterator entry, const Binding& chosen);
   void finish(Open::iterator entry, Reply reply);
 
   Context& context_;
   const Watch& watch_;
   Detours& detours_;
   Creations& creations_;
+  Inquiries& inquiries_;
   Open open_;
+  std::set<MatchId> unplayed_;  ///< Those that an attempt is open for.
   TokenBucket repeats_;
 };
 

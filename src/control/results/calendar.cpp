@@ -87,7 +87,9 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
-    agreed_ = agree(poll(view));
+    const Poll heard = poll(view);
+    agreed_ = agree(heard);
+    ahead_of_median_ms_ = ahead_of_median_ms(heard);
     if (agreed_) {
       last_agreed_ = {date_s(now), now};
       kept_time_ = true;
@@ -114,6 +116,17 @@ Calendar::Poll Calendar::poll(const MeshView& view) const {
     }
   }
   return poll;
+}
+
+/// Of two in the middle either may be the right one, so this goes by the further.
+std::int64_t Calendar::ahead_of_median_ms(Poll poll) {
+  std::vector<Vote>& votes = poll.votes;
+  if (votes.empty()) return 0;
+  const std::int64_t own_ms = votes.front().offset_ms;
+  std::ranges::sort(votes, {}, &Vote::offset_ms);
+  const std::int64_t of_earlier = own_ms - votes[(votes.size() - 1) / 2].offset_ms;
+  const std::int64_t of_later = own_ms - votes[votes.size() / 2].offset_ms;
+  return std::abs(of_earlier) > std::abs(of_later) ? of_earlier : of_later;
 }
 
 std::optional<Calendar::Vote> Calendar::agree(const Poll& poll) const {
@@ -187,7 +200,8 @@ std::uint32_t Calendar::longest_retention_s() const {
 }
 
 Duration Calendar::error() const {
-  return std::chrono::milliseconds(agreed_ && own_ ? own_->offset_ms - agreed_->offset_ms : 0);
+  return std::chrono::milliseconds(agreed_ && own_ ? own_->offset_ms - agreed_->offset_ms
+                                                   : ahead_of_median_ms_);
 }
 
 }  // namespace tw::control

@@ -73,7 +73,7 @@ class Calendar {
   [[nodiscard]] bool is_long_due(std::int64_t stored_at_s, Instant now) const {
     return stored_at_s <= store::horizon_of(date_s(now), longest_retention_s());
   }
-  /// How far ours is ahead of the agreed one.
+  /// How far ours is ahead of the agreed one, or of the median if the sites are too far apart to agree.
   [[nodiscard]] Duration error() const;
 
  private:
@@ -102,12 +102,14 @@ class Calendar {
   /// For want of an agreement. If we have not kept time since one, it is so late that no result is young.
   [[nodiscard]] std::int64_t latest_guess_s(Instant now) const;
   [[nodiscard]] Poll poll(const MeshView& view) const;
+  [[nodiscard]] static std::int64_t ahead_of_median_ms(Poll poll);
   [[nodiscard]] std::optional<Vote> agree(const Poll& poll) const;
 
   Terms terms_;
   std::optional<Vote> own_;
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
+  std::int64_t ahead_of_median_ms_ = 0;
   Moment last_agreed_;
   bool kept_time_ = false;  ///< Since that agreement, by our monotonic clock or that of a peer who told us.
   Instant review_at_ = kLongAgo;

@@ -11,6 +11,8 @@ constexpr Duration kDutiesPeriod = 200ms;
 constexpr Duration kUrgentDutiesPeriod = 30ms;
 /// What was measured since is lost with the authority.
 constexpr Duration kMeasurementPeriod = 2s;
+/// Each report reaches the disks of five homes.
+constexpr Duration kUnplayedPeriod = 1s;
 /// A smaller state has no progress worth waking the control plane for.
 constexpr std::size_t kOneBurstBytes = 64 << 10;
 
@@ -43,6 +45,7 @@ Duties::Duties(ShardContext& context, const Charter& charter, const Office& offi
       publisher_(office.publisher),
       next_measurements_(now) {
   referee_.end_once_empty_for(std::chrono::seconds(charter.spec.empty_timeout_s));
+  if (charter.spec.key) referee_.note_that_it_may_be_spare();
 }
 
 void Duties::begin_serving(const Accession& accession, Instant now) {
@@ -69,6 +72,10 @@ std::optional<StepDown> Duties::attend(const Moment& moment, Duration behind) {
       announcer_.reported().seats.size() == 1 && charter_.game->table().state_bytes > kOneBurstBytes;
   if (const auto share = is_slow_birth ? share_seeded(leader_.standbys()) : std::nullopt)
     context_.host.report(report::Seeding{charter_.id, *share});
+  if (referee_.is_over_unplayed() && now >= next_unplayed_report_) {
+    next_unplayed_report_ = now + kUnplayedPeriod;
+    context_.host.report(report::Unplayed{charter_.id, *charter_.spec.key});
+  }
   verification_.review(now);
   announcer_.repeat_route(now);
   if (now >= next_measurements_) {

@@ -74,6 +74,7 @@ class Duties {
   Will& will_;
   Publisher& publisher_;
   Instant next_measurements_;
+  Instant next_unplayed_report_ = kLongAgo;
   std::vector<SeatId> willed_;
 };
 
