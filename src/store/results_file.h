@@ -7,6 +7,7 @@
 
 #include "control/results/store.h"
 #include "store/endings_tables.h"
+#include "store/loose_endings.h"
 #include "store/salvager.h"
 #include "store/tails_table.h"
 
@@ -86,6 +87,7 @@ class ResultsFile : public Refuge {
   sqlite::Database database_;
   EndingsTables endings_{database_};
   TailsTable tails_{database_};
+  LooseEndings loose_endings_;
   std::vector<Tally> tallies_;  ///< The table `slots`, by slot.
   /// These two are written once, at the end of the transaction. The second holds each block's oldest new row.
   std::set<Slot> tallies_changed_;

@@ -30,6 +30,8 @@ bool Salvager::set_aside_if_damaged() {
     look_at_ = Clock::time_point::max();
     corrupt_ = fs::exists(file_) && has_bad_sectors();
   }
+  corrupt_ =
+      corrupt_ || (fs::exists(log_of(file_)) && fs::exists(file_) && WreckPages(file_).is_log_broken());
   if (!corrupt_) return false;
   listed_ = false;
   set_aside(file_);

@@ -35,7 +35,8 @@ class Salvager {
   bool note(const sqlite::Error& error);
   /// It has failed a read, long enough ago to be closed for a second look.
   [[nodiscard]] bool wants_a_look() const { return Clock::now() >= look_at_; }
-  /// While it is closed. Sets it aside if it is corrupt or has bad sectors, and returns whether it did.
+  /// While it is closed. Sets it aside if it or its log is corrupt or has bad sectors, and returns whether it
+  /// did.
   bool set_aside_if_damaged();
 
   [[nodiscard]] bool has_work();

@@ -58,10 +58,11 @@ class SqliteStore : public Store {
 std::optional<std::string> SqliteStore::start() {
   if (std::optional<std::string> why = folder_.claim()) return why;
   try {
+    damaged_ = salvager_.set_aside_if_damaged();
     file_.emplace(path_);
   } catch (const results_format::TooNew& error) {
     return fmt::format("{}: {}", path_.string(), error.what());
-  } catch (const sqlite::Error&) {
+  } catch (const std::runtime_error&) {
     // The first job deals with it. A salvage could take a while, and matches need not wait for that.
   }
   if (fs::exists(path_) && ::access(path_.c_str(), R_OK | W_OK) != 0) {

@@ -11,6 +11,10 @@ std::int64_t checksum_of(ByteView piece) {
 
 }  // namespace
 
+std::optional<recording::Piece> TailsTable::piece_in(ByteView bytes, std::int64_t checksum) {
+  return checksum_of(bytes) == checksum ? decode<recording::Piece>(bytes) : std::nullopt;
+}
+
 bool TailsTable::exists() {
   return database_.integer("SELECT count(*) FROM sqlite_schema WHERE name = 'tails'") != 0;
 }
@@ -32,8 +36,8 @@ std::vector<recording::Piece> TailsTable::list() {
   std::vector<recording::Piece> found;
   if (!exists()) return found;
   for (sqlite::Rows rows = database_.query("SELECT checksum, piece FROM tails"); rows.next();) {
-    std::optional<recording::Piece> piece = decode<recording::Piece>(rows.blob(1));
-    if (piece && checksum_of(rows.blob(1)) == rows.integer(0)) found.push_back(*std::move(piece));
+    if (std::optional<recording::Piece> piece = piece_in(rows.blob(1), rows.integer(0)))
+      found.push_back(*std::move(piece));
   }
   std::ranges::sort(found, {}, &recording::Piece::label);
   return found;

@@ -12,6 +12,9 @@ class TailsTable {
  public:
   explicit TailsTable(sqlite::Database& database) : database_(database) {}
 
+  /// Nothing if it is damaged.
+  [[nodiscard]] static std::optional<recording::Piece> piece_in(ByteView bytes, std::int64_t checksum);
+
   void add(const std::vector<recording::Piece>& tail);
   /// Leaves out those that are damaged.
   [[nodiscard]] std::vector<recording::Piece> list();

@@ -167,6 +167,7 @@ void WreckPages::index_log() {
     if (!current) continue;
     uncommitted[number_at(*frame, 0, 4)] = at + kFrameHeaderBytes;
     if (number_at(*frame, 4, 4) == 0) continue;
+    commits_since_damage_ += damaged ? 1 : 0;
     for (const auto& [number, offset] : std::exchange(uncommitted, {})) {
       if (damaged && number != 0) superseded_.push_back(place_of(number));
       logged_at_[number] = offset;
@@ -211,11 +212,10 @@ WreckPages::Page WreckPages::read(std::uint32_t number) const {
 void WreckPages::read_cell(ByteView cell, Page& page) const {
   Scanner scanner{cell};
   const std::uint64_t row_bytes = scanner.varint();
-  scanner.varint();  // The rowid.
+  LooseRow row{.rowid = static_cast<std::int64_t>(scanner.varint())};
   if (row_bytes > kRowBytesMax) return;
   const ByteView local = scanner.take(local_bytes(row_bytes, page_bytes_));
   Bytes record(local.begin(), local.end());
-  LooseRow row;
   for (auto next = static_cast<std::uint32_t>(scanner.fixed(4)); record.size() < row_bytes;) {
     if (next == 0 || next > count_) return;
     const std::optional<Bytes> more = bytes_of(next);

@@ -25,6 +25,7 @@ struct LooseRow {
     return at < columns.size() ? ByteView(columns[at].blob) : ByteView();
   }
 
+  std::int64_t rowid = 0;
   std::vector<Column> columns;
   std::vector<std::uint32_t> overflow;  ///< The further pages that it takes.
 };
@@ -48,6 +49,9 @@ class WreckPages {
   [[nodiscard]] std::uint64_t bytes() const { return count_ * page_bytes_; }
   /// Then what is read may be an older version of its page, and some pages may be missing.
   [[nodiscard]] bool is_log_unreadable() const { return log_unreadable_; }
+  /// A frame is bad though a later transaction follows its own, so it is no torn end. SQLite would take it
+  /// for one, and drop all that follows.
+  [[nodiscard]] bool is_log_broken() const { return commits_since_damage_ > 1 && !log_unreadable_; }
   [[nodiscard]] bool can_read(std::uint32_t number) const { return bytes_of(number).has_value(); }
   [[nodiscard]] Page read(std::uint32_t number) const;
   /// Gives the page's room back to the disk, if its file system can. It then reads as zeros.
@@ -89,6 +93,7 @@ class WreckPages {
   /// What transactions replace, from the first with a bad frame on. They may be torn, so both versions are
   /// read.
   std::vector<Place> superseded_;
+  int commits_since_damage_ = 0;
   bool log_unreadable_ = false;
 };
 

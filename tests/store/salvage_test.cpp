@@ -8,6 +8,7 @@
 #include "store/recording_store.h"
 #include "store/sqlite_store.h"
 #include "store/wrecks.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/store/faulty_reads.h"
 
@@ -214,6 +215,51 @@ TEST_F(Results, ATornFrameOfTheLogHidesNoEarlierRow) {
   std::ofstream(crashed.string() + "-wal", std::ios::binary) << log;
   open();
   EXPECT_EQ(held(kCount + 50), kCount + 50);
+}
+
+TEST_F(Results, F855AFlippedBitInTheLogHidesNoLaterTransaction) {
+  for (const bool is_in_the_last : {false, true}) {
+    open();
+    const std::uint64_t first = kCount + (is_in_the_last ? 30 : 0);
+    for (std::uint64_t number = first; number < first + 30; ++number) put(number, number + 1);
+    const ScratchFolder crashed;
+    fs::copy(scratch.path, crashed.path);
+    std::string log = contents(crashed.path / "results.db-wal");
+    log.at(is_in_the_last ? log.size() - 2 * kPage : 1000) ^= 1;
+    std::ofstream(crashed.path / "results.db-wal", std::ios::binary) << log;
+    store = std::get<std::unique_ptr<Store>>(open_sqlite_store(crashed.path));
+    EXPECT_GE(held(first + 30), first + 29);
+    EXPECT_NE(fs::exists(crashed.path / "results-corrupt-1.db"), is_in_the_last) << "A torn end is no damage";
+    store.reset();
+  }
+}
+
+TEST_F(Results, F852ASalvageKeepsEndingsAndTails) {
+  open();
+  store::LogEndings log;
+  for (std::uint64_t number = 0; number < 300; ++number)
+    log.endings.push_back({.match = id_of(kCount + number)});
+  run(log);
+  const recording::Piece tail{{id_of(1), {0, 2}, true}, noise(1, 100)};
+  run(store::PutAll{{}, {tail}});
+  run(store::MarkUnfinished{id_of(2 * kCount)});
+  store.reset();
+  zero_page(1);
+  open();
+  ASSERT_EQ(held(), kCount);
+  ASSERT_TRUE(has_wreck());
+
+  std::set<MatchId> fed;
+  for (EndingsPage page{.more = true}; page.more;) {
+    page = std::get<EndingsPage>(run(store::ReadEndings{.after = page.end, .limit = 100}));
+    for (const MatchEnding& ending : page.endings) fed.insert(ending.match);
+  }
+  EXPECT_EQ(
+      std::ranges::count_if(log.endings, [&](const MatchEnding& each) { return fed.contains(each.match); }),
+      300);
+  const auto left = std::get<store::Unfinished>(run(store::ListUnfinished{}));
+  EXPECT_EQ(left.tails.size(), 1U);
+  KNOWN_BUG("F852") EXPECT_EQ(left.games.size(), 1U);
 }
 
 TEST_F(Results, ASalvageNeedsNoRoomForTwoFiles) {
