@@ -119,6 +119,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Divergence& divergence) { inspections_.on(std::move(divergence)); },
                  [&](report::Load& load) {
                    builds.on(shard, load);
+                   directory.on(shard, load);
                    link_prober_.on(shard, load);
                    capacity_.on(shard, std::move(load));
                  },
