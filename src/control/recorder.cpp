@@ -15,6 +15,7 @@ void Recorder::on(RelayId from, recording::Message message) {
   };
   std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
                         [&](recording::Holdings& holdings) {
+                          if (holdings.readable) outbox.places.note(from, holdings.room.takes_pieces());
                           tell_sweeps(from, holdings);
                           hand_over.on(from, holdings);
                           searches.on(from, std::move(holdings));

@@ -40,6 +40,10 @@ class Recorder final : private recording::Host {
     return context_.homes.of(match);
   }
   [[nodiscard]] std::vector<RelayId> stand_ins(const MatchId& match) const override;
+  [[nodiscard]] std::vector<RelayId> others(const MatchId& match) const override {
+    return context_.homes.others_of(slot_of(match));
+  }
+  [[nodiscard]] bool are_apart(RelayId a, RelayId b) const override { return context_.homes.are_apart(a, b); }
   [[nodiscard]] bool is_lost(RelayId relay) const override;
   [[nodiscard]] bool stays(RelayId relay) const override;
   [[nodiscard]] bool is_leaving(RelayId relay) const override;

@@ -23,6 +23,10 @@ class Host {
   [[nodiscard]] virtual std::span<const RelayId> homes(const MatchId& match) const = 0;
   /// Other relays, on sites of their own, if too few of the homes stay to hold a piece twice.
   [[nodiscard]] virtual std::vector<RelayId> stand_ins(const MatchId& match) const = 0;
+  /// Every relay with a disk that is no home of the match, in an order on which all agree.
+  [[nodiscard]] virtual std::vector<RelayId> others(const MatchId& match) const = 0;
+  /// Their copies count as two.
+  [[nodiscard]] virtual bool are_apart(RelayId a, RelayId b) const = 0;
   [[nodiscard]] virtual bool is_lost(RelayId relay) const = 0;
   /// It is up, and not draining.
   [[nodiscard]] virtual bool stays(RelayId relay) const = 0;

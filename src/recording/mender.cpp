@@ -21,6 +21,7 @@ std::uint64_t setbacks_in(const Figures& figures) {
 }  // namespace
 
 void Mender::doubt(RelayId relay) {
+  if (!host_.is_lost(relay)) outbox_.places.note(relay, true);
   doubted_.insert(relay);
   sweep_at_ = std::min(sweep_at_, host_.now() + kSweepDelay);
 }

@@ -128,6 +128,7 @@ Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
 }
 
 void Outbox::on(RelayId from, const Offered& offered) {
+  if (offered.state != State::kBusy) places.note(from, offered.state != State::kRefused);
   const auto entry = parcels_.find(offered.question);
   if (entry == parcels_.end()) return;
   Attempt& attempt = entry->second.attempts[from];
@@ -147,12 +148,19 @@ void Outbox::slow_down(RelayId home) {
   window_bytes_ = std::max(kWindowBytesMin, window_bytes_ / 2);
 }
 
-/// Those that stay come first, and stand-ins last among them.
+/// Those that stay come first, and stand-ins and substitutes last among them.
 std::vector<RelayId> Outbox::homes_for(const Parcel& parcel) const {
   const std::span<const RelayId> homes =
       parcel.errand ? std::span(parcel.errand->homes) : host_.homes(parcel.cut.label.match);
   std::vector<RelayId> ranked(homes.begin(), homes.end());
-  if (!parcel.errand) std::ranges::copy(host_.stand_ins(parcel.cut.label.match), std::back_inserter(ranked));
+  if (!parcel.errand) {
+    std::ranges::copy(host_.stand_ins(parcel.cut.label.match), std::back_inserter(ranked));
+    // Or a second copy might go to the site of the first.
+    for (const auto& [relay, attempt] : parcel.attempts) {
+      if (attempt.heard == State::kHeld && std::ranges::count(ranked, relay) == 0) ranked.push_back(relay);
+    }
+    places.add_substitutes(parcel.cut.label.match, ranked);
+  }
   std::ranges::stable_sort(ranked, {}, [&](RelayId home) { return !host_.stays(home); });
   return ranked;
 }

@@ -11,7 +11,7 @@
 
 #include "base/token_bucket.h"
 #include "recording/format.h"
-#include "recording/host.h"
+#include "recording/places.h"
 
 namespace tw::recording {
 
@@ -28,7 +28,7 @@ class Outbox {
     std::vector<RelayId> homes;  ///< The best first.
   };
 
-  Outbox(Host& host, Figures& figures) : host_(host), figures_(figures) {}
+  Outbox(Host& host, Figures& figures) : places(host), host_(host), figures_(figures) {}
 
   void add(Cut cut);
   /// Another relay's piece. They must not crowd out those of our own seats.
@@ -59,6 +59,8 @@ class Outbox {
   [[nodiscard]] bool has_unsafe_piece(bool anywhere) const;
   /// Whether any piece of the match, whoever cut it, has yet to reach a relay that stays.
   [[nodiscard]] bool has_unsafe_piece_of(const MatchId& match) const;
+
+  Places places;
 
  private:
   static constexpr std::size_t kWindowBytesMin = 32U << 10;

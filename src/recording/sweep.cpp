@@ -79,7 +79,9 @@ std::optional<std::vector<RelayId>> Sweep::keepers_of(const MatchId& match) {
     add_stand_ins(host_, match, keepers, kKeepersMin, kAny);
   } else if (const auto* const mending = std::get_if<Mending>(&purpose_)) {
     const auto is_doubted = [&](RelayId relay) { return mending->doubted.contains(relay); };
-    if (!is_doubted(host_.self()) && std::ranges::none_of(homes, is_doubted)) return std::nullopt;
+    if (!is_doubted(host_.self()) && std::ranges::none_of(homes, is_doubted) &&
+        !outbox_.places.needs_substitutes(match))
+      return std::nullopt;
     std::erase_if(keepers, [&](RelayId home) { return mending->gone.contains(home); });
     // One of the first homes probably has a copy, and will probably return with it. It is doubted then.
     const auto first = std::span(keepers).first(std::min(keepers.size(), host_.copies_wanted(match)));
@@ -188,7 +190,7 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, const Test& takes) con
   const bool given_before = leaving != nullptr && leaving->copied.contains(check.match);
   std::vector<RelayId> takers = those_in(check, [&](const Holdings& theirs) {
     const bool did_not_keep_it = given_before && theirs.evicted && !theirs.room.has_spare();
-    return !theirs.leaving && theirs.room.allowed_bytes > 0 && !did_not_keep_it && takes(theirs);
+    return !theirs.leaving && theirs.room.takes_pieces() && !did_not_keep_it && takes(theirs);
   });
   std::ranges::stable_sort(takers, {}, [&](RelayId taker) {
     const Holdings& theirs = check.heard.at(taker);
@@ -214,8 +216,12 @@ bool Sweep::conclude(Check& check) {
   });
 }
 
-bool Sweep::conclude_staying(const Check& check, const Test& counts, const Test& takes) {
+bool Sweep::conclude_staying(Check& check, const Test& counts, const Test& takes) {
   if (find_safe(check, counts)) return true;
+  if (awaits_answers(check)) return false;
+  const std::size_t asked = check.keepers.size();
+  outbox_.places.add_substitutes(check.match, check.keepers);
+  ask_new_keepers(check, asked);
   if (awaits_answers(check)) return false;
   if (!copy(check, counts, takes)) owe(check);
   return true;
@@ -277,6 +283,10 @@ void Sweep::ask_beyond_the_homes(Check& check) {
     const auto last = last_heard_.find(relay);
     return !has_copy || last == last_heard_.end() || would_keep(last->second, ours_in(check).age_us);
   });
+  ask_new_keepers(check, asked);
+}
+
+void Sweep::ask_new_keepers(const Check& check, std::size_t asked) {
   for (const RelayId relay : std::span(check.keepers).subspan(asked))
     seek(relay, ours_in(check).question, check.match);
 }

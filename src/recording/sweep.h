@@ -91,12 +91,14 @@ class Sweep {
   void begin_checks();
   void seek(RelayId relay, Question question, const MatchId& match);
   void ask_about_checks();
+  /// Those that were added after the first so many.
+  void ask_new_keepers(const Check& check, std::size_t asked);
   void ask_beyond_the_homes(Check& check);
   void ask_own_disk(Task task);
 
   /// Each of these returns whether the check is done with.
   bool conclude(Check& check);
-  bool conclude_staying(const Check& check, const Test& counts, const Test& takes);
+  bool conclude_staying(Check& check, const Test& counts, const Test& takes);
   bool conclude_leaving(Check& check);
   bool find_safe(const Check& check, const Test& counts);
   bool copy(const Check& check, const Test& counts, const Test& takes);

@@ -99,9 +99,13 @@ struct Piece {
 
 /// How full a relay's file of recordings is.
 struct Room {
+  /// With less than this, it takes no pieces.
+  static constexpr std::uint64_t kUsefulBytesMin = 256 * 1024;
+
   std::uint64_t bytes = 0;
   std::uint64_t allowed_bytes = 0;
 
+  [[nodiscard]] bool takes_pieces() const { return allowed_bytes >= kUsefulBytesMin; }
   /// It can take more without evicting anything.
   [[nodiscard]] bool has_spare() const { return bytes < allowed_bytes / 8 * 7; }
   /// Its budget or its disk has become too small for what it has, so any of that may go.

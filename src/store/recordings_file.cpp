@@ -229,10 +229,10 @@ Answer RecordingsFile::perform(const Offer& offer) {
   using State = Offered::State;
   const std::optional<Entry> entry = find(offer.label.match);
   if (entry && holds(*entry, offer.label)) return Offered{offer.question, State::kHeld};
+  if (!usage_.room().takes_pieces()) return Offered{offer.question, State::kRefused};
   if (!entry && is_evicted(offer.label.match) && !usage_.room().has_spare() &&
       !(offer.age_us && *offer.age_us < kept_age_us()))
     return Offered{offer.question, State::kEvicted};
-  if (usage_.allowed_bytes < kUsefulBytesMin) return Offered{offer.question, State::kRefused};
   if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
   add(offer);
   return Offered{offer.question, State::kHeld};

@@ -12,8 +12,7 @@ namespace tw {
 
 class RecordingsFile : public Refuge {
  public:
-  /// With less room than this, it takes no pieces.
-  static constexpr std::uint64_t kUsefulBytesMin = 256 * 1024;
+  static constexpr std::uint64_t kUsefulBytesMin = recording::Room::kUsefulBytesMin;
   /// With less of the disk free, it may be unable even to shrink.
   static constexpr std::uint64_t kWritingBytesMin = 1 << 20;
 

@@ -12,7 +12,7 @@ class NewDisks : public Stocked {
   NewDisks(const std::vector<unsigned>& sites, std::uint64_t seed) : Stocked(sites, seed) {
     for (Node relay = 0; relay < count(); ++relay)
       usage(relay).allowed_bytes = (16ULL << 20) << dice.below(8);
-    if (count() > 2) usage(*(small_ = any())).allowed_bytes = kSmallBudget;
+    if (count() > 2) usage(*(small_ = any())).allowed_bytes = dice.chance(0.8) ? kSmallBudget : 0;
   }
 
   /// Returns whether the disk was replaced.

@@ -17,6 +17,8 @@ class Searcher : public Host {
   [[nodiscard]] bool knows_every_relay() const override { return true; }
   [[nodiscard]] std::span<const RelayId> homes(const MatchId& /*match*/) const override { return homes_; }
   [[nodiscard]] std::vector<RelayId> stand_ins(const MatchId& /*match*/) const override { return {}; }
+  [[nodiscard]] std::vector<RelayId> others(const MatchId& /*match*/) const override { return {}; }
+  [[nodiscard]] bool are_apart(RelayId a, RelayId b) const override { return a != b; }
   [[nodiscard]] bool is_lost(RelayId /*relay*/) const override { return false; }
   [[nodiscard]] bool stays(RelayId /*relay*/) const override { return true; }
   [[nodiscard]] bool is_leaving(RelayId /*relay*/) const override { return false; }
