@@ -85,7 +85,7 @@ void read_players(const JsonObject& match, const Context& context, Creation& cre
     }
   }
   if (std::ranges::all_of(creation.near, [](const auto& sites) { return sites.empty(); }))
-    match.fail("players[0].rtt_ms", "is needed to place the match, though all its places are open");
+    misfit.note(match, "players[0].rtt_ms", "is needed to place the match, though all its places are open");
 }
 
 /// Drops nulls, and writes 5.0 as 5. JSON libraries differ in both.

@@ -48,6 +48,7 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
   if (const auto known = std::ranges::find(declined, order.key, &entry::Declined::key);
       known != declined.end())
     return known->content == content_of(order) ? known->why : OrderRefusal::kKeyReused;
+  if (order.only_as_repeat) return OrderRefusal::kNoRepeat;
   if (const std::optional<OrderRefusal> refusal = lasting_refusal(order, ledger_)) return *refusal;
   if (const std::optional<OrderRefusal> refusal = passing_refusal(order, ledger_)) {
     if (declined.size() < kLoggedRefusalsMax)
