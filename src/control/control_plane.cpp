@@ -89,13 +89,20 @@ std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, Ga
                                before.threads, after->threads)};
   }
   Custody& custody = parts_->context.custody;
-  if (std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up)) return refusal;
-  if (std::optional<std::string> objection = custody.objection_to(*mesh)) {
-    if (!given_up) return Refusal{std::move(*objection), true};
-    custody.give_up_for(*mesh);
-  }
+  std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up);
+  const std::optional<std::string> loss = custody.objection_to(*mesh);
+  // One deletion of `layout` overrules both, so the operator must hear of both.
+  if (loss && !given_up)
+    return Refusal{refusal ? fmt::format("{}. Also, {}", refusal->why, *loss) : *loss, true};
+  if (refusal) return refusal;
+  if (loss) custody.give_up_for(*mesh);
+  parts_->note_file_taken();
   at(now).reload(std::move(mesh), std::move(games));
   return std::nullopt;
+}
+
+void ControlPlane::use_addresses(std::shared_ptr<const Mesh> mesh, GameList games, Instant now) {
+  at(now).reload(std::move(mesh), std::move(games));
 }
 
 void ControlPlane::set_cores(double cores) {

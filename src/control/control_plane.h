@@ -89,9 +89,12 @@ class ControlPlane {
 
   /// Takes a new mesh file, and passes it on to the shards. Changes nothing, and returns why, if the
   /// file drops this relay, changes its threads, or could lose results that the operator has not `given_up`.
-  /// So it does if expired results could come back, but then the longer retention applies meanwhile.
+  /// So it does if expired results could come back, but then the longer retention applies until a file is
+  /// taken.
   [[nodiscard]] std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
                                               bool given_up = false);
+  /// The file that it has, whose names now resolve otherwise.
+  void use_addresses(std::shared_ptr<const Mesh> mesh, GameList games, Instant now);
 
   /// For a joined relay: where to look for listed relays while none that it knows of answers.
   void set_join_addresses(std::vector<Address> addresses);

@@ -87,6 +87,12 @@ std::optional<Refusal> ControlThread::reload(std::shared_ptr<const Mesh> mesh, G
   return answer.get();
 }
 
+void ControlThread::use_addresses(std::shared_ptr<const Mesh> mesh, GameList games) {
+  post([this, mesh = std::move(mesh), games = std::move(games)](bool running) {
+    if (running) plane_.use_addresses(mesh, games, net::now());
+  });
+}
+
 void ControlThread::drain() {
   post([this](bool running) {
     if (running) plane_.drain(net::now());

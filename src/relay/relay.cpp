@@ -126,8 +126,7 @@ std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh
 }
 
 void RelayProcess::use_addresses(std::shared_ptr<const Mesh> mesh, GameList games) {
-  // Only a relay that has stopped refuses this.
-  static_cast<void>(parts_->control.reload(std::move(mesh), std::move(games)));
+  parts_->control.use_addresses(std::move(mesh), std::move(games));
 }
 
 void RelayProcess::drain() {

@@ -357,6 +357,83 @@ TEST(Expiry, ALongerRetentionIsRefusedWithoutItsLineButNothingMoreExpires) {
   EXPECT_TRUE(world.machine(world.any()).plane->reload(without, {}, world.now()));
 }
 
+TEST(Expiry, F703ARefusedFileShortensNoRetention) {
+  Aging world;
+  world.age(1h);
+  world.set_retention(30s);
+  world.set_retention({});
+  const MatchId match = world.play();
+  auto middling = std::make_shared<Mesh>(world.mesh());
+  middling->retention_s = 600;
+  middling->expired_through_s = 0;
+  for (const RelayId id : world.running())
+    ASSERT_TRUE(world.machine(id).plane->reload(middling, world.machine(id).games, world.now()));
+  world.age(1h);
+  world.run_for(30s);
+  EXPECT_EQ(world.relays_that_give(match), 5U);
+}
+
+TEST(Expiry, F704OnlyTheOperatorsNextReloadStartsItAgain) {
+  Aging world;
+  world.age(1h);
+  world.set_retention(30s);
+  const MatchId match = world.play();
+  const auto in_force = std::make_shared<Mesh>(world.mesh());
+  world.rewrite_retention(0);
+  for (const RelayId id : world.running()) {
+    ASSERT_TRUE(world.offer_mesh(id));
+    world.machine(id).plane->use_addresses(in_force, world.machine(id).games, world.now());
+  }
+  world.run_for(2min);
+  EXPECT_EQ(world.relays_that_give(match), 5U);
+  world.set_retention(30s);
+  EXPECT_EQ(world.relays_that_give(match), 0U);
+}
+
+TEST(Expiry, F705AFileThatAlsoLeavesHomesOutIsRefusedForThatFirst) {
+  Aging world;
+  world.age(1h);
+  world.set_retention(30s);
+  auto mistaken = std::make_shared<Mesh>(world.mesh());
+  mistaken->retention_s = 0;
+  mistaken->relays.resize(2);
+  const Refusal refusal =
+      world.machine(mistaken->relays[0].id).plane->reload(mistaken, {}, world.now()).value();
+  EXPECT_TRUE(refusal.for_results && !refusal.for_expiry);
+  EXPECT_THAT(refusal.why, testing::HasSubstr("expired_through = "));
+}
+
+TEST(Expiry, F850AMinoritysRetentionEmptiesNothingWhileOtherSitesAreAway) {
+  for (const std::size_t sites : {4, 5}) {
+    Aging world(europe(sites));
+    const MatchId match = world.play();
+    world.age(1h);
+    const std::vector<RelayId> all = world.running();
+    for (std::size_t away = 3; away < sites; ++away) world.kill(all[away]);
+    world.rewrite_retention(60);
+    for (const RelayId id : {all[0], all[1]}) world.reload(id);
+    world.run_for(30s);
+    for (const RelayId id : all) EXPECT_FALSE(world.machine(id).disk.copies().at(match).expired()) << sites;
+    EXPECT_EQ(world.relays_that_give(match), 3U) << sites;
+  }
+}
+
+TEST(Dates, F853AFastCalendarThatWasOutvotedStaysSoWhileASiteIsAway) {
+  World world(europe(3));
+  control::Calendar calendar;
+  const std::vector<Relay>& relays = world.mesh().relays;
+  constexpr std::int64_t kTodayMs = 1'800'000'000'000;
+  const Instant now = world.now();
+  calendar.set_own(kTodayMs, now);
+  calendar.hear(relays[1].id, {kTodayMs + 3'000'000}, now);
+  calendar.hear(relays[2].id, {kTodayMs}, now);
+  calendar.review(*world.machine(relays[0].id).plane->view(), now);
+  world.kill(relays[2].id);
+  world.run_for(10s);
+  calendar.review(*world.machine(relays[0].id).plane->view(), now + 10s);
+  EXPECT_EQ(calendar.wall_clock(now + 10s).date_at(now), (MatchDate{kTodayMs / 1000, true}));
+}
+
 TEST(Expiry, TheLineEmptiesNothingAndInOneFileHidesNothing) {
   Aging world;
   const MatchId match = world.play();

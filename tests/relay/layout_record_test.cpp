@@ -88,6 +88,19 @@ TEST_F(LayoutFile, ThatWasDeletedIsNotWrittenAgainForTheExpiryAlone) {
   EXPECT_TRUE(eventually([&] { return record_.read(sites_from(8)) == lineage; }));
 }
 
+TEST_F(LayoutFile, F705ThatWasDeletedIsWrittenAgainAfterAnyReload) {
+  Lineage lineage{Roster::of(sites_from(6))};
+  lineage.expiry = {1'790'000'000, 86'400};
+  LayoutWriter writer(record_);
+  writer.submit(lineage);
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(scratch_.path / "layout-written"); }));
+  std::filesystem::remove(scratch_.path / "layout");
+  lineage.expiry = {};
+  ++lineage.reloads;
+  writer.submit(lineage);
+  EXPECT_TRUE(eventually([&] { return !record_.is_deleted(); }));
+}
+
 TEST_F(LayoutFile, RemembersWhichRelaysAreAway) {
   Lineage lineage{Roster::of(sites_from(6))};
   lineage.absences.counts = {{RelayId{2}, 4}, {RelayId{3}, 2}};

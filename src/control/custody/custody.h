@@ -102,6 +102,10 @@ class Custody {
   void note_expiry(std::int64_t date_s, std::uint32_t retention_s) {
     unwritten_ |= lineage_.expiry.advance(date_s, retention_s);
   }
+  void note_reload() {
+    ++lineage_.reloads;
+    unwritten_ = true;
+  }
   void forget_expiry() { lineage_.expiry = {}; }
   [[nodiscard]] const Expiry& expiry() const { return lineage_.expiry; }
 

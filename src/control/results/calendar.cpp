@@ -91,6 +91,9 @@ bool Calendar::review(const MeshView& view, Instant now) {
     agreed_ = agree(heard);
     ahead_of_median_ms_ = ahead_of_median_ms(heard);
     if (agreed_) {
+      const std::int64_t late = agreed_->offset_ms;
+      const std::int64_t early = agreed_->spread_ms < kCloseMs ? late : late - agreed_->spread_ms;
+      dating_offset_ms_ = std::clamp(dating_offset_ms_.value_or(late), early, late);
       last_agreed_ = {date_s(now), now};
       kept_time_ = true;
     }
@@ -153,11 +156,12 @@ std::optional<Calendar::Vote> Calendar::agree(const Poll& poll) const {
   if (own_->offset_ms - early < kCloseMs && late - own_->offset_ms < kCloseMs) early = late = own_->offset_ms;
   // A date is the second in which a result was stored, and all of that second has to be old enough.
   const std::int64_t retention_s =
-      std::max(retentions_s[count / 2], length_of(terms_.retention_s)) + (late - early) / 1000 + 1;
+      std::max(retentions_s[last], length_of(terms_.retention_s)) + (late - early) / 1000 + 1;
   return Vote{
       late,
       {static_cast<std::uint32_t>(retention_s < kForEver ? retention_s : 0), expired_s[count - 1 - last]},
-      expired_s[last]};
+      expired_s[last],
+      late - early};
 }
 
 std::int64_t Calendar::date_s(Instant now) const {
@@ -176,7 +180,7 @@ std::int64_t Calendar::latest_guess_s(Instant now) const {
 }
 
 WallClock Calendar::wall_clock(Instant now) const {
-  if (agreed_) return {agreed_->offset_ms, true};
+  if (agreed_) return {dating_offset_ms_, true};
   return {own_ ? std::optional(own_->offset_ms) : std::nullopt, false, passed_s(now)};
 }
 

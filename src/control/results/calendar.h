@@ -81,7 +81,8 @@ class Calendar {
     std::int64_t offset_ms = 0;  ///< From our monotonic clock to the calendar.
     Terms terms{};
     std::int64_t doubted_through_s =
-        0;  ///< Of an agreement: the latest `expired_through_s` that it could have.
+        0;                       ///< Of an agreement: the latest `expired_through_s` that it could have.
+    std::int64_t spread_ms = 0;  ///< Of an agreement: how much earlier its calendar could be.
 
     [[nodiscard]] bool is_like(const Vote& other) const;
   };
@@ -110,6 +111,9 @@ class Calendar {
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
   std::int64_t ahead_of_median_ms_ = 0;
+  /// For matches' dates. While the calendars that could be in the middle are far apart, it stays where it
+  /// was.
+  std::optional<std::int64_t> dating_offset_ms_;
   Moment last_agreed_;
   bool kept_time_ = false;  ///< Since that agreement, by our monotonic clock or that of a peer who told us.
   Instant review_at_ = kLongAgo;

@@ -18,10 +18,20 @@ void Upkeep::on(RelayId from, const Beacon& beacon, Instant arrival) {
   context_.disks.hear(from, beacon.disk);
 }
 
+Calendar::Terms Upkeep::terms() const {
+  return longer_terms_.value_or(
+      Calendar::Terms{context_.mesh->retention_s, context_.mesh->expired_through_s});
+}
+
+void Upkeep::note_file_taken() {
+  longer_terms_.reset();
+  context_.custody.note_reload();
+}
+
 void Upkeep::mesh_changed() {
   context_.disks.mesh_changed();
   context_.calendar.mesh_changed();
-  context_.calendar.set_own({context_.mesh->retention_s, context_.mesh->expired_through_s}, context_.now);
+  context_.calendar.set_own(terms(), context_.now);
 }
 
 void Upkeep::note_expiry() {
@@ -42,8 +52,10 @@ std::optional<Refusal> Upkeep::check_retention(const Mesh& next, bool given_up) 
     return std::nullopt;
   }
   // Or results would go on expiring against the operator's wish, and the line would be stale when it came.
-  context_.calendar.set_own({next.retention_s, std::max(expiry.through_s, context_.mesh->expired_through_s)},
-                            context_.now);
+  const auto [shorter_s, longer_s] = std::minmax({next.retention_s, terms().retention_s});
+  longer_terms_ = {shorter_s == 0 ? 0 : longer_s,
+                   std::max(expiry.through_s, context_.mesh->expired_through_s)};
+  context_.calendar.set_own(terms(), context_.now);
   return Refusal{.why = std::move(*objection), .for_expiry = true};
 }
 

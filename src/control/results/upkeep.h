@@ -14,6 +14,8 @@ class Upkeep {
   void on(RelayId from, const Beacon& beacon, Instant arrival);
   /// As in ControlPlane::reload().
   std::optional<Refusal> check_retention(const Mesh& next, bool given_up);
+  /// By the operator's reload. The mesh changes for other reasons too.
+  void note_file_taken();
   void mesh_changed();
   /// Returns whether our calendar has jumped.
   bool review_calendar();
@@ -25,6 +27,7 @@ class Upkeep {
 
  private:
   [[nodiscard]] Disks::State state() const;
+  [[nodiscard]] Calendar::Terms terms() const;
   void note_expiry();
   void take_stock();
   void scrub();
@@ -32,6 +35,8 @@ class Upkeep {
   Context& context_;
   Watch& watch_;
   const Repair& repair_;
+  std::optional<Calendar::Terms>
+      longer_terms_;  ///< Since a file was refused for want of its `expired_through`.
   std::uint64_t count_ = 0;
   store::Space space_;
   Growth growth_;

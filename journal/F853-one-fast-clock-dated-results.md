@@ -1,0 +1,14 @@
+# F853: while a site was away, one fast clock dated every result
+
+**Found by** a tester. One site of three was 50 minutes fast, and outvoted. Once another was drained, results' `started_at_s` and `ended_at_s` were 50 minutes ahead.
+
+**Cause.** The calendars that could be the median may differ by an hour, and the later is taken. That is the safe side for expiry, but matches got the same date.
+
+**Fix.** Matches go on by the date that was last agreed, as far as it lies between those calendars. Expiry is unchanged, and already waits longer by their difference.
+Calling such a date not agreed was the other choice. But the fast relay would then have dated its own matches alone, and every result would have needed all its homes before it could expire.
+
+**What is left.** A relay that starts during such an outage has no earlier agreement, and takes the later of two clocks. Nothing tells it which is right.
+
+**Cost.** None.
+
+**Test.** `Dates.F853...`. It failed without the fix.
