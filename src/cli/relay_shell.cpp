@@ -35,6 +35,7 @@ sigset_t take_over_signals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // A log's reader that went away, or a file at its size limit, is an error to handle where it happens.
   for (const int signal : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal, SIG_IGN));
+  static_cast<void>(std::signal(SIGCHLD, SIG_DFL));  // A supervisor may pass on that it is ignored.
   return signals;
 }
 

@@ -84,7 +84,10 @@ int copy_module(ByteView content, const std::string& name) {
     remove_unused(folder);
     if (const int named = open_named(folder / name, content); named >= 0) return named;
   }
-  return fill(memfd_create(name.c_str(), MFD_CLOEXEC), content);
+  // MFD_EXEC, which vm.memfd_noexec demands, and kernels before 6.3 refuse.
+  constexpr unsigned kExecutable = 0x10;
+  const int file = memfd_create(name.c_str(), MFD_CLOEXEC | kExecutable);
+  return fill(file < 0 && errno == EINVAL ? memfd_create(name.c_str(), MFD_CLOEXEC) : file, content);
 }
 
 }  // namespace tw

@@ -166,12 +166,27 @@ bool Spawner::request(Tenancy tenancy, const ChildFiles& files) {
 
   const std::scoped_lock lock(mutex_);
   const auto send = [&] { return sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) > 0; };
-  if (send()) return true;
-  if (errno != EPIPE && errno != ECONNRESET && process_ != 0) return false;
+  if (has_died()) return start_again() && send();
+  return send() || ((errno == EPIPE || errno == ECONNRESET) && start_again() && send());
+}
+
+void Spawner::revive() {
+  const std::scoped_lock lock(mutex_);
+  if (has_died()) std::ignore = start_again();
+}
+
+/// Its socket may not tell, since a process that the game started can hold the other end.
+bool Spawner::has_died() const {
+  siginfo_t death{};
+  return process_ == 0 ||
+         (waitid(P_PID, process_, &death, WEXITED | WNOHANG | WNOWAIT) == 0 && death.si_pid != 0);
+}
+
+bool Spawner::start_again() {
   if (process_ != 0 && kill(process_, SIGKILL) == 0) dead_.push_back(process_);
   process_ = 0;
   std::erase_if(dead_, [](pid_t dead) { return waitpid(dead, nullptr, WNOHANG) != 0; });
-  return start() == 0 && send();
+  return start() == 0;
 }
 
 void Spawner::end_if_stopped() {

@@ -25,6 +25,8 @@ class Spawner : public Build {
   /// Asks for a child, and does not wait for it. A spawner that has died is started again first. False if it
   /// cannot be asked just now.
   [[nodiscard]] bool request(spawning::Tenancy tenancy, const spawning::ChildFiles& files);
+  /// If it has died.
+  void revive();
   /// For when a child is slow to come. The next request then starts another.
   void end_if_stopped();
 
@@ -40,6 +42,8 @@ class Spawner : public Build {
   [[nodiscard]] int start();
   /// Returns its wait status.
   int stop();
+  [[nodiscard]] bool has_died() const;
+  [[nodiscard]] bool start_again();
   void review_tenancy();
 
   const net::Descriptor module_;

@@ -232,6 +232,7 @@ void ControlThread::meter_receivers(Instant now) {
 void ControlThread::count_resources(Instant now) {
   if (now < next_count_) return;
   next_count_ = now + kCountingPeriod;
+  for (const auto& game : games()) revive_spawner(*game);
   plane_.set_cores(usable_cores(cpus_));
   if (std::optional<Memory> memory = usable_memory()) {
     memory->set_aside = shards_.size() * ShardHeap::stock_within(memory->limit / shards_.size());

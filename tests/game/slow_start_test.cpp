@@ -1,13 +1,22 @@
 // A thread goes on while one of its children cannot run.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
+
+#include <fstream>
 
 #include "net/process_tree.h"
 #include "tests/game/hosted.h"
 
 namespace tw {
 namespace {
+
+bool is_a_games_process(pid_t process) {
+  std::string name;
+  std::ifstream(fmt::format("/proc/{}/comm", process)) >> name;
+  return name == "sleep";
+}
 
 /// Each has a build of its own, and so knows that build's spawner.
 class SlowStart : public testing::Test {
@@ -16,7 +25,7 @@ class SlowStart : public testing::Test {
     const std::vector<pid_t> earlier = net::descendants_of(getpid());
     game_ = load_build(module, options).game;
     for (const pid_t process : net::descendants_of(getpid())) {
-      if (std::ranges::count(earlier, process) == 0) spawner_ = process;
+      if (spawner_ == 0 && std::ranges::count(earlier, process) == 0) spawner_ = process;
     }
     ASSERT_TRUE(game_ && spawner_ != 0);
   }
@@ -40,6 +49,46 @@ TEST_F(SlowStart, ASpawnerThatIsStoppedIsReplacedAndNobodyWaitsForIt) {
   EXPECT_FALSE(first.poll());
   while (!first.poll()) std::this_thread::sleep_for(100us);
   EXPECT_FALSE(first.refusal);
+}
+
+/// Within 20 s.
+bool comes_to_pass(const std::function<bool()>& condition) {
+  for (int look = 0; look < 20'000 && !condition(); ++look) std::this_thread::sleep_for(1ms);
+  return condition();
+}
+
+TEST_F(SlowStart, F724AKilledSpawnerIsReplacedUnaskedThoughItsGamesProcessHoldsItsSocket) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1104 process"));
+  const pid_t holder = net::descendants_of(spawner_).at(0);
+  kill(spawner_, SIGKILL);
+  std::vector<pid_t> started;
+  const std::vector<pid_t> earlier = net::descendants_of(getpid());
+  EXPECT_TRUE(comes_to_pass([&] {
+    revive_spawner(*game_);
+    started = net::descendants_of(getpid());
+    std::erase_if(started, [&](pid_t process) { return std::ranges::count(earlier, process) != 0; });
+    return std::ranges::any_of(started, is_a_games_process);
+  }));
+  kill(holder, SIGKILL);
+  for (const pid_t process : started) {
+    if (is_a_games_process(process)) kill(process, SIGKILL);
+  }
+}
+
+TEST_F(SlowStart, F725AProcessThatAGameStartsAsItLoadsHeedsSigterm) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1105 process"));
+  const pid_t process = net::descendants_of(spawner_).at(0);
+  ASSERT_TRUE(comes_to_pass([&] { return is_a_games_process(process); }));
+  for (const pid_t each : {spawner_, process}) kill(each, SIGTERM);
+  EXPECT_TRUE(comes_to_pass([&] { return net::descendants_of(spawner_).empty(); }));
+  EXPECT_FALSE(is_stopped(spawner_));
+}
+
+TEST_F(SlowStart, F733AGameLoadsThoughItsRelayIgnoresSigchld) {
+  std::signal(SIGCHLD, SIG_IGN);
+  const LoadedGame loaded = load_build(VANDAL_MODULE, "1106");
+  std::signal(SIGCHLD, SIG_DFL);
+  EXPECT_EQ(loaded.error, "");
 }
 
 TEST_F(SlowStart, AChildWhoseDeathAStoppedSpawnerCannotTellIsReplaced) {

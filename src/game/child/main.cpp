@@ -33,6 +33,8 @@ using namespace spawning;
 /// The spawner keeps its children's descriptors from here up, clear of any that the module has opened.
 constexpr int kFirstChildFile = 512;
 
+constexpr std::array kRelaysSignals{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGPIPE, SIGXFSZ};
+
 constinit pid_t shown_id = 0;
 
 void hold_lifeline(int lifeline) {
@@ -42,13 +44,20 @@ void hold_lifeline(int lifeline) {
 }
 
 /// A terminal or a service manager signals all of a relay's processes, and the relay needs its games to
-/// drain.
-void ignore_the_relays_signals() {
-  for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGPIPE, SIGXFSZ})
-    std::signal(signal, SIG_IGN);
-  sigset_t none;
-  sigemptyset(&none);
-  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+/// drain. A program that the game starts would inherit SIG_IGN, but no handler.
+void ignore_the_relays_signals(sighandler_t by) {
+  for (const int signal : kRelaysSignals) std::signal(signal, by);
+}
+
+void do_nothing(int /*signal*/) {}
+
+/// Even an empty handler would cut a call's sleep short. Those that the game has installed stay.
+void drop_empty_handlers() {
+  for (const int signal : kRelaysSignals) {
+    struct sigaction present {};
+    if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler == do_nothing)
+      std::signal(signal, SIG_IGN);
+  }
 }
 
 /// If memory runs out, the loss of a child costs least.
@@ -149,7 +158,10 @@ class Spawner {
 
  private:
   const Game& load() {
-    return game_.emplace(loading::enter(loading::open_library(kModule), options_), GameVersion{});
+    ignore_the_relays_signals(do_nothing);
+    game_.emplace(loading::enter(loading::open_library(kModule), options_), GameVersion{});
+    drop_empty_handlers();
+    return *game_;
   }
 
   /// A machine on which no child could start refuses the build, and not each match.
@@ -260,7 +272,11 @@ int main(int argc, char** argv) {
   if (argc < 2) return EXIT_FAILURE;
   prctl(PR_SET_NAME, kProgramName);
   hold_lifeline(kLifeline);
-  ignore_the_relays_signals();
+  ignore_the_relays_signals(SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
   setvbuf(stdout, nullptr, _IONBF, 0);  // A buffer would be memory that outlasts a call.

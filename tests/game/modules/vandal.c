@@ -1,8 +1,8 @@
 /* A game in which a match's setup, "DEED TICK", names harm that it does to its process. Every match uses a
  * global table, an asset on the heap, thread-local data and a few short-lived blocks, so damage to any of
  * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
- * writes, "thread" if it is to load its assets on one, "runtime" if it is to leave one running, or "slow" if
- * loading is to take long. */
+ * writes, "thread" if it is to load its assets on one, "runtime" if it is to leave one running, "process" if
+ * it is to start one of those, or "slow" if loading is to take long. */
 #define _GNU_SOURCE  // NOLINT: the C library's name.
 #include <fcntl.h>
 #include <pthread.h>
@@ -247,6 +247,11 @@ static void* idle(void* unused) {
 const tw_game* tw_game_entry(const char* options) {
   pthread_t loader;
   pthread_key_create(&key, NULL);
+  if (strstr(options, "process") != NULL && fork() == 0) {
+    close(STDOUT_FILENO); /* A test runner waits for whoever holds it. */
+    execlp("sleep", "sleep", "60", NULL);
+    _exit(1);
+  }
   if (strstr(options, "slow") != NULL) usleep(500000);
   if (strstr(options, "runtime") != NULL) pthread_create(&loader, NULL, idle, NULL);
   if (strstr(options, "thread") != NULL && pthread_create(&loader, NULL, load_assets, NULL) == 0) {
