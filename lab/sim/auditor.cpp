@@ -10,6 +10,9 @@ using check::Promise;
 
 /// An authority's first record can be written before its head is due, on one of the next few beats.
 constexpr Duration kGainMax = 17ms;
+/// An ordinary player stamps no further ahead as it submits. The rest of the 300 ms is for the time that the
+/// predecessor's records took, by which a successor's clock is behind.
+constexpr Duration kOrdinaryLead = 100ms;
 constexpr Tick kAfterEveryHead{0xffffffff};
 
 const Witness& witness_in(const Bytes& view) {
@@ -53,6 +56,7 @@ void Auditor::leads(const Post& post, Epoch epoch) {
 
 void Auditor::keeps_time(const TrueClocks::Reading& reading, bool steady) {
   clocks_.note(reading);
+  steady_ = steady;
   const Epoch epoch = reading.kept.last_record.epoch;
   const auto inherited = successions_.inherited_by(epoch);
   if (!steady || !inherited || std::exchange(reigns_[epoch].clock_compared, true)) return;
@@ -67,7 +71,8 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
     return failures_.add(Promise::kOnce, "player {} was given seq {} out of turn", index, seq);
   }
   player.inputs.resize(seq.value);
-  player.inputs.push_back({input, connection, timeline_.now()});
+  const Epoch under = reigns_.empty() ? Epoch{} : reigns_.rbegin()->first;
+  player.inputs.push_back({input, connection, timeline_.now(), under, clocks_.read(under, timeline_.now())});
 }
 
 void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
@@ -275,6 +280,11 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   const Reign& reign = reigns_[epoch];
   const Tick stamp = submission.input.stamp;
   const std::optional<Successions::Loss> loss = successions_.find_loss(index, seq, stamp, verdict, epoch);
+  if (submission.at > reign.first_frame) check_not_antedated(index, seq, verdict, epoch);
+  if (verdict.fate == Fate::kTooFarAhead) {
+    if (loss) check_pause_was_played(index, seq, loss->epoch);
+    return;
+  }
   const bool was_open = loss && stamp > loss->closed;
   // This needs no clock, and so holds while one slips or is yet to be shown.
   if (was_open && loss->due + 1 - stamp <= kRewindWindow * tick_rate_ / 1s) {
@@ -300,6 +310,39 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
     failures_.add(Promise::kWindow, "player {}'s seq {} arrived {} us after tick {} was due, and was {}",
                   index, seq, to_us(*late), stamp, verdict.fate == Fate::kMoved ? "moved" : "refused");
   }
+}
+
+void Auditor::check_not_antedated(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch) {
+  const Submission& submission = players_[index].inputs[seq.value];
+  if (!steady_ || submission.under != epoch || !submission.clock) return;
+  const Instant left{clocks_.least_time(epoch, *submission.clock)};
+  const MatchClock clock{{}, tick_rate_};
+  const Tick stamp = submission.input.stamp;
+  const Tick due = clock.tick_at(left);
+  const Duration late = left - clock.due(stamp);
+  if (verdict.fate == Fate::kApplied && (late >= kRewindWindow || stamp + verdict.late_ticks <= due)) {
+    failures_.add(Promise::kWindow,
+                  "player {}'s seq {} left {} us after tick {} was due, and was applied {} ticks late", index,
+                  seq, to_us(late), stamp, verdict.late_ticks);
+  }
+  if (verdict.fate == Fate::kTooFarAhead && stamp <= due + ahead_ticks_max(tick_rate_)) {
+    failures_.add(Promise::kWindow,
+                  "player {}'s seq {} left when tick {} was due, and tick {} was too far ahead", index, seq,
+                  due, stamp);
+  }
+}
+
+void Auditor::check_pause_was_played(PlayerIndex index, InputSeq seq, Epoch successor) {
+  const Submission& submission = players_[index].inputs[seq.value];
+  const Tick stamp = submission.input.stamp;
+  if (!steady_ || stamp > successions_.owed_through(successor)) return;
+  const std::optional<Duration> time =
+      clocks_.time_by(successions_.inherited_by(successor).value(), submission.at);
+  if (!time || MatchClock{{}, tick_rate_}.due(stamp) > Instant{*time + kOrdinaryLead}) return;
+  failures_.add(Promise::kWindow,
+                "player {}'s seq {} was in time for tick {} by the clock that epoch {} inherited, and was "
+                "too far ahead",
+                index, seq, stamp, successor);
 }
 
 bool Auditor::was_readable(const Arrival& arrival) const {

@@ -103,6 +103,8 @@ class Auditor {
     Input input;
     ConnectionId connection{};
     Instant at;
+    Epoch under{};                   ///< The newest then.
+    std::optional<Instant> clock{};  ///< Its authority's.
 
     std::optional<Arrival> arrival{};
     Epoch reached{};  ///< The newest whose authority has had it, in order or not.
@@ -150,6 +152,10 @@ class Auditor {
                                 bool in_lease);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
   void check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
+  /// No input arrives before it is submitted, so its verdict must not make it earlier than that.
+  void check_not_antedated(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
+  /// For one that a successor refused as too far ahead.
+  void check_pause_was_played(PlayerIndex index, InputSeq seq, Epoch successor);
   /// Whether the authority could open the datagram.
   [[nodiscard]] bool was_readable(const Arrival& arrival) const;
   /// False if it must wait.
@@ -173,6 +179,7 @@ class Auditor {
   TrueClocks clocks_;
   std::vector<Appeal> appeals_;
   Bytes scratch_;
+  bool steady_ = true;  ///< See keeps_time().
   bool saw_the_end_ = false;
   bool sound_client_differed_ = false;
   std::uint64_t frames_checked_ = 0;

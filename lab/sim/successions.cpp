@@ -23,17 +23,27 @@ void Successions::overhear(const seat::Append& append) {
     }
     const bool in_turn = office.read_through == before.second;
     if (in_turn) office.read_through = position.second;
+    Tick owed = owed_through_[before];
     if (record.kind == Record::Kind::kPlay && !record.payload.empty()) {
       Reader payload(record.payload);
       const auto summary = payload.read<Summary>();
       closed = std::max(summary.sealed, summary.head - std::int64_t{window_ticks_});
+      owed = summary.head + kOutageTicksMax;
       // An epoch's first record closes what had ended while nobody led.
       if (record.slipped && known != closed_.end())
         office.slips.emplace(before.first < record.epoch ? *closed : known->second, position.second);
       if (in_turn) read_entries(payload, summary.head + record.lag, office);
     }
     if (closed) closed_[position] = *closed;
+    // A clock that slips has played through a whole pause already.
+    owed_through_[position] = record.slipped ? Tick{} : owed;
   }
+}
+
+Tick Successions::owed_through(Epoch epoch) const {
+  const Position last = inherited_by(epoch).value_or(Position{});
+  const auto found = owed_through_.find({last.epoch, last.index});
+  return found == owed_through_.end() ? Tick{} : found->second;
 }
 
 void Successions::read_entries(Reader entries, Tick due, Office& office) {
@@ -45,7 +55,8 @@ void Successions::read_entries(Reader entries, Tick due, Office& office) {
       const auto entry = entries.read<Entry>();
       const auto* const judged = std::get_if<entry::Judged>(&entry);
       if (judged == nullptr) continue;
-      if (judged->verdict.fate == Fate::kTooLate || judged->verdict.fate == Fate::kMoved)
+      const Fate fate = judged->verdict.fate;
+      if (fate == Fate::kTooLate || fate == Fate::kMoved || fate == Fate::kTooFarAhead)
         office.late.push_back({player, judged->stamp, judged->verdict, office.decided[player], due});
     } else {
       entries.raw(form == entry::kPlain ? entries.read<std::uint8_t>() & entry::kFormMask : form);

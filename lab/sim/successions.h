@@ -43,7 +43,9 @@ class Successions {
   [[nodiscard]] std::optional<Position> inherited_by(Epoch epoch) const {
     return offices_.contains(epoch) ? offices_.at(epoch).inherited : std::nullopt;
   }
-  /// Nothing if the verdict is not for lateness, or no record was overheard to hold it.
+  /// The last tick of its pause that the epoch has to play through, by the log that it inherited.
+  [[nodiscard]] Tick owed_through(Epoch epoch) const;
+  /// Nothing if the verdict is not for its timing, or no record was overheard to hold it.
   [[nodiscard]] std::optional<Loss> find_loss(PlayerIndex player, InputSeq seq, Tick stamp,
                                               const Verdict& verdict, Epoch told_by) const;
   /// The run that gave a relay the last of a connection's inputs from `first` through `last`. Those before
@@ -73,7 +75,8 @@ class Successions {
 
   std::uint32_t window_ticks_;
   std::map<std::pair<Epoch, LogIndex>, Tick> closed_{
-      {{Epoch{}, LogIndex{}}, Tick{}}};  ///< By each record, and those before it.
+      {{Epoch{}, LogIndex{}}, Tick{}}};                      ///< By each record, and those before it.
+  std::map<std::pair<Epoch, LogIndex>, Tick> owed_through_;  ///< Likewise.
   std::map<Epoch, Office> offices_;
   std::map<std::pair<Node, PlayerIndex>, std::vector<Run>> runs_;
 };

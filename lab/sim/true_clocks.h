@@ -17,6 +17,7 @@ class TrueClocks {
     const LocalClock* machine = nullptr;  ///< It outlives this.
     Instant at;                           ///< By the machine's clock.
     Instant true_time;                    ///< When the turn began. Clocks drift apart during a long one.
+    Instant began{};                      ///< The same by the machine's clock.
   };
 
   void note(const Reading& reading);
@@ -24,6 +25,12 @@ class TrueClocks {
   /// How long after `tick` was due something came to the epoch's authority, by the clock that it had then, or
   /// by its first.
   [[nodiscard]] std::optional<Duration> lateness(Epoch epoch, Tick tick, Instant arrival) const;
+  /// What the machine of the epoch's authority reads now. It may be slewed, and so cannot be asked later.
+  [[nodiscard]] std::optional<Instant> read(Epoch epoch, Instant true_now) const;
+  /// How far the epoch's clock had surely run at such a reading. It stood for a while before each later slip.
+  [[nodiscard]] Duration least_time(Epoch epoch, Instant reading) const;
+  /// How far the clock by which a record was written would have run by then.
+  [[nodiscard]] std::optional<Duration> time_by(Position record, Instant true_time) const;
   /// Whether a slip that this record tells of can have come before its epoch's clock was first read.
   [[nodiscard]] bool precedes_readings(Position record) const {
     return readings_.contains(record.epoch) &&

@@ -186,13 +186,13 @@ void Wiretap::queued(const Datagram& datagram, Instant process_started) {
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];
   for (auto link = links.rbegin(); link != links.rend(); ++link) {
-    if (link->welcome.handle != header->link || link->relay != datagram.to || link->made < process_started)
-      continue;
+    if (link->welcome.handle != header->link || link->relay != datagram.to) continue;
     opened_ = datagram.bytes;
     const std::optional<ByteView> payload = link->up.open(header->number, opened_, UpHeader::kBytes);
     if (!payload) continue;
     const std::optional<up::Message> message = decode<up::Message>(*payload);
     if (!message) return listener_.misbehaved("a client sent a malformed message");
+    if (link->made < process_started && !std::holds_alternative<up::Inputs>(*message)) return;
     return listener_.came_up(node_of(link->relay), link->hello, *message);
   }
 }

@@ -38,7 +38,8 @@ class Wiretap : Outlet {
       : mesh_(std::move(mesh)), listener_(listener) {}
 
   void sent(const Datagram& datagram, Instant now);
-  /// A relay's socket took it from a player. The relay knows no link that is older than its process.
+  /// A relay's socket took it from a player. The relay knows no link that is older than its process, but
+  /// the inputs that come up one have arrived all the same.
   void queued(const Datagram& datagram, Instant process_started);
   /// Likewise from a relay. Its inputs have arrived, and the rest too if it was written for this `life`.
   void queued_on_trunk(const Datagram& datagram, Life life);

@@ -61,6 +61,8 @@ void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) 
 
 Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt) {
   const down::FrameBody& body = frame.body;
+  // The final state can come alone, with verdicts that a frame which it has overtaken would undo.
+  if (over_ && !body.final) return {.decoded = true};
   const bool first = views_.newest() == 0;
   const Views::Label last = views_.label(views_.newest());
   events_.make_way_for(body, views_);

@@ -27,6 +27,8 @@ class Follower {
   };
   Received receive(RelayId from, const seat::Message& message, Instant arrival, Instant now);
 
+  /// What its next votes say of the match's clock: see seat::Vote.
+  void set_match_time(Duration time) { match_time_ = std::max(time, Duration{}); }
   /// Does what is due. Call it also whenever wants_poll() is true.
   void poll(const Moment& moment);
   [[nodiscard]] Instant next_poll() const { return next_poll_; }
@@ -78,6 +80,7 @@ class Follower {
     bool counts = true;
     std::uint8_t handicap = 0;
     std::uint8_t rank = 0;
+    std::uint8_t linked_players = 0;
   };
 
   // What it does in its epoch.
@@ -101,6 +104,7 @@ class Follower {
 
   /// Beside any of those, while it wants another authority.
   struct Doubts {
+    std::uint8_t linked_players = 0;  ///< As they began, so that every doubter chooses by the same count.
     bool sure = false;
     Instant sure_at{};
     Instant outdated_at = kNever;  ///< When a doubter first showed a newer seating than ours.
@@ -156,6 +160,7 @@ class Follower {
   Instant deadline_;      ///< For a commit, or for the election.
   Instant in_touch_at_;
   Instant next_poll_;
+  Duration match_time_{};
   Pledge pledge_;
   bool elected_ = false;
   bool dismissed_ = false;

@@ -187,8 +187,9 @@ struct Doubt {
   bool sure = false;          ///< Otherwise it only suspects, and expects to be sure soon.
   std::uint8_t handicap = 0;  ///< The least leads, and then the best rank.
   std::uint8_t rank = 0;
+  std::uint8_t linked_players = 0;
 
-  void fields(auto& io) { io(standing, sure, handicap, rank); }
+  void fields(auto& io) { io(standing, sure, handicap, rank, linked_players); }
 };
 
 /// The sender stands in its epoch, and wants votes, or more of a voter's log.
@@ -202,8 +203,13 @@ struct VoteRequest {
 struct Vote {
   Standing standing;
   RecordRun run;  ///< What the receiver may lack.
+  /// The clock that wrote the sender's last record has run at least so long. It is 0 if that is not known.
+  std::uint64_t match_time_us = 0;
 
-  void fields(auto& io) { io(standing, run); }
+  void fields(auto& io) {
+    io(standing, match_time_us, run);
+    io.require(match_time_us < std::uint64_t{1} << 44);
+  }
 };
 
 using Message =

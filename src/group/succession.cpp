@@ -13,7 +13,8 @@ namespace {
 
 /// A seat that cannot lead at all.
 constexpr std::uint8_t kIneligible = 0xff;
-/// In turns that have failed. A leaving seat's is one. A slow one has a bad line, or a log that lags.
+/// In turns that have failed. A leaving seat's is one. A slow one has a bad line, a log that lags, or
+/// fewer players linked to it than another has.
 constexpr int kUnfitHandicap = 3;
 constexpr int kSlowHandicap = 2;
 constexpr std::uint8_t kTurnsMax = 200;
@@ -90,7 +91,7 @@ seat::Doubt Follower::doubt() const {
                        (line_is_bad ? kSlowHandicap : 0) + (group_.condition.leaving ? 1 : 0);
   seat::Doubt doubt{standing(), doubts_->sure,
                     seating.has(group_.self()) ? static_cast<std::uint8_t>(handicap) : kIneligible,
-                    static_cast<std::uint8_t>(seating.rank(group_.self()))};
+                    static_cast<std::uint8_t>(seating.rank(group_.self())), doubts_->linked_players};
   doubt.standing.epoch = std::max(group_.epoch(), doubts_->newest);
   return doubt;
 }
@@ -98,7 +99,7 @@ seat::Doubt Follower::doubt() const {
 void Follower::review_doubts(const Moment& moment) {
   const Trust trusted = trust(moment.heard_until);
   if (trusted == Trust::kFull) return doubts_.reset();
-  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
+  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{group_.condition.linked_players});
   if (trusted == Trust::kNone && !doubts.sure) {
     doubts.repeater.hurry();
     doubts.sure_at = moment.now;
@@ -130,11 +131,12 @@ void Follower::hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Inst
   const bool is_ally = is_voter() ? from == backed_.id : is_candidate() && has_vote_of(from) && !has_quorum();
   if (is_ally && doubt.sure && doubt.standing.epoch >= group_.epoch()) deadline_ = kLongAgo;
   if (trust(arrival) == Trust::kFull || group_.log().seating().seats.empty()) return;
-  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
+  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{group_.condition.linked_players});
   // A mere suspicion counts if it met our own, since the same silence is then behind both. If we have been
   // sure for long, it may be one lost datagram.
   Elector elector{group_.reach(from),         doubt.standing, arrival,
-                  doubt.sure || !doubts.sure, doubt.handicap, doubt.rank};
+                  doubt.sure || !doubts.sure, doubt.handicap, doubt.rank,
+                  doubt.linked_players};
   const auto known =
       std::ranges::find(doubts.others, from, [](const Elector& other) { return other.seat.id; });
   const bool is_news = known == doubts.others.end() || doubt.standing.epoch > doubts.newest;
@@ -163,7 +165,8 @@ void Follower::choose_successor(const Moment& moment) {
            other.standing.epoch < group_.epoch();
   });
   const seat::Doubt own = doubt();
-  present.push_back({{group_.self()}, own.standing, moment.now, true, own.handicap, own.rank});
+  present.push_back(
+      {{group_.self()}, own.standing, moment.now, true, own.handicap, own.rank, own.linked_players});
   const auto is_present = [&](SeatId seat) {
     return std::ranges::any_of(present, [&](const Elector& elector) { return elector.seat.id == seat; });
   };
@@ -190,14 +193,18 @@ void Follower::choose_successor(const Moment& moment) {
 
   Epoch newest;
   Position longest;
+  std::uint8_t most_linked = 0;
   for (const Elector& elector : present) {
     newest = std::max({newest, elector.standing.epoch, elector.standing.release.epoch});
     longest = std::max(longest, elector.standing.end);
+    most_linked = std::max(most_linked, elector.linked_players);
   }
   // A doubt that is half a second old may also date from before its sender knew of its handicap.
   const auto lag_max = std::min<std::int64_t>(kLaggingRecords, group_.tick_rate / 2);
   const Elector& first = *std::ranges::min_element(present, {}, [&](const Elector& elector) {
-    const bool lags = longest.index - elector.standing.end.index > lag_max;
+    // What a player sends to a seat that has no link for it, as after a restart, cannot be read.
+    const bool lags =
+        longest.index - elector.standing.end.index > lag_max || elector.linked_players < most_linked;
     // It goes by a seating that our newer log has dropped, and a vote for it would be wasted.
     const bool dropped =
         elector.standing.end < own.standing.end && !group_.log().seating().has(elector.seat.id);
@@ -324,8 +331,11 @@ void Follower::cast_vote(Voter& voter, const Moment& moment) {
     const ByteView records = brings_records ? log.run_from(after + 1, kVoteBytesMax).bytes : ByteView{};
     backed_.peer->want(moment.now);
     if (!backed_.peer->is_silent() || !doubts_ || !doubts_->sure)
-      group_.send(backed_, seat::Vote{standing(), {{log.epoch_at(after), after}, records}}, moment.now,
-                  brings_records ? Traffic::kRepair : Traffic::kLog);
+      group_.send(backed_,
+                  seat::Vote{standing(),
+                             {{log.epoch_at(after), after}, records},
+                             static_cast<std::uint64_t>(to_us(match_time_))},
+                  moment.now, brings_records ? Traffic::kRepair : Traffic::kLog);
     for (const SeatId seat : voter.hands_over ? log.seating().members() : std::vector<SeatId>{}) {
       if (seat != group_.self() && seat != backed_.id)
         group_.send(group_.reach(seat), seat::Resign{group_.release(), backed_.id}, moment.now);

@@ -31,6 +31,11 @@ class FollowedClock {
   }
   /// The same, of a clock that may have been set back since it was last seen.
   void see_afresh(Tick tick, Instant by) { *this = {MatchClock::with(tick, by, clock_.tick_rate), by}; }
+  /// Another follower of the same clock has this bound on it.
+  void take(const FollowedClock& other) {
+    const Instant later = std::max(as_of_, other.as_of_);
+    if (other.at(later).origin < at(later).origin) *this = other;
+  }
 
  private:
   /// In a row. A few may have been repeated, or have waited out their authority's stall.

@@ -33,12 +33,6 @@ Tick least_head_after(const Ledger& ledger, std::optional<Tick> published_max) {
   return std::max(ledger.head(), std::min({ledger.horizon(), published_max.value_or(kLastTick), final_tick}));
 }
 
-/// A log that runs well past its commits has played through some of this outage already.
-Tick first_limit_after(const Ledger& ledger, std::optional<Tick> committed_head, std::int64_t window_ticks) {
-  const Tick stopped = std::min(ledger.head(), committed_head.value_or(ledger.head()) + window_ticks + 1);
-  return std::max(ledger.head(), stopped + kOutageTicksMax);
-}
-
 /// A match that was cut short has one only if its game, and not its state, was at fault, and stepped it.
 bool has_state_to_show(const Ledger& ledger) {
   return !ledger.cut_short() ||
@@ -59,7 +53,7 @@ Referee::Referee(const HostedGame& hosted, Replica replica, Succession successio
       fit_(replica.fit && has_state_to_show(ledger_)),
       knows_the_events_(replica.fit &&
                         (!ledger_.outcome() || ledger_.settlement().event_count == ledger_.next_event())),
-      first_limit_(first_limit_after(ledger_, succession.committed_head, window_ticks_)),
+      first_limit_(succession.clock_limit.value_or(ledger_.head() + kOutageTicksMax)),
       closed_(ledger_.closed()),
       sealed_hash_(rollback_.hash(ledger_.sealed())),
       backlog_(succession.arrived.begin(), succession.arrived.end()),
@@ -89,22 +83,29 @@ void Referee::admit_backlog() {
   if (!fit_ || backlog_.empty()) backlog_ = std::vector<Offer>();
 }
 
-[[gnu::noinline]] Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) const {
+/// A clock at its limit stands, and no window ends meanwhile.
+Instant Referee::on_the_clock(Instant arrival) const {
+  if (stood_for_ > Duration{} && arrival < clock_.due(slipped_to_))
+    return std::min(arrival + stood_for_, clock_.due(slipped_to_));
+  return std::min(arrival, clock_.due(clock_limit()));
+}
+
+[[gnu::noinline]] Verdict Referee::judge(PlayerIndex player, const Input& input, Instant reached) const {
   const Tick final_tick = ledger_.ending() ? ledger_.ending()->final_tick : kLastTick;
-  const MatchClock clock = clock_at(arrival);
-  const Tick due = clock.tick_at(arrival);
+  const Tick due = clock_.tick_at(reached);
   const Tick newest = std::max({due_, slipped_to_, due});
   // Once the result is fixed, a client that no verdict reaches says the same by itself.
   if (input.stamp > final_tick || ledger_.outcome()) return {Fate::kMatchOver};
   if (input.stamp <= ledger_.players()[player].last_stamp) return {Fate::kOutOfOrder};
-  if (input.stamp > newest + ahead_ticks_max(game_.table().tick_rate)) return {Fate::kTooFarAhead};
+  // An inherited clock is behind by a trunk's delay, so it cannot show that a tick of the pause is far ahead.
+  const Tick pause_end = gate_.least_head() > Tick{} ? first_limit_ : Tick{};
+  if (input.stamp > std::max(pause_end, newest + ahead_ticks_max(game_.table().tick_rate)))
+    return {Fate::kTooFarAhead};
 
   const auto late_ticks = [&](Tick by) {
     return static_cast<std::uint32_t>(std::max<std::int64_t>(0, by + 1 - input.stamp));
   };
-  // A clock at its limit stands. A window that ended meanwhile would be open again after the next slip.
-  const Instant reached = std::min(arrival, clock.due(clock_limit()));
-  if (input.stamp > closed_ && reached < clock.due(input.stamp) + kRewindWindow) {
+  if (input.stamp > closed_ && reached < clock_.due(input.stamp) + kRewindWindow) {
     return {Fate::kApplied, late_ticks(due)};
   }
   if (input.if_late == IfLate::kRefuse) return {Fate::kTooLate, late_ticks(newest)};
@@ -112,24 +113,28 @@ void Referee::admit_backlog() {
   return {Fate::kMoved, late_ticks(newest)};
 }
 
-Duration Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
+void Referee::decide(PlayerIndex player, const Input& input, Instant arrival, Instant reached) {
   const Ledger::Player& entrant = ledger_.players()[player];
   const InputSeq seq = entrant.next_seq;
   uncommitted_.push_back({player, entrant.pass.ticket, entrant.connection, seq, input, arrival});
-  const Duration lead = clock_.due(input.stamp) - arrival;
-  // No slip could make it late, so there is nothing to judge.
-  const bool is_early = lead > Duration{} && input.stamp > std::max(entrant.last_stamp, closed_) &&
+  const bool is_early = reached < clock_.due(input.stamp) &&
+                        input.stamp > std::max(entrant.last_stamp, closed_) &&
                         input.stamp <= due_ + window_ticks_ && !ledger_.ending();
-  const Verdict verdict = is_early ? Verdict{} : judge(player, input, arrival);
+  const Verdict verdict = is_early ? Verdict{} : judge(player, input, reached);
   ledger_.write(player, verdict, input, draft_.entries);
   const Tick tick = input.stamp + (verdict.fate == Fate::kMoved ? verdict.late_ticks : 0);
   if (is_accepted(verdict.fate) && !deferral_.holds(player, seq, tick, ledger_.head()))
     rollback_.change(tick);
-  return lead;
+}
+
+Duration Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
+  decide(player, input, arrival, on_the_clock(arrival));
+  return clock_.due(input.stamp) - arrival;
 }
 
 void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
-  admit(player, input, std::min(arrival, clock_.due(input.stamp) + kRewindWindow - 1ms));
+  decide(player, input, arrival,
+         std::min(on_the_clock(arrival), clock_.due(input.stamp) + kRewindWindow - 1ms));
 }
 
 Tick Referee::clock_limit() const {
@@ -145,8 +150,9 @@ MatchClock Referee::clock_at(Instant now) const {
 std::int64_t Referee::keep_time(Instant now) {
   const std::int64_t excess = clock_.tick_at(now) - clock_limit();
   if (excess <= 0) return 0;
-  clock_ = clock_at(now);
-  slipped_to_ = clock_limit();
+  const MatchClock before = std::exchange(clock_, clock_at(now));
+  if (std::exchange(slipped_to_, clock_limit()) != clock_limit()) stood_for_ = {};
+  stood_for_ += clock_.origin - before.origin;
   slipped_ = true;
   return excess;
 }
@@ -191,6 +197,7 @@ bool Referee::begin_turn(Instant heard_until) {
   if (has_backlog()) admit_backlog();
   // A later successor would take the windows that a new head had ended for closed.
   const bool plays = fit_ && !has_backlog();
+  if (has_backlog()) due_in_backlog_ = clock_.tick_at(heard_until);
   if (plays) {
     due_ = std::max(due_, clock_.tick_at(heard_until));
     fit_reach();

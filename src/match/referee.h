@@ -31,8 +31,8 @@ class Referee {
     std::optional<Tick> published_max{};
     /// Inputs that have reached this seat and may not be in the log, each player's by seq.
     std::span<const Offer> arrived{};
-    /// The head of the last record that is known to be committed, if the log may go on past it.
-    std::optional<Tick> committed_head{};
+    /// Where the clock stands, if the log has played through this outage already.
+    std::optional<Tick> clock_limit{};
 
     static const Succession kOrderly;   ///< After a handoff, or at birth.
     static const Succession kTakeover;  ///< From one that fell silent.
@@ -46,8 +46,13 @@ class Referee {
   Duration admit(PlayerIndex player, const Input& input, Instant arrival);
   /// The same for one that this seat kept as a standby: it has its own tick if that is still open.
   void admit_kept(PlayerIndex player, const Input& input, Instant arrival);
-  /// If not, inputs are ignored until the next record, and their clients repeat them.
+  /// If not, inputs must wait for the next record.
   [[nodiscard]] bool has_room() const { return fit_ && draft_.entries.size() < kDraftBytesMax; }
+  /// If not, the clock was at its limit then. Whether it stood depends on commits that may lie unread, so an
+  /// input that arrived then must wait for keep_time().
+  [[nodiscard]] bool knows_time_at(Instant arrival) const { return arrival < clock_.due(clock_limit()); }
+  /// Whether inputs are waiting for room. They count as a backlog.
+  void await_inputs(bool awaits) { awaits_inputs_ = awaits; }
 
   void join(PlayerIndex player, ConnectionId connection);
   void leave(PlayerIndex player, bool timed_out);
@@ -121,9 +126,9 @@ class Referee {
   /// ones only while it `has_time`, even in a rewind.
   Progress advance(Instant heard_until, const std::function<bool()>& has_time = {});
   void written(LogIndex index);
-  /// Inputs that came with the succession have found no room in a record yet. The head waits for them, so
+  /// Inputs that have arrived have found no room in a record yet. The head waits for them, so
   /// advance again before admitting any other.
-  [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
+  [[nodiscard]] bool has_backlog() const { return awaits_inputs_ || !backlog_.empty(); }
   /// Whether that was news.
   bool commit_through(LogIndex index);
 
@@ -151,7 +156,8 @@ class Referee {
   [[nodiscard]] MatchClock clock_at(Instant now) const;
   /// The ticks by which the head is behind the clock, while it waits for memory, time or kept inputs.
   [[nodiscard]] std::uint8_t lag() const {
-    return static_cast<std::uint8_t>(std::max<std::int64_t>(0, std::max(due_, slipped_to_) - ledger_.head()));
+    return static_cast<std::uint8_t>(
+        std::max<std::int64_t>(0, std::max({due_, slipped_to_, due_in_backlog_}) - ledger_.head()));
   }
   /// From the confirmed tick to the head. Good until the next call. If there is none, handle_failure().
   [[nodiscard]] std::optional<ByteView> view(Tick tick, Viewer viewer) const {
@@ -198,7 +204,11 @@ class Referee {
  private:
   static constexpr std::size_t kDraftBytesMax = 48 * 1024;
 
-  [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;
+  /// When the clock as it is now shows what it did at `arrival`, which may be before its last slip.
+  [[nodiscard]] Instant on_the_clock(Instant arrival) const;
+  /// `reached` is on the clock, here and in judge().
+  void decide(PlayerIndex player, const Input& input, Instant arrival, Instant reached);
+  [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant reached) const;
   [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
   [[nodiscard]] Tick clock_limit() const;
   void admit_backlog();
@@ -235,11 +245,14 @@ class Referee {
   bool is_prepared_ = false;  ///< The next advance() has steps to make, and they have been queued.
   bool result_held_ = false;
   bool stands_still_ = false;
+  bool awaits_inputs_ = false;
   bool may_be_spare_ = false;
   bool is_over_unplayed_ = false;
   bool slipped_ = false;              ///< Since the last record.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
+  Duration stood_for_{};              ///< At that tick.
+  Tick due_in_backlog_;               ///< It is due too, though not all that came by then is judged.
   Tick closed_;                       ///< As of the last record.
   Tick due_;                          ///< The newest tick that is known to be due.
   Tick seal_moved_;                   ///< The tick that was due when the seal last moved.

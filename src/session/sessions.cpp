@@ -132,7 +132,7 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   }
   if (fresh || player.presence == Presence::kTimedOut) {
     // Its client repeats one that cannot be taken yet.
-    if (!referee_.has_room() || !referee_.is_settled(origin.player)) return;
+    if (!referee_.has_room() || is_put_off(origin.player) || !referee_.is_settled(origin.player)) return;
     if (fresh && !session.limits.joins.take(kJoinRate, origin.arrival)) return;
     referee_.join(origin.player, origin.connection);
     if (fresh) {
@@ -181,7 +181,7 @@ void Sessions::leave(const Origin& origin) {
   if (origin.connection != player.connection || player.presence == Presence::kLeft) {
     return void(send_standing(origin.player, origin.path, origin.arrival));
   }
-  if (!referee_.has_room()) return;
+  if (!referee_.has_room() || is_put_off(origin.player)) return;
   log_measurement(origin.player);
   referee_.leave(origin.player, false);
   Session& session = sessions_[origin.player];
@@ -334,7 +334,11 @@ void Sessions::receive_run(const Origin& origin, const up::Inputs& message) {
 
 bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival) {
   Session& session = sessions_[origin.player];
-  if (!referee_.has_room() || !session.limits.inputs.pay(input_price_, origin.arrival)) return false;
+  if (!referee_.has_room() || !referee_.knows_time_at(arrival)) [[unlikely]] {
+    put_off_ |= 1U << origin.player;
+    return false;
+  }
+  if (!session.limits.inputs.pay(input_price_, std::max(origin.arrival, arrival))) return false;
   using Range = std::numeric_limits<std::int16_t>;
   auto& lead = session.leads[entrant(origin.player).next_seq.value % kOpenInputsMax];
   lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(
@@ -347,6 +351,19 @@ bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival) 
   while (const Referee::Offer* const waiting = kept_.find(origin, entrant(origin.player).next_seq)) {
     if (!admit(origin, waiting->input, waiting->arrival)) return;
   }
+}
+
+void Sessions::admit_put_off() {
+  const std::uint32_t waiting = std::exchange(put_off_, 0);
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Ledger::Player& who = entrant(player);
+    if ((waiting >> player & 1) == 0 || who.presence != Presence::kPresent) continue;
+    admit_waiting({.player = player,
+                   .connection = who.connection,
+                   .arrival = sessions_[player].heard,
+                   .ticket = who.pass.ticket});
+  }
+  referee_.await_inputs(put_off_ != 0 && !referee_.has_room() && !referee_.aborted());
 }
 
 bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {

@@ -25,6 +25,10 @@ class Sessions {
   void receive(const Origin& origin, const up::Inputs& inputs);
   /// Only the inputs: nothing else in the message is believed, nor its origin's path.
   void receive_run(const Origin& origin, const up::Inputs& message);
+  /// Inputs have arrived that the referee could not judge then.
+  [[nodiscard]] bool has_put_off() const { return put_off_ != 0; }
+  /// Offers them again. The referee has a backlog for as long as some find no room.
+  void admit_put_off();
   /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
   OrderOutcome obey(const BackendOrder& order);
   void time_out(Instant heard_until);
@@ -155,6 +159,7 @@ class Sessions {
   bool admit_run(const Origin& origin, const up::Inputs& message);
   bool admit(const Origin& origin, const Input& input, Instant arrival);
   void admit_waiting(const Origin& origin);
+  [[nodiscard]] bool is_put_off(PlayerIndex player) const { return (put_off_ >> player & 1) != 0; }
   void keep(const Origin& origin, const up::Inputs& message);
   /// Whether the sender's inputs may be admitted.
   bool take_acks(const Origin& origin, const up::Inputs& message);
@@ -228,6 +233,7 @@ class Sessions {
   std::unique_ptr<WorldFeed> world_;  ///< Null until a client asks for the world, and may have it.
   bool standing_awaited_ = false;     ///< By any of them.
   std::uint32_t expected_ = 0;        ///< One bit for each player.
+  std::uint32_t put_off_ = 0;         ///< Likewise.
   bool ran_out_of_time_ = false;      ///< For the last frame's views.
   TokenBucket::Price input_price_;
   PlayerIndex player_count_;

@@ -116,6 +116,7 @@ class Shard::Parts {
 
   void found(order::Found order);
   void finish(Birth& birth);
+  void take_only_inputs(std::span<const ByteView> messages, Instant arrival);
   void receive_trunk(ByteSpan datagram, Instant arrival);
   void handle(PeerHealth& sender, const Letter& letter, Instant arrival);
   void take_carried(Peer hop, const between::Carried& carried, Instant arrival);
@@ -263,16 +264,27 @@ void Shard::Parts::receive(std::span<const Received> batch) {
   }
 }
 
+/// Of messages that may be a recording. Only an input does no harm late or twice.
+void Shard::Parts::take_only_inputs(std::span<const ByteView> messages, Instant arrival) {
+  for (const ByteView message : messages) {
+    if (const std::optional<between::Up> up = up_for(context_.egress.self(), message))
+      ingress_.receive_unproven(*up, arrival);
+  }
+}
+
 void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   const std::optional<Trunks::Delivery> delivery = context_.egress.trunks.receive(datagram, arrival);
-  if (!delivery) return void(++context_.counters.bad_datagrams);
+  if (!delivery) {
+    ++context_.counters.bad_datagrams;
+    // Its sender may have left the mesh while it lay unread, or have joined before we heard of it.
+    if (const auto strangers = context_.egress.trunks.overhear(datagram))
+      take_only_inputs(strangers->messages, arrival);
+    return;
+  }
   if (delivery->restarted) context_.transport.peer(delivery->from).hear_restart(arrival);
   if (delivery->stale_run) {
     ++context_.counters.duplicate_datagrams;
-    for (const ByteView message : delivery->messages) {
-      if (const std::optional<between::Up> up = up_for(context_.egress.self(), message))
-        ingress_.receive_unproven(*up, arrival);
-    }
+    take_only_inputs(delivery->messages, arrival);
     return context_.egress.trunks.greet(*delivery);
   }
   governor_.note_from_trunk();
@@ -376,8 +388,10 @@ void Shard::Parts::take_carried(Peer hop, const between::Carried& carried, Insta
   }
   const std::optional<between::Message> message = between::decode_message(carried.message);
   if (!message || std::holds_alternative<between::Carried>(*message) ||
-      context_.mesh().find(carried.source.relay) == nullptr)
-    return void(++context_.counters.bad_datagrams);
+      context_.mesh().find(carried.source.relay) == nullptr) {
+    ++context_.counters.bad_datagrams;
+    return take_only_inputs({&carried.message, 1}, arrival);
+  }
   // A knock is no sign of health: its sender's pulses, which may say that it is deaf, still go nowhere.
   if (const auto* const knock = std::get_if<between::Knock>(&*message))
     return context_.transport.hear(carried.source, hop, *knock, arrival);

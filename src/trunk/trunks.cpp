@@ -373,7 +373,7 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   const bool restarted = header.flags.greets && take_greeting(header.from, contents.rest());
   const auto receipt = header.flags.answers ? std::optional(contents.read<TrunkReceipt>()) : std::nullopt;
   const bool has_messages = !header.flags.padding && !header.flags.greets;
-  if (!contents.ok() || !unpack(channel, has_messages ? contents.rest() : ByteView{})) return std::nullopt;
+  if (!contents.ok() || !unpack(*channel, has_messages ? contents.rest() : ByteView{})) return std::nullopt;
   if (stale) return Delivery{header.from, delivered_, header.run, restarted};
   ++channel->arrived;
   ++datagrams_.received;
@@ -400,14 +400,15 @@ std::optional<Trunks::Delivery> Trunks::overhear(ByteSpan datagram) {
   Reader reader(datagram);
   const auto header = reader.read<Header>();
   if (!reader.ok() || mesh_->find(header.from.relay) != nullptr) return std::nullopt;
-  const std::optional<ByteView> payload =
-      new_run(header, datagram)->opener.open(header.number, datagram, header.bytes());
-  // We have never answered it, so it has no receipt or greeting for us, and still names our life.
-  if (!payload || !header.flags.names_life) return std::nullopt;
+  std::unique_ptr<Inbound> fresh = new_run(header, datagram);
+  const std::optional<ByteView> payload = fresh->opener.open(header.number, datagram, header.bytes());
+  if (!payload || header.flags.padding || header.flags.greets) return std::nullopt;
   Reader contents(*payload);
   Life named{};
-  contents(Fixed<4>(named));
-  if (!contents.ok() || !unpack(nullptr, contents.rest())) return std::nullopt;
+  if (header.flags.names_life) contents(Fixed<4>(named));
+  if (header.flags.answers) contents.read<TrunkReceipt>();
+  if (!overheard_ || overheard_->run != header.run) overheard_ = std::move(fresh);
+  if (!contents.ok() || !unpack(*overheard_, contents.rest())) return std::nullopt;
   return Delivery{header.from, delivered_, header.run};
 }
 
@@ -465,8 +466,7 @@ bool Trunks::take_greeting(Peer from, ByteView payload) {
   return restarted;
 }
 
-/// Without a channel, a piece has nowhere to wait for the others.
-bool Trunks::unpack(Inbound* channel, ByteView payload) {
+bool Trunks::unpack(Inbound& channel, ByteView payload) {
   delivered_.clear();
   Reader reader(payload);
   while (!reader.empty()) {
@@ -477,8 +477,7 @@ bool Trunks::unpack(Inbound* channel, ByteView payload) {
     }
     const std::optional<Piece> piece = decode_hot<Piece>(reader.rest());
     if (!piece) return false;
-    if (channel == nullptr) break;
-    if (const std::optional<ByteView> whole = channel->assembler.add(*piece)) delivered_.push_back(*whole);
+    if (const std::optional<ByteView> whole = channel.assembler.add(*piece)) delivered_.push_back(*whole);
     break;
   }
   return reader.ok();

@@ -71,7 +71,7 @@ class Trunks {
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
   std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);
-  /// Likewise, if it is from a relay that the mesh lacks. Nothing is remembered, so it may be a recording.
+  /// Likewise, if it is from a relay that the mesh lacks. Duplicates pass, so it may be a recording.
   std::optional<Delivery> overhear(ByteSpan datagram);
   /// Tells the sender which life to write for.
   void greet(const Delivery& stale);
@@ -143,7 +143,7 @@ class Trunks {
   Inbound* remember(Peer from, std::unique_ptr<Inbound> channel);
   /// Whether the peer has restarted.
   bool take_greeting(Peer from, ByteView payload);
-  bool unpack(Inbound* channel, ByteView payload);
+  bool unpack(Inbound& channel, ByteView payload);
 
   std::shared_ptr<const Mesh> mesh_;
   Peer self_;
@@ -157,6 +157,7 @@ class Trunks {
   std::vector<Outbound*> witnesses_;
   std::vector<Evidence> testimonies_;
   std::size_t padded_ = 0;
+  std::unique_ptr<Inbound> overheard_;  ///< The last run that was, for its pieces alone.
   std::vector<ByteView> delivered_;
   Batch padding_;
   Bytes header_;

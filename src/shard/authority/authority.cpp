@@ -20,11 +20,10 @@ Kind accession_of(const Group& group) {
   return release != nullptr && release->is_handoff() ? Kind::kInherited : Kind::kTookOver;
 }
 
-Referee::Succession succession_of(const Group& group, const CommittedState& state,
-                                  std::span<const Referee::Offer> arrived) {
+Referee::Succession succession_of(const Group& group, std::span<const Referee::Offer> arrived = {},
+                                  std::optional<Tick> clock_limit = {}) {
   const seat::Release* const release = release_of_predecessor(group);
-  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived,
-          state.replica().ledger.head()};
+  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived, clock_limit};
 }
 
 GameHost::Group beat_of(const MatchClock& clock, Instant now) {
@@ -43,15 +42,16 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       epoch_(group.epoch()),
       accession_{accession_of(group), group.last_authority().id.relay},
       referee_({*charter.game, context.host.game_host(), beat_of(inheritance.clock, moment.now), charter.id},
-               std::move(inheritance.replica), succession_of(group, state, inheritance.kept.all()),
-               inheritance.clock, moment.heard_until),
+               std::move(inheritance.replica),
+               succession_of(group, inheritance.kept.all(), inheritance.clock_limit), inheritance.clock,
+               moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),
       sessions_(referee_, inheritance.kept, charter.id, charter.spec.setup, epoch_, context.egress,
                 context.scratch, moment.now),
       tally_(context.counters, charter.id, epoch_, moment.now),
       will_(context.wills, charter.id, epoch_, referee_.gate().least_head()),
       publisher_(context, {referee_, leader_, sessions_, will_, pace},
-                 succession_of(group, state, {}).published_max.value_or(Tick{})),
+                 succession_of(group).published_max.value_or(Tick{})),
       last_due_(std::max(referee_.clock().tick_at(moment.heard_until), referee_.ledger().head())),
       last_frame_(last_due_),
       office_{group, referee_, leader_, sessions_, will_, publisher_, state, inheritance.tape},
@@ -94,8 +94,15 @@ bool Authority::lags() const {
   return referee_.ledger().head() < last_frame_ && !referee_.ledger().ending();
 }
 
+/// Before any tick is closed, and in as many records as it takes.
+void Authority::admit_put_off(const Moment& moment) {
+  for (sessions_.admit_put_off(); referee_.has_backlog(); sessions_.admit_put_off()) write_record(moment);
+}
+
 void Authority::prepare(const Moment& moment) {
   const Tick due = keep_time(moment);
+  if (sessions_.has_put_off()) [[unlikely]]
+    admit_put_off(moment);
   if (due <= last_due_ || !(pace.will_frame_be_due(due - last_due_) || lags())) return;
   // What players sent while this thread slept may have been dropped.
   if (moment.heard_until >= context_.awake_since + kPlayerTimeout) sessions_.time_out(moment.heard_until);

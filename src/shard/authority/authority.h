@@ -16,10 +16,11 @@ class Authority {
   struct Inheritance {
     Replica replica;  ///< With every record in the log.
     MatchClock clock;
-    KeptInputs& kept;                 ///< It outlives the office.
-    LogIndex shortest_log{};          ///< That another seat is known to have.
-    bool sole_heir = false;           ///< The other seat of its pair is dead.
-    recording::Tape* tape = nullptr;  ///< Its seat's, if the match is recorded.
+    KeptInputs& kept;                   ///< It outlives the office.
+    LogIndex shortest_log{};            ///< That another seat is known to have.
+    bool sole_heir = false;             ///< The other seat of its pair is dead.
+    recording::Tape* tape = nullptr;    ///< Its seat's, if the match is recorded.
+    std::optional<Tick> clock_limit{};  ///< See Referee::Succession.
   };
 
   /// Writes the epoch's first record. It keeps `state` close behind the log's commits.
@@ -89,6 +90,7 @@ class Authority {
  private:
   /// Returns the newest tick that is due.
   Tick keep_time(const Moment& moment);
+  void admit_put_off(const Moment& moment);
   /// The head is short of the tick of the last frame.
   [[nodiscard]] bool lags() const;
   void make_frame(const Moment& moment);

@@ -58,7 +58,9 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   // While a stalled player is holding back the seal, and until the others have heard that it moves again, a
   // handoff would lengthen their wait for it.
   const bool overdue = ready_to_go_.note(wish.has_value(), now_) > timing::kGoodMomentWait;
-  return overdue || referee_.seal_flows() ? wish : std::nullopt;
+  const bool is_good_moment =
+      wish && referee_.seal_flows() && !lacks_links(*leader_.find(wish->heir.value()));
+  return overdue || is_good_moment ? wish : std::nullopt;
 }
 
 const Standby* HandoffPolicy::heir(RelayId preferred) const {
@@ -69,6 +71,7 @@ const Standby* HandoffPolicy::heir(RelayId preferred) const {
                       standby.peer->is_queued(),
                       membership_.avoids(standby.id.relay),
                       !leader_.is_caught_up(standby),
+                      lacks_links(standby),
                       standby.id.relay != preferred};
   };
   const Standby* best = nullptr;
@@ -84,6 +87,11 @@ const Standby* HandoffPolicy::heir(RelayId preferred) const {
 bool HandoffPolicy::is_cut_off(const Standby& standby) const {
   return standby.peer->state() == PeerHealth::State::kLost ||
          context_.egress.couriers.carries(standby.peer->peer());
+}
+
+/// It could not read what some player sent it. A player cannot tell that of a relay that has restarted.
+bool HandoffPolicy::lacks_links(const Standby& standby) const {
+  return standby.condition.linked_players < sessions_.attendance(now_ - timing::kHarmAfter).direct;
 }
 
 bool HandoffPolicy::is_ready(const Standby* heir) const {
@@ -228,7 +236,7 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
   // Placement goes by distance. A relay whose line is losing or delaying pulses would lead badly.
   const bool steady = !is_poor(*better->peer) && !is_cut_off(*better) && !better->peer->is_link_full() &&
                       now_ > better->peer->lost_badly_at() + timing::kSeatWaitMax;
-  if (!steady || better->condition.linked_players < attendance.direct) return std::nullopt;
+  if (!steady || lacks_links(*better)) return std::nullopt;
   return to(better, Cause::kHandoff);
 }
 

@@ -2,6 +2,7 @@
 
 #include "group/timing.h"
 #include "mesh/renaming.h"
+#include "shard/seat/logged_time.h"
 
 namespace tw {
 namespace {
@@ -10,6 +11,14 @@ namespace {
 constexpr Duration kTrunkJitter = 1200us;
 /// A player that has been silent for longer makes no packets, and no rewinds.
 constexpr Duration kPlayingSilenceMax = 250ms;
+
+/// `bound` is on the clock that wrote the log's last record.
+void learn_clock(auto& standby, const Log& log, const FollowedClock& bound) {
+  if (standby.knows_clock_of(log)) return standby.clock.take(bound);
+  standby.clock = bound;
+  standby.clock_epoch = log.end().epoch;
+  standby.clock_slip = log.last_slip();
+}
 
 }  // namespace
 
@@ -46,7 +55,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
     step_down({});
   }
 
-  const LogIndex last = group_.log().last();
+  const Position end = group_.log().end();
   note_condition();
   const Follower::Received received = standby()->follower.receive(from, message, arrival, now_);
   if (received.snapshot) {
@@ -55,7 +64,13 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
     start_tape(false);
   }
   if (tape_) tape_->follow(group_.log(), false);
-  if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
+  if (std::holds_alternative<seat::Append>(message) && group_.log().end() != end) follow_clock(arrival);
+  // Records that come with a vote do not say when they were written, so the voter does.
+  const auto* const vote = std::get_if<seat::Vote>(&message);
+  if (vote != nullptr && vote->match_time_us != 0 && vote->standing.end == group_.log().end()) {
+    const MatchClock told{arrival - std::chrono::microseconds(vote->match_time_us), group_.tick_rate};
+    learn_clock(*standby(), group_.log(), {told, arrival});
+  }
   if (!received.wants_poll || state_.broken()) return;
   reconsidering_ = is_candidate();  // It may have won, and taking office is too long to do while reading.
   if (!reconsidering_) poll(moment);
@@ -96,17 +111,15 @@ void Seat::leave(Instant now) {
 
 /// A record is written when its head is due, so the earliest of their arrivals gives the clock.
 void Seat::follow_clock(Instant arrival) {
-  const Record record = group_.log().record(group_.log().last());
-  if (record.kind != Record::Kind::kPlay || record.payload.empty()) return;
+  const Log& log = group_.log();
+  const std::optional<LoggedTime> time = logged_time(log);
+  if (!time) return;
   Standby& role = *standby();
-  const auto summary = Reader(record.payload).read<Summary>();
-  if (role.knows_clock_of(group_.log())) {
-    role.clock.see(summary.head + record.lag, arrival, role.follower.delay_max());
-  } else {
-    role.clock.see_afresh(summary.head + record.lag, arrival);
-    role.clock_epoch = record.epoch;
-    role.clock_slip = group_.log().last_slip();
-  }
+  if (!role.knows_clock_of(log))
+    learn_clock(role, log, {MatchClock::with(time->due, arrival, group_.tick_rate), arrival});
+  if (time->index != log.last()) return;
+  role.clock.see(time->due, arrival, role.follower.delay_max());
+  const Summary& summary = time->summary;
   role.awaited = holds_next_frame(summary) ? role.clock.at(arrival).due(summary.head + 1) : kNever;
 }
 
@@ -156,6 +169,8 @@ void Seat::poll(const Moment& moment) {
   reconsidering_ = false;
   note_condition();
   Follower& follower = standby()->follower;
+  const bool knows_clock = standby()->knows_clock_of(group_.log());
+  follower.set_match_time(knows_clock ? now_ - standby()->clock.at(now_).origin : Duration{});
   follower.poll(moment);
   if (std::exchange(standby()->announced, group_.epoch()) != group_.epoch() && !follower.is_following()) {
     context_.stay_alert(now_ + timing::kElectionAlert);
@@ -175,10 +190,8 @@ void Seat::announce_candidacy() {
 
 /// The log's head was due before this moment, though perhaps not before the shard last read its socket.
 MatchClock Seat::inherit_clock(Tick head) {
-  // Records that came with a vote do not say when they were written.
-  const Log& log = group_.log();
-  const Tick reached = head + (log.last() > log.base() ? log.record(log.last()).lag : 0);
-  if (!standby()->knows_clock_of(log)) standby()->clock.see_afresh(reached, now_);
+  if (!standby()->knows_clock_of(group_.log()))
+    standby()->clock.see_afresh(logged_time(group_.log()).value_or(LoggedTime{.due = head}).due, now_);
   const MatchClock known = standby()->clock.at(now_);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = std::max(known.tick_at(now_), head);
@@ -192,10 +205,14 @@ void Seat::take_office(const Moment& moment) {
   note_condition();
   group_.condition.fit = replica->fit;
   const MatchClock clock = inherit_clock(replica->ledger.head());
+  // Any record may have been committed without our knowing, unless the log ends with a clock that stands.
+  std::optional<Tick> clock_limit;
+  if (const std::optional<LoggedTime> time = logged_time(group_.log()); time && time->stood)
+    clock_limit = std::max(time->due, state_.replica().ledger.head() + kOutageTicksMax);
   role_ = std::make_unique<Authority>(
       context_, charter_, group_,
       Authority::Inheritance{*std::move(replica), clock, kept_, standby()->follower.shortest_log(),
-                             standby()->follower.is_sole_heir(), tape_.get()},
+                             standby()->follower.is_sole_heir(), tape_.get(), clock_limit},
       state_, moment);
   trim_log();
 }

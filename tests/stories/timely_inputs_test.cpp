@@ -1,0 +1,160 @@
+// Pauses and restarts that must cost no timely input its tick. The auditor judges each verdict.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+Layout triangle(double side_ms = 8) {
+  return {.sites = {{{0, 0}}, {{side_ms, 0}}, {{side_ms / 2, side_ms * 0.87}}}};
+}
+
+MatchPlan pinned(MatchPlan plan) {
+  plan.pin = "a";
+  return plan;
+}
+
+Node seat(Fixture& match, std::size_t rank) {
+  return node_of(match.roll().newest().seats.at(rank));
+}
+
+std::uint32_t lost_inputs(const Fixture& match) {
+  std::uint32_t lost = 0;
+  for (const auto& player : match.players)
+    lost += player->experience().verdicts - player->experience().on_tick;
+  return lost;
+}
+
+/// The parameter is the stall that it misses. The longer one makes the clock slip.
+class AnHeirThatMissedAStall : public testing::TestWithParam<int> {};
+
+TEST_P(AnHeirThatMissedAStall, F749PlaysThroughTheNextPause) {
+  Story story(triangle());
+  Fixture& match = story.play(pinned(wired(2)));
+  const Node authority = seat(match, 0);
+  const Node heir = seat(match, 1);
+  const Duration stall = GetParam() * 1ms;
+  fault::cut(story, authority, heir, kForGood);
+  fault::isolate(story, heir, stall + 750ms, fault::From::kRelays);
+  story.run_for(50ms);
+  fault::pause(story, authority, stall);
+  story.run_for(stall + 150ms);
+  fault::crash(story, authority, kForGood);
+  story.run_for(2s);
+  EXPECT_EQ(match.roll().authorities().at(Epoch{2}), heir);
+  story.expect_smooth_play(*match.players[0]);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AnHeirThatMissedAStall, testing::Values(750, 930));
+
+TEST(TimelyInputs, F749ARecordThatNoStandbyKnowsToBeCommittedEndsAPauseToo) {
+  Story story(triangle());
+  Fixture& match = story.play(pinned(wired(2)));
+  for (const auto& machine : story.machines) fault::pause(story, machine->node(), 750ms);
+  story.run_for(759ms);  // One record has been committed, and no other sent.
+  fault::crash(story, seat(match, 0), kForGood);
+  story.run_for(8ms);
+  fault::cut(story, seat(match, 1), seat(match, 2), 700ms);
+  story.run_for(2s);
+  EXPECT_GT(match.roll().newest().epoch, Epoch{1});
+  story.expect_smooth_play(*match.players[0]);
+}
+
+TEST(TimelyInputs, F750ThoseThatOverflowARecordKeepTheirTicks) {
+  Layout layout = triangle();
+  layout.rules.players_max = TW_PLAYERS_MAX;
+  Story story(layout);
+  MatchPlan plan = pinned(wired(TW_PLAYERS_MAX));
+  for (Entrant& entrant : plan.entrants)
+    entrant.habits = {.input_bytes_max = TW_INPUT_BYTES_MAX, .fills_inputs = true};
+  Fixture& match = story.play(plan);
+  for (const auto& machine : story.machines) fault::pause(story, machine->node(), 800ms);
+  story.run_for(5ms);
+  for (const auto& player : match.players) player->command(Bytes(TW_COMMAND_BYTES_MAX, 1));
+  story.run_for(20ms);
+  // Its socket would be full before its record.
+  fault::isolate(story, match.authority(), 220ms, fault::From::kPlayers);
+  story.run_for(2s);
+  EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
+  story.expect_smooth_play(*match.players[0]);
+}
+
+TEST(TimelyInputs, F769AreJudgedByTheSlipThatIsMade) {
+  // The commits that wait behind the inputs prevent the slip, or only shorten it.
+  for (const Duration pause : {600ms, 1000ms}) {
+    Story story({.sites = {{{0, 0}}, {{8, 0}}}});
+    MatchPlan plan = pinned(wired(2));
+    plan.entrants[1].habits.late_by = 100ms;
+    Fixture& match = story.play(plan);
+    fault::pause(story, seat(match, 1), 350ms + pause - 40ms);
+    story.run_for(350ms);
+    fault::pause(story, seat(match, 0), pause - 20ms);
+    story.run_for(3s);
+    EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
+    story.expect_smooth_play(*match.players[0]);
+  }
+}
+
+TEST(TimelyInputs, F770OutliveTheRelayThatPassedThemOn) {
+  Layout layout = triangle();
+  layout.sites.push_back({{-2, -2}});
+  Story story(layout);
+  MatchPlan plan = pinned(wired(3));
+  plan.sites = {"a", "b", "c"};
+  Fixture& match = story.play(plan);
+  const Player& player = *match.players[0];
+  for (Node relay = 0; relay < 3; ++relay) fault::cut(story, player.node(), relay, 4300ms);
+  story.run_for(3s);
+  story.expect_smooth_play(player);
+
+  for (const std::size_t rank : {1, 2}) fault::pause(story, seat(match, rank), 300ms);
+  story.machines[match.authority()]->pause_inside(1, 1, 300ms, false);
+  const auto smaller = std::make_shared<Mesh>(*story.mesh);
+  smaller->sites.pop_back();
+  smaller->relays.pop_back();
+  story.timeline.after(250ms, [&] { story.machines[match.authority()]->reload(smaller); });
+  story.timeline.after(310ms, [&] { story.machines[match.authority()]->reload(story.mesh); });
+  story.run_for(2s);
+  EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
+  story.expect_smooth_play(player);
+}
+
+/// The first heir has restarted and has a seat again, but its far players still use the links that it forgot.
+class ARestartedHeir : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Node heir = seat(match, 1);
+    fault::crash(story, heir, 1s);
+    story.run_for(1s);
+    bool is_back = false;
+    story.on_report = [&](Node /*relay*/, const Report& report) {
+      const auto* const leading = std::get_if<report::Leading>(&report);
+      is_back |= leading != nullptr && !leading->refresh;
+    };
+    ASSERT_TRUE(story.run_until([&] { return is_back; }, 5s));
+    story.on_report = nullptr;
+    lost_before = lost_inputs(match);
+  }
+
+  void expect_a_successor_that_loses_nothing() {
+    story.run_for(3s);
+    EXPECT_GT(match.roll().newest().epoch, Epoch{1});
+    EXPECT_EQ(lost_inputs(match), lost_before);
+  }
+
+  Story story{triangle(80)};
+  Fixture& match = story.play(pinned({.entrants = {4, Entrant{{40, 23}, {.delay = 50ms}}}}));
+  std::uint32_t lost_before = 0;
+};
+
+TEST_F(ARestartedHeir, F641CostsATakeoverNoInput) {
+  fault::crash(story, match.authority(), kForGood);
+  expect_a_successor_that_loses_nothing();
+}
+
+TEST_F(ARestartedHeir, F641CostsAHandoffNoInput) {
+  fault::drain(story, match.authority(), kForGood);
+  expect_a_successor_that_loses_nothing();
+}
+
+}  // namespace
+}  // namespace tw::sim
