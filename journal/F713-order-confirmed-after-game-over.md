@@ -7,8 +7,10 @@
 **Fix.** The answer, and the word to a revoked client, wait until the order's tick is sealed and committed. Before the referee seals it, it asks whether the game was over at the tick before.
 If so it logs `Overruled`: places and tickets go back to what they were, the result has no receipt, and the answer is `409 match_over`.
 
-The game is still given an overruled order, in a step that by its own rules cannot change the outcome. Taking it out of its tick was dropped on paper: when the seal lags, or after a takeover,
-that tick can be older than the window of a head that was published. So was asking the provisional state when the order comes, which neither a rewind nor the ticks before the order's respect.
+The game never has such an order in its history. The authority leaves a tick's orders out whenever the state before it is over, in provisional steps too, so the verdict needs no correction of its own. Other seats go by the entry.
+
+The first fix still gave the game the order, since that cannot change the outcome. Seed 10 of `sim --joined` convicted it: a confirmed state held an order that had been refused.
+Dropped on paper: taking the order out only at the seal, when its tick can be older than a published head's window; and leaving it out in `Game::step`, which would break 0.6.0's recordings.
 
 **Cost.** While a present player sends no inputs, an order's answer takes up to a rewind window longer, and the 8 KiB of commands under way turn over that much more slowly. A recording may hold the new entry, which 0.6.0 cannot replay.
 

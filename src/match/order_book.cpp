@@ -10,6 +10,7 @@ tw_order game_order(BackendOrder::Kind kind, PlayerIndex player, ByteView bytes)
 }
 
 std::span<const tw_order> OrderBook::at(Tick tick) const {
+  if (overruled_from && tick >= *overruled_from) return {};
   const std::span<const Receipt> unsealed = std::span(receipts).last(open.size());
   const auto first = std::ranges::lower_bound(unsealed, tick, {}, &Receipt::tick);
   const auto end = std::ranges::upper_bound(unsealed, tick, {}, &Receipt::tick);
@@ -17,7 +18,8 @@ std::span<const tw_order> OrderBook::at(Tick tick) const {
 }
 
 void OrderBook::seal(Tick tick) {
-  const std::ptrdiff_t count = std::ssize(at(tick));
+  const std::ptrdiff_t count =
+      std::ranges::count(std::span(receipts).last(open.size()), tick, &Receipt::tick);
   open.erase(open.begin(), open.begin() + count);
   before.erase(before.begin(), before.begin() + count);
 }

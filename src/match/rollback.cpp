@@ -35,10 +35,16 @@ bool Rollback::replay(const Ledger& ledger, Tick head) {
   for (; right_until_ < head; ++right_until_) {
     states_.await();
     if (states_.last_job_took() >= call::Yield::kAfter) viewers_ = 0;  // Some may have become slow.
-    if (right_until_ < ready_until()) continue;
+    // A game that is over gets no orders. A queued step could not know, and is then made again.
+    const bool has_orders = !ledger.orders().open.empty() && ledger.tick(first_wrong()).order_count != 0;
+    const std::optional<bool> withholds = has_orders ? is_over(right_until_) : false;
+    if (right_until_ < ready_until() && withholds == false) continue;
     queued_until_ = {};
+    if (!withholds) return false;
     states_.drop_after(place(right_until_));
-    states_.plan(ledger.tick(first_wrong()));
+    tw_tick tick = ledger.tick(first_wrong());
+    if (*withholds) tick.order_count = 0;
+    states_.plan(tick);
     if (!states_.step()) return false;
   }
   return true;

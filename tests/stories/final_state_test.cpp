@@ -145,7 +145,7 @@ TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
 }
 
 /// Its view is 14 pieces or more, and each tick changes nearly all of it.
-bool gets_the_final_state_over(const lab::Link& line, std::uint32_t outcome_bytes = 2) {
+bool gets_the_final_state_over(const lab::Link& line, std::uint16_t outcome_bytes = 2) {
   Stage stage(prop_region({.view_bytes = 16'000}, 3));
   const reply::Created created =
       stage.create(stage.lobby(1, {.churn_bytes = 15'000, .outcome_bytes = outcome_bytes}));

@@ -13,13 +13,13 @@ struct Prop {
   /// What one match does. It is the match's setup.
   struct Script {
     std::uint32_t churn_bytes = 0;  ///< Of the noise, which change on every tick.
-    std::uint32_t outcome_bytes = 2;
+    std::uint16_t outcome_bytes = 2;
+    std::uint16_t over_at = 0;    ///< If not 0, the game is over once it has stepped this tick.
     std::uint32_t fails_at = 0;   ///< Stepping this tick breaks a limit of game.h.
     std::uint32_t slow_from = 0;  ///< Each tick from this one until the next costs `slowness` steps.
     std::uint32_t slow_until = 0;
     std::uint32_t slowness = 1;
     std::uint32_t events_per_tick = 0;
-    std::uint32_t over_at = 0;  ///< If not 0, the game is over once it has stepped this tick.
   };
   struct Shape {
     std::uint32_t tick_rate = 60;

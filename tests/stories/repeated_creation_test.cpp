@@ -24,7 +24,8 @@ TEST(RepeatedCreation, FinishesOnlyItsOwnMatchWheneverTheRelayThatWasAskedDies) 
     SCOPED_TRACE(to_ms(after));
     Stage stage;
     stage.run_for(3s);
-    request::Create lobby = stage.lobby(2, {.over_at = to_ms(after) % 40 == 0 ? 1U : 300U});
+    const std::uint16_t over_at = to_ms(after) % 40 == 0 ? 1 : 300;
+    request::Create lobby = stage.lobby(2, {.over_at = over_at});
     lobby.once = request::Create::Once{};
     lobby.empty_timeout_s = 15;
     stage.machines[4]->ask(lobby, [](const Reply& /*lost*/) {});
