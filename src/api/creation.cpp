@@ -50,8 +50,8 @@ std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList&
   return nullptr;
 }
 
-void read_players(const JsonObject& match, const Context& context, Creation& creation, Misfit& misfit) {
-  const Mesh& mesh = context.mesh;
+void read_players(const JsonObject& match, const MeshView& view, Creation& creation, Misfit& misfit) {
+  const Mesh& mesh = *view.mesh;
   const std::size_t most = creation.game ? creation.game->table().players_max : std::size_t{TW_PLAYERS_MAX};
   const auto complaint = [&] {
     return fmt::format("must be a list of 1 to {} players for {}", most,
@@ -81,7 +81,7 @@ void read_players(const JsonObject& match, const Context& context, Creation& cre
     if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect, misfit));
         wish && has_trips) {
       wish->near = creation.near.back();
-      creation.request.entry_sites.insert(control::first_entry_site(*wish, *context.view()));
+      creation.request.entry_sites.insert(control::first_entry_site(*wish, view));
     }
   }
   if (std::ranges::all_of(creation.near, [](const auto& sites) { return sites.empty(); }))
@@ -118,6 +118,8 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   const JsonObject match(document, "",
                          {"creation_id", "reference", "game", "seed", "setup", "setup_base64", "players",
                           "sites", "pin", "prefer", "record", "empty_timeout_s"});
+  const std::shared_ptr<const MeshView> view = context.view();
+  const Mesh& mesh = *view->mesh;
   Misfit misfit;
   Creation creation{.game = choose_game(match, context.games, bearer, misfit)};
   request::Create& request = creation.request;
@@ -126,14 +128,14 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   request.seed =
       match.integer("seed", std::numeric_limits<std::uint64_t>::max()).value_or(entropy % kDrawnSeedsEnd);
   request.setup = match.blob("setup", TW_MATCH_SETUP_BYTES_MAX);
-  request.sites = read_sites(match, context.mesh, misfit);
+  request.sites = read_sites(match, mesh, misfit);
   request.pin = match.text("pin", kNameBytesMax);
-  if (!request.pin.empty() && !context.mesh.find_site(request.pin)) {
+  if (!request.pin.empty() && !mesh.find_site(request.pin)) {
     misfit.note(match, "pin", fmt::format("\"{}\" is not a site of this mesh", excerpt(request.pin)));
   }
   const auto holds_seats = [&](const std::string& site) {
-    const std::optional<SiteIndex> index = context.mesh.find_site(site);
-    return index && context.mesh.sites[*index].holds_seats;
+    const std::optional<SiteIndex> index = mesh.find_site(site);
+    return index && mesh.sites[*index].holds_seats;
   };
   if (!request.pin.empty() && !holds_seats(request.pin))
     misfit.note(match, "pin", "names a site that has only entry relays");
@@ -143,7 +145,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   request.record = match.flag("record");
   request.empty_timeout_s = static_cast<std::uint32_t>(
       match.integer("empty_timeout_s", MatchSpec::kLengthMaxS, 1).value_or(request.empty_timeout_s));
-  read_players(match, context, creation, misfit);
+  read_players(match, *view, creation, misfit);
   if (match.find("creation_id") != nullptr) {
     const std::string id = match.text("creation_id", kNameBytesMax);
     if (id.empty()) match.fail("creation_id", "must not be empty");

@@ -41,7 +41,8 @@ std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh
 }
 
 Ticket with_entries(Ticket ticket, const std::optional<EntryWish>& wish, const MeshView& view) {
-  if (wish && control::has_entries(*view.mesh)) control::lead_through_entries(ticket, *wish, view);
+  if ((wish && control::has_entries(*view.mesh)) || control::needs_entries(*view.mesh))
+    control::lead_through_entries(ticket, wish.value_or(EntryWish{}), view);
   return ticket;
 }
 

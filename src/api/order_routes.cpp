@@ -67,15 +67,16 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
     order.player = static_cast<PlayerIndex>(*player);
   }
   const bool issues_ticket = order.issues_ticket();
+  const std::shared_ptr<const Mesh> mesh = call.context.view()->mesh;
   Misfit misfit;
   // The match does not remember how the player came in, and must not show its seats to one who never saw
   // them. A fill describes its player in full, as a creation does.
-  auto entries = read_entries(body, call.context.mesh,
-                              order.kind == Kind::kFill ? Unsaid::kDirect : Unsaid::kNearest, misfit);
+  auto entries =
+      read_entries(body, *mesh, order.kind == Kind::kFill ? Unsaid::kDirect : Unsaid::kNearest, misfit);
   std::vector<std::string> near;
   if (order.kind == Kind::kFill || body.find("rtt_ms") != nullptr) {
     std::set<std::string> ignored_sites;
-    const MeasuredTrips trips = read_round_trips(body, call.context.mesh, ignored_sites, misfit);
+    const MeasuredTrips trips = read_round_trips(body, *mesh, ignored_sites, misfit);
     for (const auto& [site, rtt_ms] : trips) order.trips.push_back({site, rtt_ms});
     near = nearest_first(trips);
     if (entries) entries->near = near;

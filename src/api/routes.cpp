@@ -265,6 +265,12 @@ bool is_order(const Route& route) {
          route.handle != spectator_tickets;
 }
 
+/// Whether a request for one is right, and which relays it names, depend on the joined relays too.
+bool gives_tickets(const Route& route) {
+  return std::ranges::count(std::array{create, fill, replace, reissue, ping_ticket, spectator_tickets},
+                            route.handle) != 0;
+}
+
 /// Holds the question to its token's games, and logs it if it is an order.
 Question guarded(const Route& route, const Call& call, Question question) {
   const Bearer& bearer = call.bearer();
@@ -349,6 +355,8 @@ std::variant<HttpResponse, Question> route(const HttpRequest& request, const Con
   if (std::optional<HttpResponse> refusal = screen(request, context)) return std::move(*refusal);
   try {
     const Route& found = *find_route(request.path);
+    if (gives_tickets(found) && context.view()->is_partial)
+      return come_back(kUnavailable, "the relay has not yet heard from the mesh", 1s);
     const Call call{request, context, entropy};
     Outcome outcome = found.handle(call);
     auto* const question = std::get_if<Question>(&outcome);

@@ -75,6 +75,7 @@ class Context {
   /// It has been told of the joined relays that came before it. Until then it offers no game, since two seats
   /// that know nothing of each other could not elect an authority.
   bool acquainted = !is_joined(self);
+  bool mesh_is_partial = true;  ///< See MeshView::is_partial.
   reply::Status::Counters counters;
   std::deque<Message> to_self;
 

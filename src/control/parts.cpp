@@ -50,7 +50,11 @@ void Parts::beat() {
   const bool relays_changed = watch.view_is_outdated();
   if (relays_changed || context.now >= published_at_ + kViewPeriod) publish();
   if (relays_changed) leads_.remind_stand_ins();
-  if (!ready && context.acquainted && watch.has_tried_everyone() && builds.has_those_of_the_mesh()) {
+  if (context.mesh_is_partial && directory.is_complete()) {
+    context.mesh_is_partial = false;
+    publish();
+  }
+  if (!ready && !context.mesh_is_partial && watch.has_tried_everyone() && builds.has_those_of_the_mesh()) {
     const std::vector<RelayCondition>& relays = watch.view()->relays;
     ready = relays.size() == 1 || std::ranges::count(relays, true, &RelayCondition::up) > 1;
   }

@@ -180,6 +180,8 @@ struct MeshView {
   Shedding shedding;
   /// Lately enough that some may still hold seats, though they have been forgotten.
   bool has_had_joined = false;
+  /// The viewer has just started, and `mesh` may still lack joined relays.
+  bool is_partial = false;
   /// Joined relays with which the viewer shares matches, and whose processes are known to have ended.
   std::vector<RelayId> ended;
 

@@ -3,9 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "api/creation.h"
+#include "api/routes.h"
+#include "control/joining/messages.h"
 #include "control/results/homes.h"
 #include "spectate/tickets.h"
 #include "tests/api/fixtures.h"
+#include "tests/base/known_bug.h"
 
 namespace tw::api {
 namespace {
@@ -56,6 +59,34 @@ TEST_F(EntriesTest, ATicketNamesWhatWasAskedForAndEnoughMoreToOutlastASite) {
   EXPECT_THAT(ways_in(R"(["london"])"), ElementsAre(5, 6));
   EXPECT_THAT(ways_in(R"(["entry-4", "entry-3"])"), ElementsAre(4, 3, 6));
   EXPECT_THAT(ways_in(R"(["entry-5", "entry-3"])"), ElementsAre(5, 3));
+}
+
+TEST_F(EntriesTest, APrivateRelayThatJoinsAmidARequestIsNotNamed) {
+  file.relays[1].is_private = true;
+  EXPECT_THAT(ids_in(with_entries(direct, std::nullopt, *test_context(file).view())),
+              ElementsAre(5, AnyOf(3, 4)));
+}
+
+TEST_F(EntriesTest, NoRequestIsJudgedBeforeTheJoinedRelaysAreKnown) {
+  Context context = test_context();
+  const auto partial = std::make_shared<MeshView>(*context.view());
+  partial->is_partial = true;
+  context.view = [partial] { return partial; };
+  const std::string lobby = R"({"players": [{"rtt_ms": {"paris": 12}, "entries": "nearest"}]})";
+  EXPECT_EQ(
+      std::get<HttpResponse>(route({"POST", "/v1/matches", {}, "Bearer " + kOperator, lobby}, context, 0))
+          .status,
+      503);
+}
+
+TEST_F(EntriesTest, JoinedEntryRelaysAloneHideTheSeats) {
+  Mesh mesh = test_mesh_file().mesh();
+  Random random(Secret{});
+  mesh.relays.push_back({.id = joining::draw_id(random), .name = "entry", .entry = true});
+  const MeshView view(std::make_shared<const Mesh>(mesh), RelayId{1});
+  const Ticket ticket = with_entries(direct, control::EntryWish{}, view);
+  ASSERT_TRUE(ticket.relays.at(0).is_entry());
+  KNOWN_BUG("F864") EXPECT_EQ(ticket.relays.size(), 1U);
 }
 
 TEST_F(EntriesTest, ALaterTicketShowsNoSeatUnlessAskedTo) {

@@ -48,6 +48,22 @@ TEST(JoinedRelays, FindEachOtherThoughDatagramsAreLostAndStoreNothing) {
   }
 }
 
+TEST(JoinedRelays, AreAllKnownToARestartedListedRelayOnceItIsReady) {
+  for (const bool keeps_disk : {true, false}) {
+    World world(elastic(3));
+    const RelayId listed = world.relay_at("london");
+    for (Duration away = 1s; away < 2s; away += 130ms) {
+      world.kill(listed);
+      world.run_for(away);
+      if (!keeps_disk) world.machine(listed).disk = {};
+      world.start(listed);
+      ASSERT_TRUE(world.run_until([&] { return world.machine(listed).plane->ready(); }, 5s));
+      for (const Relay& joined : world.mesh().joined()) ASSERT_TRUE(knows(world, listed, joined.id));
+      world.run_for(3s);
+    }
+  }
+}
+
 TEST(JoinedRelays, AreOfferedNoSeatWhileTwoOfThemKnowNothingOfEachOther) {
   World world(elastic(3));
   world.loss = 0.3;

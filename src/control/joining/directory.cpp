@@ -11,6 +11,9 @@ using joining::Terms;
 
 /// Also how often the mesh may change for joins, each of which has its cells planned again.
 constexpr Duration kDirectoryPeriod = 250ms;
+/// Nobody answers a poll while there are no joined relays. Any that there are have introduced themselves by
+/// then.
+constexpr Duration kWaitForPages = 8 * kDirectoryPeriod;
 /// Outlasts the longest match.
 constexpr Duration kJoinedRemembered = 25h;
 /// Questions can be replayed, and anybody can send what is bounced.
@@ -91,7 +94,8 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
       answer(asked, asker->trunk_address, Terms::of(*context_.mesh));
     }
   }
-  if (poll.pages == offered_) return;
+  // A listed relay would take the few that we know of yet for all.
+  if (poll.pages == offered_ || (member == nullptr && context_.mesh_is_partial)) return;
   std::array<std::vector<joining::Member>, joining::kPages> pages;
   std::uint32_t whole = 0;
   for (const Relay& relay : view.mesh->joined()) {
@@ -155,9 +159,10 @@ void Directory::on(const Page& page) {
     told_[page.number].push_back(member.relay.id);
     members_.hear_of(member, context_.now);
   }
-  if (context_.acquainted || !is_told(context_.self)) return;
   std::uint32_t whole = 0;
   for (const std::uint32_t digest : told_digests()) whole += digest;
+  was_told_of_all_ |= whole == page.whole;
+  if (context_.acquainted || !is_told(context_.self)) return;
   context_.acquainted = whole == page.whole;
   if (context_.acquainted) watch_.tell_all();
 }
@@ -209,6 +214,14 @@ bool Directory::plays_with_outcasts() const {
 std::uint64_t Directory::terms_digest() {
   if (!terms_digest_) terms_digest_ = Terms::of(*context_.mesh).digest();
   return *terms_digest_;
+}
+
+bool Directory::is_complete() const {
+  if (members_.have_changed()) return false;
+  if (is_joined(context_.self)) return context_.acquainted;
+  // With an empty disk, only the others can say whether the mesh has had any.
+  if (!context_.custody.has_had_joined()) return watch_.has_tried_everyone();
+  return was_told_of_all_ || context_.now >= started_at_ + kWaitForPages;
 }
 
 bool Directory::has_news() const {

@@ -26,6 +26,8 @@ class Directory {
   void set_join_addresses(std::vector<Address> addresses) { join_addresses_ = std::move(addresses); }
   void say_farewell(bool well);
 
+  /// The context's mesh has the joined relays that came before us.
+  [[nodiscard]] bool is_complete() const;
   /// The context's mesh should be passed through with_members() again.
   [[nodiscard]] bool has_news() const;
   [[nodiscard]] std::shared_ptr<const Mesh> with_members(std::shared_ptr<const Mesh> mesh);
@@ -71,6 +73,7 @@ class Directory {
   std::map<PortIndex, std::set<RelayId>> fellows_;  ///< See report::Load.
   joining::Rotation rotation_{*context_.mesh, context_.now};
   Instant had_members_at_;
+  Instant started_at_ = context_.now;
   Instant composed_at_ = kLongAgo;
   std::optional<std::uint64_t> terms_digest_;  ///< Of the context's mesh.
 
@@ -90,6 +93,7 @@ class Directory {
   std::shared_ptr<const Mesh> next_mesh_;
   std::string refusal_;  ///< The last that was logged.
   std::string dismissal_;
+  bool was_told_of_all_ = false;
   bool may_drain_first_ = false;
   bool retired_ = false;  ///< Our secret is, as a listed relay has proved.
 };

@@ -464,6 +464,8 @@ void Watch::publish(const Shedding& shedding) {
     layouts_differ_ |= its.condition.up && its.layout != context_.homes.layout();
   }
   view->shedding = shedding;
+  view->is_partial =
+      context_.mesh_is_partial && (is_joined(context_.self) || context_.custody.has_had_joined());
   view->has_had_joined = context_.custody.has_had_joined();
   view->ended = ended_;
   view_ = view;
