@@ -20,6 +20,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [starved-players.md](starved-players.md) | Players who get no frames while their match goes on |
 | [failover-time.md](failover-time.md) | Where a takeover's and a handoff's time goes, and what makes their tails |
 | [drains.md](drains.md) | When a draining seat may go |
+| [drain-proof.md](drain-proof.md) | What a drain must know before it exits with 0 |
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
 | [full-links.md](full-links.md) | How a relay finds its own link's limit, and where it still fails |
 | [false-limits.md](false-limits.md) | Why a stall passed for a full link, and how probes kept frames out |

@@ -139,7 +139,7 @@ void put_recordings(Exposition& out, const recording::Figures& figures) {
             figures.usage.allowed_bytes);
   out.gauge("recordings_waiting_bytes", "Pieces in memory, not yet known to be on two sites.",
             figures.waiting_bytes);
-  out.gauge("recordings_mending", "1 while it looks for pieces with one copy, and makes a second.",
+  out.gauge("recordings_mending", "1 while it makes second copies of pieces, or is waiting to.",
             figures.mending);
   out.gauge("recordings_failing", "1 if their file failed when it was last used.",
             !figures.usage.trouble.empty());

@@ -137,6 +137,14 @@ store::Answer MemoryStore::perform(const store::LogEndings& log) {
   return endings_.add(log, now_s_);
 }
 
+store::Answer MemoryStore::perform(const store::ReadEndings& read) {
+  if (read.after && read.after->position == 0 && std::exchange(log_rotten_, false)) {
+    endings_ = {};
+    damaged_ = true;
+  }
+  return endings_.read(read);
+}
+
 store::Answer MemoryStore::perform(const store::Expire& expire) {
   const auto held = copies_.find(expire.match);
   if (held != copies_.end() && by_age_.contains(age_of(held->second)))

@@ -27,6 +27,8 @@ class MemoryStore : public Store {
   /// Likewise, but only once a job reads it.
   void rot(const MatchId& match) { rotten_.insert(match); }
   [[nodiscard]] bool is_rotten(const MatchId& match) const { return rotten_.contains(match); }
+  /// The next job that reads the oldest ending finds it damaged, and the log is lost.
+  void rot_log() { log_rotten_ = true; }
   /// What it says in a Summary.
   void set_salvaging(bool salvaging) { salvaging_ = salvaging; }
   /// In place of the copy that it has.
@@ -53,7 +55,7 @@ class MemoryStore : public Store {
   store::Answer perform(const store::MarkUnfinished& mark);
   store::Answer perform(const store::ListUnfinished& list);
   store::Answer perform(const store::LogEndings& log);
-  store::Answer perform(const store::ReadEndings& read) { return endings_.read(read); }
+  store::Answer perform(const store::ReadEndings& read);
   store::Answer perform(const store::Expire& expire);
   store::Answer perform(const store::Redate& redate);
   store::Answer perform(const store::Tidy& tidy);
@@ -75,6 +77,7 @@ class MemoryStore : public Store {
   bool full_ = false;
   bool unreadable_ = false;
   bool salvaging_ = false;
+  bool log_rotten_ = false;
   bool damaged_ = false;
 };
 

@@ -77,6 +77,15 @@ TEST(DrainProof, CoversEndingsThatHaveNoResult) {
   EXPECT_EQ(story.missing(endings, true).size(), 0);
 }
 
+TEST(DrainProof, CountsNoRottenLog) {
+  Stocked story({1, 1});
+  const Stocked::Items endings = story.plant(kEnding, 20);
+  story.run_for(2s);
+  story.machines[1]->disk.rot_log();
+  EXPECT_EQ(story.drain(0, 3s), 0);
+  EXPECT_EQ(story.missing(endings, true).size(), 0);
+}
+
 TEST(DrainProof, OfRecordingsIsVoidIfAKeeperLosesItsDiskDuringTheWaitForResults) {
   Stocked story({1, 1});
   const Stocked::Items recordings = story.plant(kRecording, 10);
