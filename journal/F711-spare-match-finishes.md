@@ -17,3 +17,4 @@ Without a `creation_id`, a match whose `201` was lost cannot be told from one wh
 **Cost.** 18 bytes in the spec of a keyed match. One that finishes unplayed ends about 0.2 s later, or once most of its key's homes answer.
 
 **Test.** `RepeatedCreation.FinishesOnlyItsOwnMatchWheneverTheRelayThatWasAskedDies`.
+It was seen to fail without the fix.

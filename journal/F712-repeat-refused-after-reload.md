@@ -15,3 +15,4 @@ A copy that a relay with the older file still holds can therefore be applied lat
 **Cost.** Such a 400 needs the key's homes or the match, and is a 5xx without them. A refused creation leaves one small row on each home.
 
 **Test.** `backend.repeats_test.Repeats`, `test_a_site_that_has_gone_refuses_only_new_requests`.
+It was seen to fail without the fix.

@@ -15,3 +15,4 @@ Dropped on paper: taking the order out only at the seal, when its tick can be ol
 **Cost.** While a present player sends no inputs, an order's answer takes up to a rewind window longer, and the 8 KiB of commands under way turn over that much more slowly. A recording may hold the new entry, which 0.6.0 cannot replay.
 
 **Test.** `LastOrders.ReachTheGameBeforeItIsOverOrAreRefusedAndInNoResult`, half of whose runs kill the authority.
+It was seen to fail without the fix.

@@ -9,3 +9,4 @@
 **Cost.** About 10 bytes and the name, in each binding.
 
 **Tests.** `backend.repeats_test.Repeats`, `test_a_creation_keeps_its_game_...`, and `KeyedCreation.ABindingOfRelease060...` for old rows.
+The first fails on 0.6.0.

@@ -7,3 +7,4 @@
 **Fix.** It then measures against the median of those that it hears. Of two sites, both report the difference, since neither can know which is wrong. The status, the metric and `mesh check` all use that figure. It costs nothing.
 
 **Test.** `OneWrongRelay.ACalendarIsReportedThoughTooFewSitesAreLeftToOutvoteIt`.
+It was seen to fail without the fix.

@@ -7,3 +7,4 @@
 **Fix.** It needs a reply that shows the match: running or saved. Any other is passed on. It costs nothing.
 
 **Test.** `GameLimits.NoMatchIsCalledUnrecordedUntilItIsFound`.
+It was seen to fail without the fix.

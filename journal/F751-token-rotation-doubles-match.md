@@ -10,3 +10,4 @@ Allowing two entries of one name was dropped: a copied entry would let one servi
 **Cost.** The fingerprint of a file with `[[tokens]]` differs from 0.6.0's, so `mesh check` names the relays of the other release during an upgrade.
 
 **Tests.** `backend.repeats_test.Repeats`, `test_both_values_of_a_token_share_its_ids`, and `MeshFile.ATokensNameAndBothItsValuesAreInTheFingerprint`.
+Each was seen to fail without the fix.

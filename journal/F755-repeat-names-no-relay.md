@@ -9,3 +9,4 @@
 **Cost.** One look-up, for such a repeat only.
 
 **Test.** `KeyedCreation.ABindingOfRelease060StillAnswersOnceItsBuildAndItsSeatsAreGone`.
+It was seen to fail without the fix.

@@ -8,3 +8,4 @@
 A raw NUL is found because the target then does not reach the version in the library's buffer. It costs two searches of the target.
 
 **Test.** `Strictness.TextInAPathOrQueryNeverMakesAnotherCall`.
+It was seen to fail without the fix.

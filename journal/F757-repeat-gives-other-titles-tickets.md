@@ -8,3 +8,4 @@
 A limited token's status also no longer says why a reload was refused, which could name another title's module.
 
 **Tests.** `backend.repeats_test.Repeats`, `test_a_creation_keeps_its_game_...`, and `GameLimits.HideWhyAReloadWasRefused`.
+Each was seen to fail without the fix.

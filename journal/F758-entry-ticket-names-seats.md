@@ -10,3 +10,4 @@ If no entry relay has a gateway, the others are still named: that file leaves br
 **Cost.** These players have fewer gateways to choose from.
 
 **Test.** `TicketGateways.APlayerBehindEntryRelaysGetsOnlyTheirs`.
+It was seen to fail without the fix.

@@ -12,3 +12,4 @@ Nobody answers a poll while no relay is joined, so the wait ends after 2 s. A re
 **Cost.** A restart is ready up to 0.5 s later in a mesh with joined relays, and 2 s later if the last left within 25 hours.
 
 **Tests.** `JoinedRelays.AreAllKnownToARestartedListedRelayOnceItIsReady`, `EntriesTest.NoRequestIsJudgedBefore...` and `EntriesTest.APrivateRelayThatJoinsAmidARequestIsNotNamed`.
+Each was seen to fail without the fix.
