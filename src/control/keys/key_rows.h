@@ -43,6 +43,15 @@ constexpr KeyRank rank_of(const MatchId& row) {
 inline constexpr std::uint8_t kClaimMark = 0x81;
 inline constexpr std::uint8_t kBindingMark = 0x82;
 
+/// The rest of the first answer, which a later mesh file may not let us work out again.
+struct BindingDetails {
+  std::string game_name;
+  std::uint16_t worst_rtt_ms = 0;
+  bool far_flung = false;
+
+  void fields(auto& io) { io(game_name, worst_rtt_ms, far_flung); }
+};
+
 /// What a repeat cannot tell from its own request. Stored rows fix these bytes.
 struct Binding {
   CreationContent content{};
@@ -54,16 +63,7 @@ struct Binding {
   GameVersion game{};
   std::uint8_t tick_rate = 0;
   std::uint16_t view_bytes = 0;
-
-  /// The rest of the first answer, which a later mesh file may not let us work out again.
-  struct Details {
-    std::string game_name;
-    std::uint16_t worst_rtt_ms = 0;
-    bool far_flung = false;
-
-    void fields(auto& io) { io(game_name, worst_rtt_ms, far_flung); }
-  };
-  std::optional<Details> details{};  ///< Rows of 0.6.0 have none.
+  std::optional<BindingDetails> details{};  ///< Rows of 0.6.0 have none.
 
   void fields(auto& io) {
     std::uint8_t mark = kBindingMark;

@@ -142,7 +142,7 @@ void KeyedCreations::found(Open::iterator entry) {
                         .game = lobby.spec.game,
                         .tick_rate = lobby.tick_rate,
                         .view_bytes = lobby.view_bytes,
-                        .details = Binding::Details{lobby.game_name}};
+                        .details = BindingDetails{lobby.game_name}};
   request.seed = binding.seed;
   request.game = to_hex(binding.game);
   entry->second.founding = true;
