@@ -58,11 +58,12 @@ tw_world Prediction::show(std::optional<Moment> moment, const tw_screen& views) 
     const Tick to =
         std::max(std::min(std::max(moment->tick, shown_), copy_.head() + kOpenInputsMax), states.oldest());
     const Tick from = to == moment->tick ? std::max(to - 1, states.oldest()) : to;
+    const float fraction = to == shown_ ? std::max(moment->fraction, shown_fraction_) : moment->fraction;
     if (step_through(to)) {
-      world = {.screen = {.tick = (moment->fraction < 0.5F ? from : to).value,
+      world = {.screen = {.tick = (fraction < 0.5F ? from : to).value,
                           .from_tick = from.value,
                           .to_tick = to.value,
-                          .fraction = from < to ? moment->fraction : 0,
+                          .fraction = from < to ? fraction : 0,
                           .from_view = states.view(from).data(),
                           .to_view = states.view(to).data()},
                .state = states.state(to).data(),
@@ -83,6 +84,7 @@ tw_world Prediction::show(std::optional<Moment> moment, const tw_screen& views) 
   const auto* const shown = static_cast<const std::uint8_t*>(world.screen.to_view);
   shown_view_.assign(shown, shown + view_bytes_);
   shown_ = Tick{world.screen.to_tick};
+  shown_fraction_ = world.screen.from_tick < world.screen.to_tick ? world.screen.fraction : 1;
   shown_was_predicted_ = world.status == TW_WORLD_PREDICTED;
   world.steps = copy_.steps();
   world.mismatches = copy_.mismatches();

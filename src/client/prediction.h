@@ -41,6 +41,7 @@ class Prediction {
   TickContents guessed_;
 
   Tick shown_;
+  float shown_fraction_ = 0;  ///< Of the way to that tick.
   bool shown_was_predicted_ = false;
   Bytes shown_view_;
   Bytes mistaken_view_;

@@ -321,5 +321,26 @@ TEST(WholeWorld, AGameThatDoesNotShareItSendsNoneWhateverItsClientSays) {
   EXPECT_EQ(world.steps, 0U);
 }
 
+TEST(WholeWorld, F874NeverRunsBackwardsThoughItsInputDelayRises) {
+  Stage stage(shared_prop({}));
+  stage.open(stage.lobby(2), {.access = {.delay = 60ms}});
+  tw_client* const client = stage.guests[0].client();
+  ASSERT_EQ(tw_client_use_world(client, &stage.game->table(), nullptr), 1);
+  stage.run_for(2s);
+  std::vector<double> drawn;
+  stage.guests[0].after_turn = [&] {
+    tw_world world{};
+    tw_client_world(client, stage.timeline.now().time_since_epoch().count(), &world);
+    ASSERT_EQ(world.status, TW_WORLD_PREDICTED);
+    drawn.push_back(world.screen.from_tick + double{world.screen.fraction});
+  };
+  for (const std::uint32_t delay : {0, 1, 4}) {
+    tw_client_set_input_delay(client, delay);
+    stage.run_for(500ms);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(drawn));
+  EXPECT_NEAR(drawn.back() - drawn.front(), 90 - 4, 2);
+}
+
 }  // namespace
 }  // namespace tw::sim
