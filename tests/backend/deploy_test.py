@@ -44,6 +44,13 @@ class Unit(MeshTest):
         subprocess.run(shlex.split(service["ExecReload"]), env=environment, check=True)
         eventually(lambda: self.call("london", "GET", "/v1/status")[1]["reloads"] == 1)
 
+    def test_the_charts_joined_relays_take_an_address_of_either_family(self):
+        script = re.search(r"command: \[sh, -ec, '(.*)', sh\]", (DEPLOY / "helm/templates/joined.yaml").read_text())[1]
+        command = ["sh", "-ec", script.replace("{{ $.Values.port }}", "7000"), "sh", "echo"]
+        for host, spelled in (("192.0.2.1", "192.0.2.1"), ("2001:db8::1", "[2001:db8::1]"), ("[::1]", "[::1]")):
+            words = subprocess.check_output(command, env={"ADDRESS_COMMAND": f"echo '{host}'"}, text=True)
+            self.assertEqual(words, f"--address {spelled}:7000\n")
+
 
 class Autoscaler(MeshTest):
     """It reads a real relay's status, in which the test puts the threads that Paris wants."""

@@ -18,7 +18,7 @@ spec:
           env:
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: ADDRESS_COMMAND, value: {{ quote $.Values.joined.addressCommand }}}
-          command: [sh, -ec, 'host=`sh -ec "$ADDRESS_COMMAND"`; exec "$@" --address "$host:{{ $.Values.port }}"', sh]
+          command: [sh, -ec, 'host=`sh -ec "$ADDRESS_COMMAND"`; case $host in \[*) ;; *:*) host="[$host]" ;; esac; exec "$@" --address "$host:{{ $.Values.port }}"', sh]
           args:
             - tidewater
             - relay
