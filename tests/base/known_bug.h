@@ -18,7 +18,7 @@ class KnownBug {
     interceptor_.reset();
     bool shown = false;
     for (int index = 0; index < results_.size(); ++index) {
-      const testing::TestPartResult& result = results_.GetTestPartResult(index);
+      const ::testing::TestPartResult& result = results_.GetTestPartResult(index);
       if (!result.failed()) continue;
       shown = true;
       std::cout << "Known bug " << id_ << ": " << result.message() << '\n';
@@ -32,8 +32,8 @@ class KnownBug {
   const char* id_;
   const char* file_;
   int line_;
-  testing::TestPartResultArray results_;
-  std::optional<testing::ScopedFakeTestPartResultReporter> interceptor_{std::in_place, &results_};
+  ::testing::TestPartResultArray results_;
+  std::optional<::testing::ScopedFakeTestPartResultReporter> interceptor_{std::in_place, &results_};
 };
 
 }  // namespace tw

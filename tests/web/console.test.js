@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { count, figure, photograph, rises, startBrowser, startLab, until } from "./lab.js";
+import { count, figure, knownBug, photograph, rises, startBrowser, startLab, until } from "./lab.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -45,6 +45,14 @@ test("nothing is shown without a token of the mesh", () =>
     await page.getByRole("button", { name: "Sign out" }).click();
     await page.reload();
     await page.getByLabel("API token").waitFor();
+  }));
+
+test("a link can carry a token that has to be escaped", () =>
+  visit(origin, async (page) => {
+    const asked = page.waitForRequest("**/v1/status");
+    await page.goto(`${origin}/#token=${encodeURIComponent('a"b')}`);
+    const { authorization } = (await asked).headers();
+    knownBug("F738", () => assert.equal(authorization, 'Bearer a"b'));
   }));
 
 test("the browser refuses to turn any string into markup", () =>
@@ -216,6 +224,8 @@ test("an entry relay, which has no room for matches, is not called full", () =>
     const rows = card(page, "Relays").getByRole("row");
     assert.match(await rows.nth(1).innerText(), /seat\s+full/);
     assert.match(await rows.nth(2).innerText(), /door\s+up/);
+    const edge = await card(page, "Sites").getByRole("row", { name: "edge" }).innerText();
+    knownBug("F737", () => assert.doesNotMatch(edge, /\b0\.50?\b/, "its cores count as left for matches"));
   }));
 
 test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bounded size", () =>

@@ -124,3 +124,11 @@ export async function photograph(page, name) {
   if (process.env.SCREENSHOTS)
     await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
 }
+
+/** Marks one check, which must fail. See docs/verification.md#known-bugs. @type {(bug: string, check: () => void) => void} */
+export const knownBug = (bug, check) =>
+  assert.throws(
+    check,
+    assert.AssertionError,
+    `${bug} no longer shows. If it is fixed, remove this knownBug, and the bug from the README's known issues.`,
+  );

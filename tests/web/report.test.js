@@ -3,7 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { figure, photograph, startBrowser, startLab } from "./lab.js";
+import { count, figure, photograph, startBrowser, startLab } from "./lab.js";
 
 const lab = startLab("trial", "tests/web/trial.toml");
 await lab.ended;
@@ -40,4 +40,25 @@ test("a trial that lost its matches does not open in green", () => {
     await shown.getByText("matches left no result").waitFor();
     assert.equal(await shown.locator("main > .row .good").count(), 0);
   });
+});
+
+test("the longest gap is the longest of every kind", async () => {
+  const page = readFileSync(join(lab.out, "report.html"), "utf8");
+  const report = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));
+  const changes = [
+    { failover: { ...report.failover, entry_gap_ms: { max: 99000 } } },
+    { failover: { ...report.failover, handoff_gap_ms: { max: 99000 } } },
+    { timeline: { ...report.timeline, gaps: [[1, 99000]] } },
+  ];
+  for (const change of changes) {
+    const path = join(lab.out, "changed.html");
+    const text = JSON.stringify({ ...report, ...change });
+    writeFileSync(
+      path,
+      page.replace(/(id="report"[^>]*>)[^<]*/, (_, tag) => tag + text),
+    );
+    await visit(pathToFileURL(path).href, async (shown) => {
+      assert.equal(await count(shown, "Longest gap"), 99000);
+    });
+  }
 });

@@ -18,7 +18,8 @@ import { amount, byId, card, columns, figures, html, note, show, table, toned } 
  * @property {unknown[]} violations
  * @property {{created: number, saved: number, mean_live: number}} matches
  * @property {{on_time_pct: number}} frames
- * @property {{takeovers: number, handoffs: number, gap_ms?: Distribution}} failover
+ * @property {{takeovers: number, handoffs: number, gap_ms?: Distribution, handoff_gap_ms?: Distribution,
+ *   entry_gap_ms?: Distribution}} failover
  * @property {{matches_per_core: number}} cost
  * @property {Record<string, {on_tick_pct: number, frames_per_s: number, lead_ms: Distribution,
  *   ack_extra_ms: Distribution, confirm_extra_ms: Distribution, up_bytes_per_s: number,
@@ -39,7 +40,12 @@ const report = JSON.parse(byId("report", HTMLScriptElement).text);
 const { timeline, faults = [], seconds = [] } = report;
 const unsaved = report.matches.created - report.matches.saved;
 const stalls = report.stalls?.by_second ?? [];
-const longestWait = report.failover.gap_ms?.max ?? Math.max(0, ...stalls.map((stall) => stall.longest_ms));
+const { gap_ms, handoff_gap_ms, entry_gap_ms } = report.failover;
+const longestWait = Math.max(
+  ...[gap_ms, handoff_gap_ms, entry_gap_ms].map((gaps) => gaps?.max ?? 0),
+  ...timeline.gaps.map(([, ms]) => ms),
+  ...stalls.map((stall) => stall.longest_ms),
+);
 
 /** @type {(yUnit: string, yAtLeast: number) => import("../shared/chart.js").Axes} */
 const axes = (yUnit, yAtLeast) => ({
