@@ -50,9 +50,9 @@ void SceneEncoder::capture() {
   shot.view.resize(zeros_.size());
   HostedStates& state = replica_->state;
   const std::optional<ByteView> view = state.view(state.newest(), viewer_ ? viewer_->index : kPublicViewer);
-  failed_ = !view;
+  failed_ = !view && state.take_failure().kind != HostedStates::Failure::Kind::kUnavailable;
   if (view) std::ranges::copy(*view, shot.view.begin());
-  shot.number = failed_ ? FrameNumber{} : number;
+  shot.number = view ? number : FrameNumber{};
   shot.tick = ledger.sealed();
 }
 

@@ -1,0 +1,64 @@
+// Spectators on long or uneven lines, in slow loops, and at a relay that loses its game's process.
+#include "lab/sim/fallible_host.h"
+#include "lab/sim/onlooker.h"
+#include "spectate/scene_encoder.h"
+#include "tests/base/known_bug.h"
+#include "tests/match/summing_game.h"
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(ASpectator, StartsThoughItsRoundTripIsOverASecond) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  Onlookers near(story, match, {}, {.delay = 200ms});
+  Onlookers far(story, match, {}, {.delay = 600ms});
+  for (Onlookers* const crowd : {&near, &far}) crowd->add(crowd->ticket());
+  story.run_for(15s);
+  ASSERT_GT(near.all[0].states, 0U);
+  KNOWN_BUG("F760") EXPECT_GT(far.all[0].states, 0U);
+}
+
+TEST(ASpectator, IsNotFrozenByJitterOnTrunksThatHaveRoom) {
+  Duration longest{};
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Layout layout = region();
+    layout.sites.resize(4);
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(2));
+    Onlookers crowd(story, match, {});
+    const Onlookers::One& one = crowd.add(crowd.ticket());
+    story.run_for(2s);
+    for (const bool on : {true, false, true, false}) {
+      for (Node from = 0; from < 4; ++from) {
+        for (Node to = 0; to < 4; ++to) {
+          if (from != to) story.network.degrade(from, to, {.delay = 5ms, .jitter = 55ms}, on);
+        }
+      }
+      story.run_for(4s);
+    }
+    ASSERT_LT(match.players[0]->experience().longest_gap, 1s);
+    longest = std::max({longest, one.longest_wait, story.timeline.now() - one.state_at});
+  }
+  KNOWN_BUG("F728") EXPECT_LT(to_ms(longest), 1000);
+}
+
+TEST(AScene, F759IsMadeAgainOnceTheGameHasAProcess) {
+  GameProcesses processes;
+  FallibleHost host(processes, [] { return Instant{1h}; });
+  spectate::Key key{.teams = {0}, .replica = {Ledger(1, 60), Bytes(sizeof(summing::State))}};
+  key.replica.state.run_in({summing::game(), host});
+  spectate::SceneEncoder scenes = spectate::SceneEncoder::open(summing::game(), key, {}).value();
+  processes.are_starting = true;
+  scenes.capture();
+  ASSERT_FALSE(key.replica.state.has_view(0, 0));
+  EXPECT_FALSE(scenes.failed());
+  processes.are_starting = false;
+  ASSERT_TRUE(scenes.wants_capture(false));
+  scenes.capture();
+  EXPECT_TRUE(key.replica.state.has_view(0, 0));
+}
+
+}  // namespace
+}  // namespace tw::sim
