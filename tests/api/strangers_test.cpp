@@ -5,6 +5,7 @@
 
 #include "api/daemon.h"
 #include "tests/api/served.h"
+#include "tests/base/known_bug.h"
 
 namespace tw::api {
 namespace {
@@ -117,6 +118,13 @@ TEST_F(ServerTest, RefusesAHeadThatHidesALength) {
   EXPECT_THAT(exchange("GET /healthz HTTP/1.0\nHost: relay\n\n"), HasSubstr(" 200 "));
   EXPECT_THAT(exchange("\r\n" + head("GET /healthz", "Empty:\r\nBlanks: \t a b \t\r\nTight:a\r\n")),
               StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(ServerTest, RefusesAHeadThatHidesItsShapeWithANul) {
+  start();
+  const std::string reply = exchange(kHealth + "Other: a\0\nConnection: close\r\n\r\n"s);
+  ASSERT_THAT(reply, StartsWith("HTTP/1.1 "));
+  KNOWN_BUG("F31") EXPECT_THAT(reply, StartsWith("HTTP/1.1 400"));
 }
 
 TEST_F(ServerTest, HoldsAHeadToItsLimitWhateverItIsMadeOf) {

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "client/transport_of.h"
+#include "tests/base/known_bug.h"
 #include "tests/client/fake_gateways.h"
 
 namespace tw::client {
@@ -13,6 +16,7 @@ struct FirewalledRelay {
   static std::uint32_t interface_count() { return 1; }
 
   void send(std::uint32_t /*via*/, const Address& /*to*/, ByteView datagram) {
+    if (datagram.size() > passes_bytes) return;
     const std::optional<Hello> hello = peek_hello(datagram);
     greetings += hello ? 1 : 0;
     if (hello && passes_one_in != 0 && greetings % passes_one_in == 0)
@@ -27,6 +31,7 @@ struct FirewalledRelay {
   }
 
   int passes_one_in = 1;
+  std::size_t passes_bytes = sizeof(Datagram);
   int greetings = 0;
   std::vector<Bytes> answers;
 };
@@ -34,8 +39,8 @@ struct FirewalledRelay {
 class FallbackTest : public ::testing::Test {
  protected:
   /// Returns what carried the last datagram. Frames never stop coming down by UDP.
-  std::string run(Duration length, bool is_lost) {
-    for (const Instant end = now + length; now < end; now += 10ms) {
+  std::string run(Duration length, bool is_lost, Duration step = 10ms) {
+    for (const Instant end = now + length; now < end; now += step) {
       gateways.carried_by = {"udp"};
       relay.answers.push_back({static_cast<std::uint8_t>(DatagramType::kDown)});
       fallback.update(now, is_lost);
@@ -93,6 +98,35 @@ TEST_F(FallbackTest, WithNoWayInItSaysWhyOnceEachTime) {
     run(2s, true);
     EXPECT_THAT(complaints, ::testing::IsEmpty());
   }
+}
+
+TEST_F(FallbackTest, ItSaysSoWithinTenSecondsInASlowLoopToo) {
+  gateways.states = {{"wss://a", FakeGateways::State::kSilent}, {"wss://b", FakeGateways::State::kSilent}};
+  relay.passes_one_in = 0;
+  run(10s, true, 500ms);
+  KNOWN_BUG("F760") EXPECT_THAT(complaints, ::testing::SizeIs(1));
+  run(30s, true, 500ms);
+  EXPECT_THAT(complaints, ::testing::SizeIs(1));
+}
+
+TEST_F(FallbackTest, ItTriesAnotherGatewayIfOneAnswersButTheMatchStaysLost) {
+  relay.passes_one_in = 0;
+  ASSERT_EQ(run(400ms, true), "wss://a");
+  std::set<std::string> tried;
+  for (int look = 0; look < 200; ++look) {
+    run(100ms, true);
+    gateways.carried_by.clear();
+    for (std::uint32_t via = 0; via < fallback.interface_count(); ++via) fallback.send(via, {}, Bytes{1});
+    tried.insert(gateways.carried_by.begin(), gateways.carried_by.end());
+  }
+  KNOWN_BUG("F723") EXPECT_THAT(tried, ::testing::Contains("wss://b"));
+}
+
+TEST_F(FallbackTest, ItTunnelsIfUdpPassesLittleMoreThanAGreeting) {
+  relay.passes_bytes = 100;
+  const std::string carrier = run(20s, true);
+  ASSERT_GT(relay.greetings, 0);
+  KNOWN_BUG("F872") EXPECT_NE(carrier, "udp");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Relays fetch the builds that matches are being played with.
 #include "control/builds/builds.h"
 
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -9,7 +10,7 @@ namespace {
 /// Three sites, of which only London has the builds that a test makes.
 class Studio : public World {
  public:
-  explicit Studio(std::uint64_t seed = 1) : World(europe(3), seed) {
+  explicit Studio(std::uint64_t seed = 1, const Plan& plan = europe(3)) : World(plan, seed) {
     for (const Relay& relay : mesh().relays) {
       machine(relay.id).load = [this](const Bytes& image, const std::string& options) {
         ++loads;
@@ -126,6 +127,38 @@ TEST(Builds, ThatAreNoLongerPlayedMakeRoom) {
   }
   for (const GameVersion& version : versions)
     EXPECT_EQ(studio.hosts(studio.paris, version), version != versions[0]);
+}
+
+TEST(Builds, AreEachFetchedOnceThoughManyAreInPlayElsewhere) {
+  Studio studio;
+  studio.kill(studio.amsterdam);
+  GameList games;
+  while (games.size() < control::Builds::kFetchedMax + 8) {
+    studio.ship(100);
+    games.push_back(studio.machine(studio.london).games[0]);
+  }
+  studio.machine(studio.london).games = games;
+  studio.reload(studio.london);
+  studio.shards().meddle = [&](RelayId relay, report::Load& load) {
+    if (relay != studio.london) return;
+    for (const auto& game : games) load.of(game->version()).standing_by.size = 1;
+  };
+  studio.run_for(20s);
+  ASSERT_GE(studio.loads, std::ssize(games));
+  KNOWN_BUG("F761") EXPECT_EQ(studio.loads, std::ssize(games));
+}
+
+TEST(Builds, ThatNoMeshFileHasNamedAreNotLoadedOnAJoinedRelaysWord) {
+  Plan plan = europe(3);
+  plan[0].joined = 1;
+  Studio studio(1, plan);
+  MockMesh::Machine& joined = studio.machine(studio.relay_at("london", 1));
+  const std::shared_ptr<const Game> game = joined.load(Bytes(100, 1), "").game;
+  ASSERT_FALSE(joined.plane->reload(joined.plane->view()->mesh, {game}, studio.now()));
+  studio.in_play = game->version();
+  ASSERT_TRUE(studio.comes_to(studio.relay_at("london", 1), 1s));
+  const bool loaded = studio.comes_to(studio.paris, 10s);
+  KNOWN_BUG("F720") EXPECT_FALSE(loaded);
 }
 
 }  // namespace

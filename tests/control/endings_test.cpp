@@ -1,5 +1,6 @@
 // The feed of endings and the retention of results, on a mock mesh.
 #include "control/endings/endings_feed.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -316,6 +317,50 @@ TEST(Endings, APresumedLossNamesItsGameThoughEveryHomeLearnedOfItByRepair) {
   std::map<MatchId, std::string> named;
   for (const MatchEnding& ending : page.endings) named[ending.match] = ending.game_name;
   EXPECT_EQ(named, games);
+}
+
+TEST(Retention, AReaderLearnsThatItMissedEndingsThoughItsKeeperWasAwayAsLong) {
+  World world(europe(8));
+  set_retention(world, 1min);
+  Follower reader{world};
+  finish_some(world, 0, 5);
+  reader.follow_for(2s);
+  const RelayId keeper = reader.keeper();
+  world.kill(keeper);
+  finish_some(world, 5, 30);
+  world.run_for(5s);
+  age(world, 24h * 8);
+  world.run_for(10s);
+  finish_some(world, 35, 5);
+  world.run_for(10s);
+  world.start(keeper);
+  world.run_for(3s);
+  reader.follow_for(10s);
+  ASSERT_TRUE(reader.ended.contains(numbered_match(39)));
+  KNOWN_BUG("F854") EXPECT_TRUE(reader.missed || reader.ended.size() == 40) << reader.ended.size();
+}
+
+TEST(Retention, AHomeThatWasAwayUntilItWasLiftedEmptiesWhatHadExpired) {
+  World world;
+  const MatchId match = world.play();
+  const RelayId absent = world.homes_of(match).back();
+  world.run_for(10s);
+  world.kill(absent);
+  age(world, 1h);
+  std::vector<RelayId> others = world.homes_of(match);
+  std::erase(others, absent);
+  for (const std::uint32_t retention_s : {60, 0}) {
+    world.rewrite_retention(retention_s);
+    world.add_expired_through(others);
+    for (const RelayId id : others) world.reload(id);
+    world.run_for(10s);
+  }
+  world.start(absent);
+  world.run_for(1min);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(absent, request::ReadResult{match})));
+  ASSERT_TRUE(world.machine(others[0]).disk.copies().at(match).expired());
+  const bool emptied = world.machine(absent).disk.copies().at(match).expired();
+  KNOWN_BUG("F773") EXPECT_TRUE(emptied);
 }
 
 }  // namespace

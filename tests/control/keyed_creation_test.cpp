@@ -1,4 +1,5 @@
 // Creations that are repeated with one key.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -299,6 +300,34 @@ TEST(KeyedCreation, KeepsItsPlayersKeysAcrossAChangeOfTheSecret) {
     world.run_for(3s);
   }
   EXPECT_EQ(std::get<reply::Created>(world.create_at(world.any())).tickets[0].key, first.tickets[0].key);
+}
+
+TEST(KeyedCreation, GoesOnWhileOneHomeIsDeadAndOthersRestartInTurn) {
+  Keyed world;
+  world.kill(world.homes[0]);
+  for (const RelayId home : {world.homes[1], world.homes[2]}) {
+    world.kill(home);
+    world.start(home);
+    world.run_for(15s);
+  }
+  ASSERT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
+  const bool created = world.match_at(world.any()).has_value();
+  KNOWN_BUG("F729") EXPECT_TRUE(created);
+}
+
+TEST(KeyedCreation, GoesOnWhileTwoEntryRelaysAreOffAndTheHomesRestartInTurn) {
+  Plan plan = cities(0, 3);
+  plan[0].entries = plan[1].entries = 1;
+  Keyed world(plan);
+  for (const char* site : {"london", "amsterdam"}) world.kill(world.relay_at(site, 1));
+  for (const RelayId home : world.homes) {
+    world.kill(home);
+    world.start(home);
+    world.run_for(15s);
+  }
+  ASSERT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
+  const bool created = world.match_at(world.any()).has_value();
+  KNOWN_BUG("F729") EXPECT_TRUE(created);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -207,6 +208,16 @@ TEST_F(Repair, CopiesFollowTheMeshFileAndNoneIsDeniedOnTheWay) {
   EXPECT_TRUE(every_home_has_its_copies());
   for (const MatchId& match : planted) EXPECT_EQ(world.copies_of(match), kHomesMax);
   EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(paris, request::ReadResult{numbered_match(999)})));
+}
+
+TEST_F(Repair, CountsNoCopyAsLostThatItsRelayNeverHad) {
+  plant(100);
+  const std::vector<Relay> earlier = world.mesh().relays;
+  world.rewrite_mesh(europe(8));
+  for (const Relay& relay : earlier) world.reload(relay.id);
+  ASSERT_TRUE(world.run_until([&] { return every_home_has_its_copies(); }, 20s));
+  const std::uint64_t repaired = world.status(world.relay_at("stockholm")).counters.results_repaired;
+  KNOWN_BUG("F739") EXPECT_EQ(repaired, 0U);
 }
 
 }  // namespace

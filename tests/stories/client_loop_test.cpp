@@ -153,5 +153,65 @@ TEST(Silence, AnIdlePlayerHasItsFiveSecondsAcrossAHandoff) {
   EXPECT_TRUE(timed_out);
 }
 
+TEST(Predictions, HoldNoInputTwiceThoughAnEarlierOneWasMoved) {
+  Layout layout = prop_region();
+  layout.backbone.delay = 20ms;
+  Stage stage(layout);
+  stage.open(stage.lobby(1));
+  Guest& guest = stage.guests[0];
+  // By input: the views to which it was added. The game's function takes no context.
+  static std::multimap<std::uint32_t, Prop> added_to;
+  added_to.clear();
+  guest.after_turn = [&] {
+    guest.if_late = guest.submitted % 4 == 0 ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE;
+    tw_client_predict(guest.client(), [](void* prop, const tw_input* input) {
+      added_to.emplace(input->seq, *static_cast<Prop*>(prop));
+    });
+  };
+  std::map<std::uint32_t, std::uint32_t> applied_at;
+  std::map<std::uint32_t, std::uint32_t> inputs_by_tick;
+  guest.on_event = [&](const tw_event& event) {
+    if (event.kind == TW_EVENT_CONFIRMED)
+      inputs_by_tick[event.confirmed.tick] = static_cast<const Prop*>(event.confirmed.view)->inputs[0];
+    if (event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_APPLIED)
+      applied_at[event.verdict.seq] = event.verdict.stamp;
+  };
+  // A view that proved right held every input up to its tick.
+  const auto was_held = [&](const auto& added) {
+    const auto& [seq, view] = added;
+    return applied_at.contains(seq) && applied_at[seq] <= view.tick &&
+           inputs_by_tick[view.tick] == view.inputs[0];
+  };
+  stage.run_for(1s);
+  ASSERT_TRUE(std::ranges::none_of(added_to, was_held));
+  for (Duration outage = 250ms; outage < 600ms; outage += 13ms) {
+    fault::isolate(stage, guest.node(), outage);
+    stage.run_for(1500ms);
+  }
+  const auto twice = std::ranges::count_if(added_to, was_held);
+  KNOWN_BUG("F870") EXPECT_EQ(twice, 0);
+}
+
+TEST(AHiddenTab, ThatIsUpdatedButNotPolledForAMinuteLosesNoEvent) {
+  Stage stage(region());
+  stage.open(stage.lobby(2));
+  Guest& guest = stage.guests[0];
+  int gaps = 0;
+  int events = 0;
+  guest.on_event = [&](const tw_event& event) {
+    gaps += event.kind == TW_EVENT_GAP ? 1 : 0;
+    events += event.kind == TW_EVENT_MATCH ? 1 : 0;
+  };
+  stage.guests[1].on_event = [](const tw_event& event) {
+    EXPECT_FALSE(event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_PLAYER_TIMED_OUT);
+  };
+  guest.polls = guest.submits = false;
+  stage.run_for(1min);
+  guest.polls = true;
+  stage.run_for(2s);
+  ASSERT_THAT(events, testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+  KNOWN_BUG("F717") EXPECT_EQ(gaps, 0);
+}
+
 }  // namespace
 }  // namespace tw::sim

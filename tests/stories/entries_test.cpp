@@ -1,4 +1,6 @@
 // Players who come in through entry relays.
+#include "tests/base/known_bug.h"
+#include "tests/stories/handmade.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -181,6 +183,41 @@ TEST(Entries, AMatchWhosePlayersAllTakeADetourStaysPut) {
   story.run_for(10s);
   EXPECT_EQ(story.tally.handoffs, handoffs);
   story.expect_smooth_play(*match.players[0]);
+}
+
+TEST(Entries, ThatAreStarvedDoNotHaveTheMatchHandedAround) {
+  Layout layout = with_entries();
+  layout.sites[1] = region().sites[1];
+  Story story(layout);
+  story.play(entering(4));
+  for (int round = 0; round < 20; ++round) {
+    const Duration pause = story.dice.between(600ms, 1200ms);
+    fault::pause(story, kNearEntry, pause);
+    story.excuse_fault();
+    story.run_for(pause + 5ms);
+  }
+  KNOWN_BUG("F632") EXPECT_EQ(story.tally.handoffs, 0);
+}
+
+TEST(Entries, DrainThoughTheTicketOfAFinishedMatchKeepsALinkOpen) {
+  Story story(with_entries());
+  Fixture& match = story.play(entering(2));
+  match.end();
+  ASSERT_TRUE(story.run_until([&] { return match.is_settled(); }, 10s));
+  story.run_for(1min);
+
+  Handmade holder(story, match, 0, kNearEntry);
+  holder.on_message = [&](const down::Message& message) {
+    if (const auto* const challenge = std::get_if<down::Challenge>(&message))
+      holder.say(encode(up::Message{up::Response{challenge->token}}));
+  };
+  holder.greet(1);
+  for (int second = 0; second < 40; ++second) {
+    holder.say(encode(up::Message{up::Shrink{}}));
+    story.run_for(1s);
+    if (second == 1) story.machines[kNearEntry]->drain();
+  }
+  KNOWN_BUG("F871") EXPECT_FALSE(story.machines[kNearEntry]->is_running());
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Inputs on a trunk whose receiver cannot yet tell its datagrams from recordings.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -83,6 +84,19 @@ TEST(NewTrunks, AreNotNeededForATakeover) {
     story.run_for(5s);
   }
   story.network.on_send = tap;
+}
+
+TEST(NewTrunks, ThatAFirewallDoesNotPassKeepAMatchFromBeingCalledWhole) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  fault::cut(story, 1, 2, kForGood);
+  MatchPlan plan = wired(2);
+  plan.pin = "a";
+  const Fixture& match = story.play(plan);
+  story.run_for(10s);
+  ASSERT_EQ(match.authority(), 0);
+  KNOWN_BUG("F252") EXPECT_FALSE(match.roll().newest().whole);
 }
 
 }  // namespace

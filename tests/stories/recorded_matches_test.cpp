@@ -1,5 +1,6 @@
 // Whether a recording is whole after faults, and what a download is told if it is not to be had.
 #include "control/results/homes.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -242,6 +243,24 @@ TEST(RecordedMatches, OneThatIsShortForGoodSaysSoWhileAHomeIsRefilled) {
   story.run_for(2s);
   const bool unfinished = story.run_until([&] { return story.why_missing(0) == Why::kStillWriting; }, 40s);
   EXPECT_FALSE(unfinished);
+}
+
+TEST(RecordedMatches, AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPieces) {
+  Recording story(6);
+  story.begin();
+  const std::vector<RelayId> founders = story.roll(story.match).newest().seats;
+  for (const RelayId founder : founders) story.machines[node_of(founder)]->loses_cuts = true;
+  story.run_for(1min);
+  for (const RelayId founder : founders) {
+    fault::crash(story, node_of(founder), 10s);
+    story.machines[node_of(founder)]->loses_cuts = false;
+    ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founder); }, 5s));
+  }
+  story.run_for(15s);
+  ASSERT_TRUE(story.saves(0, story.match));
+  story.run_for(1min);
+  const std::optional<Why> why = story.why_missing(0);
+  KNOWN_BUG("F263") EXPECT_EQ(why, std::nullopt);
 }
 
 }  // namespace

@@ -80,8 +80,8 @@ void Guest::turn() {
   while (const std::uint32_t tick = tw_client_tick_to_stamp(client(), now_ns())) {
     ticks_given.push_back(tick);
     const Bytes input(input_bytes, static_cast<std::uint8_t>(tick));
-    if (submits && tw_client_submit(client(), now_ns(), tick, input.data(), input_bytes, TW_IF_LATE_REFUSE,
-                                    nullptr) == TW_SUBMITTED)
+    if (submits && tw_client_submit(client(), now_ns(), tick, input.data(), input_bytes, if_late, nullptr) ==
+                       TW_SUBMITTED)
       ++submitted;
   }
   if (after_turn) after_turn();

@@ -64,6 +64,7 @@ class Guest : public Visitor {
   [[nodiscard]] tw_client* client() const { return client_.get(); }
 
   bool submits = true;
+  tw_if_late if_late = TW_IF_LATE_REFUSE;
   std::uint32_t input_bytes = 1;  ///< They all change on every tick.
   std::function<void()> after_turn;
 
