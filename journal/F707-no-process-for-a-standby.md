@@ -13,8 +13,9 @@ The refusal is `no_room`, short of `processes`. A build whose shared children ke
 
 Pricing a process as so much memory would have reused the books and beacons whole. But the refusal would have told operators to add memory.
 
-**What is left.** Beacons do not carry the figure. A relay with a lower limit than its neighbours refuses seats when it is invited.
+At first beacons did not carry the figure, and a full relay only refused seats when it was invited. A tester showed what that cost: creations took 4 s, got two seats, and held up a drain.
+So admission now asks the standbys' sites too, as it does for memory.
 
 **Cost.** A match's tick takes 88,482 instructions where fbf41d8c takes 87,258, or 1.4% more, by `lab/logic_cost/check`. Games that need a process for each match are limited to one new match for about 11 open files.
 
-**Tests.** `ProcessLimit.F707...`, three, and `ProcessHost.F707...`. Each failed without its part of the fix.
+**Tests.** The four stories in `process_limit_test.cpp`, and `ProcessHost.F707...`. Each failed without its part of the fix.

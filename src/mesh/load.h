@@ -48,6 +48,7 @@ struct RelayLoad {
   SeatCosts costs;  ///< Of the mix of games that it has.
   /// The largest seat that its roomiest thread could still take, beside its reserve.
   std::uint32_t seat_room_kib = ~0U;
+  std::uint32_t process_room = ~0U;  ///< For new matches, on its fullest thread: any may be given a seat.
   /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
@@ -71,16 +72,18 @@ struct RelayLoad {
 
   void fields(auto& io) {
     // Few relays have any links or waits to tell of, and their beacons are no longer for it.
-    auto flags = static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) |
-                                           (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8));
+    auto flags =
+        static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) |
+                                  (waiting_permille == 0 ? 0 : 8) | (process_room == ~0U ? 0 : 16));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      io.require(flags < 16);
+      io.require(flags < 32);
       pressed = (flags & 1) != 0;
       no_guests = (flags & 4) != 0;
     }
     if ((flags & 2) != 0) io(linked);
     if ((flags & 8) != 0) io(waiting_permille);
+    if ((flags & 16) != 0) io(process_room);
   }
 };
 

@@ -84,6 +84,12 @@ TEST_F(SlowStart, F725AProcessThatAGameStartsAsItLoadsHeedsSigterm) {
   EXPECT_FALSE(is_stopped(spawner_));
 }
 
+TEST_F(SlowStart, F725SoDoesOneThatItOnlyForks) {
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, "1107 forked process"));
+  kill(net::descendants_of(spawner_).at(0), SIGTERM);
+  EXPECT_TRUE(comes_to_pass([&] { return net::descendants_of(spawner_).empty(); }));
+}
+
 TEST_F(SlowStart, F733AGameLoadsThoughItsRelayIgnoresSigchld) {
   std::signal(SIGCHLD, SIG_IGN);
   const LoadedGame loaded = load_build(VANDAL_MODULE, "1106");

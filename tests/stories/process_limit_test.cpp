@@ -38,17 +38,19 @@ TEST(ProcessLimit, F707EitherStandbyTakesOverWithTheVoteOfOneThatCannotStartAPro
   }
 }
 
-TEST(ProcessLimit, F707AMeshWithNoMoreProcessesSaysSoAndOpensAgainAsMatchesEnd) {
+/// Matches are asked for at the first relay.
+class OneRelaysProcessLimit : public testing::TestWithParam<Node> {};
+INSTANTIATE_TEST_SUITE_P(At, OneRelaysProcessLimit, testing::Values(0, 2));
+
+TEST_P(OneRelaysProcessLimit, F707MakesTheMeshSaySoUntilMatchesEnd) {
   Build build;
   build.processes = 1;
   Layout layout = prop_region({.tick_rate = 20}, 3);
   const std::shared_ptr<const Game> sharing = layout.game;
   layout.game = std::make_shared<const Game>(sharing->table(), sharing->version(), &build);
   Stage stage(layout);
-  for (const auto& machine : stage.machines) {
-    machine->game_processes.for_seats = 12;
-    fault::crash(stage, machine->node(), 100ms);
-  }
+  stage.machines[GetParam()]->game_processes.for_seats = 12;
+  fault::crash(stage, GetParam(), 100ms);
   stage.run_for(5s);
 
   std::vector<MatchId> created;

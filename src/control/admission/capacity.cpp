@@ -108,9 +108,9 @@ Resources Capacity::Lane::open(const Resources& price) const {
   return if_quiet.worth(price) > beside_reserve.worth(price) ? if_quiet : beside_reserve;
 }
 
-bool Capacity::Lane::has_processes(double each) const {
+double Capacity::Lane::process_room() const {
   constexpr double kForNewMatches = 0.75;  // The rest replace the seats of a site that is lost.
-  return each == 0 || last.processes_booked + (ordered + 1) * each <= kForNewMatches * last.processes_max;
+  return kForNewMatches * last.processes_max - last.processes_booked;
 }
 
 double Capacity::Lane::kept_from_guests() const {
@@ -238,9 +238,15 @@ double Capacity::seat_room() const {
 
 double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
   if (bytes == 0 || !seat_memory_) return Resources::kUnlimited;
-  const MeshView& view = *cover_.view();
   double here = 0;
   for (const Lane& lane : lanes_) here += std::max(0.0, std::floor(lane.spare().memory / bytes));
+  return with_standbys(here, spec,
+                       [&](const RelayLoad& load) { return 1024.0 * load.seat_room_kib / bytes; });
+}
+
+double Capacity::with_standbys(double here, const MatchSpec* spec,
+                               const std::function<double(const RelayLoad&)>& on_a_thread) const {
+  const MeshView& view = *cover_.view();
   const std::size_t standbys =
       (spec != nullptr ? group_size(*view.mesh, *spec) : view.mesh->group_size()) - 1;
   std::multiset<double> roomiest;
@@ -250,8 +256,7 @@ double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
     for (const Relay* const relay : view.site_relays[site]) {
       const RelayCondition& condition = view.of(*relay);
       if (spec != nullptr ? condition.can_host(spec->game) : condition.well())
-        there =
-            there.value_or(0) + relay->threads * std::floor(1024.0 * condition.load.seat_room_kib / bytes);
+        there = there.value_or(0) + relay->threads * std::floor(on_a_thread(condition.load));
     }
     if (there) roomiest.insert(*there);
     if (roomiest.size() > standbys) roomiest.erase(roomiest.begin());
@@ -331,11 +336,19 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
   const Price price = price_of(spec.game, costs_.to_try(spec.game), players);
   if (seats_left(price.leading.memory, &spec) < 1) return {.shortage = Shortage::kMemory};
   const auto game = std::ranges::find(context_.games, spec.game, &Game::version);
+  const double processes = game != context_.games.end() ? (*game)->processes() : 0;
   const auto lacks_process = [&](const Lane& lane) {
-    return game != context_.games.end() && !lane.has_processes((*game)->processes());
+    return processes > 0 && lane.process_room() < (lane.ordered + 1) * processes;
   };
-  if (std::ranges::all_of(lanes_, lacks_process)) return {.shortage = Shortage::kProcesses};
   const double doubt = unproven();
+  if (processes > 0) {
+    const double elsewhere = with_standbys(
+        Resources::kUnlimited, &spec, [&](const RelayLoad& load) { return load.process_room / processes; });
+    if (elsewhere < 1 || std::ranges::all_of(lanes_, lacks_process))
+      return {.shortage = Shortage::kProcesses};
+    // Their beacons have yet to show our latest matches.
+    if (elsewhere < 1 + fresh_[spec.game] / size) return {.soon = true, .shortage = Shortage::kProcesses};
+  }
   // However dear the last matches were, an empty relay can try another.
   const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
     return lane.last.leading + lane.last.standing_by + lane.ordered == 0 && lane.busy < kBusyOpen &&
@@ -389,8 +402,8 @@ std::string Capacity::explain(Shortage shortage, const MatchSpec& spec) const {
       break;
     case Shortage::kProcesses:
       figures = fmt::format(
-          "each match of this game takes a process, and the limits on open files and processes allow a "
-          "thread {:.0f}",
+          "each match of this game takes a process, here and at each standby's site, and the limits on open "
+          "files and processes allow a thread {:.0f}",
           load.processes_max);
       break;
     case Shortage::kBytes:
@@ -506,6 +519,8 @@ RelayLoad Capacity::load() {
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
     load.standing_by += lane.last.standing_by;
+    load.process_room =
+        static_cast<std::uint32_t>(std::clamp<double>(lane.process_room(), 0, load.process_room));
     busy += lane.busy / static_cast<double>(lanes_.size());
     waiting += lane.waiting / static_cast<double>(lanes_.size());
   }

@@ -2,6 +2,7 @@
 // datagrams for all their matches through the loss of any one site.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -80,8 +81,8 @@ class Capacity {
 
     [[nodiscard]] Resources left() const { return free - ordered_price; }
     [[nodiscard]] Resources spare() const { return left() - worst_reserve; }
-    /// For one more match, which takes `each`.
-    [[nodiscard]] bool has_processes(double each) const;
+    /// For new matches, as of its report.
+    [[nodiscard]] double process_room() const;
     /// The cores' worth of room that no guest may have.
     [[nodiscard]] double kept_from_guests() const;
     /// What it offers to its own site's matches of that price.
@@ -111,6 +112,9 @@ class Capacity {
   /// For how many more seats of that size there is memory here, and at each of enough other sites for a
   /// group.
   [[nodiscard]] double seats_left(double bytes, const MatchSpec* spec) const;
+  /// `here`, or less if too few other sites have room for so many seats.
+  [[nodiscard]] double with_standbys(double here, const MatchSpec* spec,
+                                     const std::function<double(const RelayLoad&)>& on_a_thread) const;
   [[nodiscard]] double seat_room() const;
   [[nodiscard]] double kept_from_guests() const;
   /// Our own, and those whose loss would add to our work.

@@ -49,13 +49,20 @@ void ignore_the_relays_signals(sighandler_t by) {
   for (const int signal : kRelaysSignals) std::signal(signal, by);
 }
 
-void do_nothing(int /*signal*/) {}
+constinit pid_t loading_process = 0;
+
+/// A process that the game forks keeps this handler.
+void heed_only_in_a_fork(int signal) {
+  if (getpid() == loading_process) return;
+  std::signal(signal, SIG_DFL);
+  raise(signal);
+}
 
 /// Even an empty handler would cut a call's sleep short. Those that the game has installed stay.
 void drop_empty_handlers() {
   for (const int signal : kRelaysSignals) {
     struct sigaction present {};
-    if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler == do_nothing)
+    if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler == heed_only_in_a_fork)
       std::signal(signal, SIG_IGN);
   }
 }
@@ -158,7 +165,8 @@ class Spawner {
 
  private:
   const Game& load() {
-    ignore_the_relays_signals(do_nothing);
+    loading_process = getpid();
+    ignore_the_relays_signals(heed_only_in_a_fork);
     game_.emplace(loading::enter(loading::open_library(kModule), options_), GameVersion{});
     drop_empty_handlers();
     return *game_;

@@ -249,6 +249,7 @@ const tw_game* tw_game_entry(const char* options) {
   pthread_key_create(&key, NULL);
   if (strstr(options, "process") != NULL && fork() == 0) {
     close(STDOUT_FILENO); /* A test runner waits for whoever holds it. */
+    if (strstr(options, "forked") != NULL) _exit((int)sleep(30) + (int)sleep(30));
     execlp("sleep", "sleep", "60", NULL);
     _exit(1);
   }
