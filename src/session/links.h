@@ -34,7 +34,8 @@ struct Link {
   Sealer sealer;
   LinkNonce nonce{};
   Instant passed_on = kLongAgo;  ///< When its inputs last went on to the authority, under strain.
-  TokenBucket copied_bytes{};    ///< Of the copies of its inputs that went on.
+  Instant copies_refused_since = kLongAgo;
+  TokenBucket copied_bytes{};  ///< Of the copies of its inputs that went on.
   /// Where its client says that the authority is. That counts for this link alone.
   Epoch claimed_epoch{};
   RelayId claimed_authority = kNoRelay;

@@ -6,6 +6,8 @@ namespace {
 /// Under strain, inputs are passed on no more often: those that have no other path, and copies and joins.
 constexpr Duration kStrainedGap = 45ms;
 constexpr Duration kStrainedCopyGap = 400ms;
+/// A full link refuses a player's copies for no longer, since its primary path may be dead in one direction.
+constexpr Duration kCopyGapMax = 1s;
 /// The datagrams of one long run of inputs come together, and are of no use apart.
 constexpr Duration kOneBurst = 3ms;
 /// In bytes: what one link's copies may take of the budget that all share.
@@ -26,9 +28,14 @@ bool Forwarder::may_pass_on(Link& link, RelayId authority, const up::Message& me
   const auto admits = [&](Traffic traffic) {
     return context_.egress.admits(authority, local.match, traffic, bytes);
   };
-  if (is_copy(message) && (!admits(Traffic::kSpare) ||
-                           !link.copied_bytes.take(kCopyRate, arrival, static_cast<std::int64_t>(bytes))))
-    return false;
+  if (is_copy(message)) {
+    if (!admits(Traffic::kSpare)) {
+      if (arrival - link.copies_refused_since > 3 * kCopyGapMax) link.copies_refused_since = arrival;
+      if (arrival - link.copies_refused_since < kCopyGapMax) return false;
+    }
+    link.copies_refused_since = kLongAgo;
+    if (!link.copied_bytes.take(kCopyRate, arrival, static_cast<std::int64_t>(bytes))) return false;
+  }
   const auto* const inputs = std::get_if<up::Inputs>(&message);
   if (inputs == nullptr && !std::holds_alternative<up::Join>(message)) return true;
   const bool strained = moment_.lag > Duration{} || (local.seat && local.seat->is_strained());
