@@ -79,6 +79,9 @@ inline take_records(s, e, count) {
 /* Its answer pledges its support. */
 inline accept_append(s, e, count) {
   enter_epoch(s, max(e, seats[s].epoch));
+#ifndef OWN_HEIR_HAS_FOLLOWED
+  forfeit(s);
+#endif
 #ifndef VOTE_AFTER_APPEND
   seats[s].voted = true; /* Or a loser could fetch the winner's change of seats, and win the epoch again. */
 #endif
@@ -167,6 +170,7 @@ inline vote(s, candidate) {
   to.sealed = from.sealed; to.input = from.input
 
 inline take_office(s) {
+  forfeit(s);
   wait_out_lease(s);
   one_authority_per_epoch = own_office(s).length == 0;
   assert(one_authority_per_epoch);

@@ -77,7 +77,8 @@ inline inherit(s) {
   make_will(s)
 }
 
-/* A draining seat that nobody can replace is let go, and stays in the seating. */
+/* A draining seat that nobody can replace is let go. Here it may stay in the seating, where the code takes it
+ * out first, by a change like any other. */
 
 #define UNHEARD FOUNDERS
 

@@ -42,6 +42,9 @@
 #ifndef BEQUESTS
 #define BEQUESTS 0 /* 1 lets a pair's authority die and leave the match to its standby, which costs a change. */
 #endif
+#ifndef OWN_HEIRS
+#define OWN_HEIRS 0 /* 1 lets a pair's authority that has stepped down go on alone, which costs a change. */
+#endif
 #ifndef RECALLS
 #define RECALLS 0 /* With DRAINS, 1 begins with a last seat that was dropped unheard, and may be seated again. */
 #endif
@@ -117,6 +120,12 @@ bool turned_away;      /* The seat that was dropped unheard has since been heard
 #endif
 unsigned spare : 5;    /* The one that a roll call has found to be of no use. */
 unsigned bequests : 5; /* The epochs whose authorities have made one. */
+#if OWN_HEIRS
+byte own_heirs;        /* The seats that have led a pair, and followed nobody since. */
+#define forfeit(s) own_heirs = own_heirs & ~bit_of(s)
+#else
+#define forfeit(s) skip
+#endif
 
 #define office(e) offices[(e) - 1]
 #define record(e, index) office(e).log[(index) - 1]

@@ -99,6 +99,16 @@ end:
         d_step { log_seats(me, bit_of(me), 0) } /* Before anything of its own has committed. */
 #endif
 
+#if OWN_HEIRS
+      :: leads(me) && bequeaths(me) ->
+        d_step { own_heirs = own_heirs | bit_of(me); step_down(me) }
+
+      :: has(own_heirs, me) && seats[me].epoch < EPOCHS && changes_left > 0 ->
+        d_step { inherit(me) };
+        play(me, a);
+        d_step { log_seats(me, bit_of(me), 0) }
+#endif
+
 #if DRAINS
       :: leads(me) && may_change_seats(me) && last_record(me).former == 0 ->
         choose(a, 0, SEATS - 1);

@@ -73,6 +73,13 @@ class Group {
   [[nodiscard]] bool leads() const {
     return last_authority_.id == self_ && release_.epoch < last_authority_.epoch;
   }
+  /// It has led a committed pair and resigned, and has had no part in any election since. So nobody else can
+  /// have been elected.
+  [[nodiscard]] bool has_just_led_a_pair() const {
+    return last_authority_.id == self_ && last_authority_.epoch == epoch_ && release_.epoch == epoch_ &&
+           log_.seating().is_pair() && log_.seating().revision <= log_.committed() &&
+           log_.epoch_at(log_.committed()) == epoch_;
+  }
   /// It would succeed the present authority, if all were well.
   [[nodiscard]] bool is_first_heir() const;
 
@@ -89,6 +96,10 @@ class Group {
   /// Whether the sender takes part in a succession though it has lost its seat. It is then dismissed, unless
   /// our own state is wrong.
   [[nodiscard]] bool turns_away(RelayId from, const seat::Message& message, Instant now);
+  /// Seating::unheard, unless we have dismissed that seat since.
+  [[nodiscard]] std::optional<SeatId> unheard() const {
+    return unheard_dismissed_in_ != log_.seating().revision ? log_.seating().unheard : std::nullopt;
+  }
 
   /// An authority has asked for this seat again, perhaps before the seat knows that it is deposed. A
   /// dismissal may cross the invitation, and must not end a seat that the authority is about to count on.
@@ -112,6 +123,7 @@ class Group {
   MatchId match_;
   Instant wanted_at_ = kLongAgo;
   SeatId dead_;
+  LogIndex unheard_dismissed_in_;  ///< A revision of the seating.
 };
 
 /// Null for a message that is no part of a succession.

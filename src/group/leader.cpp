@@ -403,7 +403,7 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, const U
   if (!is_half(before.seats) && !is_half(before.former) && !adds_a_third) next.former = before.seats;
   TW_CHECK(next.has(group_.self()) && !(before.is_joint() && next.is_joint()));
   // A relay has one seat of a match at a time.
-  for (const std::optional<SeatId>& seat : {before.unheard, unseated.unheard}) {
+  for (const std::optional<SeatId>& seat : {group_.unheard(), unseated.unheard}) {
     if (seat && std::ranges::count(seats, seat->relay, &SeatId::relay) == 0) next.unheard = seat;
   }
 

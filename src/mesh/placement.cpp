@@ -27,7 +27,9 @@ std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
     const std::optional<SiteIndex> site = mesh.find_site(name);
     return !site || mesh.sites[*site].holds_seats;
   });
-  return seats_on(std::clamp<std::size_t>(allowed, 1, mesh.group_size()));
+  // So does one that has been left with entry relays alone.
+  const std::size_t sites = std::max<std::size_t>(allowed, spec.seats_when_born);
+  return seats_on(std::clamp<std::size_t>(sites, 1, mesh.group_size()));
 }
 
 std::optional<RelayId> choose_standby(const Placing& placing) {

@@ -3,26 +3,35 @@
 namespace tw {
 namespace {
 
-void follow(std::string& name, const Mesh& before, const Mesh& after) {
-  const std::optional<SiteIndex> old_site = before.find_site(name);
-  if (!old_site || after.find_site(name)) return;
-  const auto was_there = [&](const Relay& relay) {
-    const Relay* const old = before.find(relay.id);
-    return old != nullptr && old->site == *old_site && old->address == relay.address && !old->by_name &&
-           !relay.by_name;
+bool was_at(const std::string& site, const Mesh& before, const Relay& relay) {
+  const Relay* const old = before.find(relay.id);
+  return old != nullptr && before.sites[old->site].name == site && old->address == relay.address &&
+         !old->by_name && !relay.by_name;
+}
+
+void follow(std::string& name, FormerMeshes former, const Mesh& mesh) {
+  if (mesh.find_site(name)) return;
+  const auto last = std::find_if(former.rbegin(), former.rend(),
+                                 [&](const auto& before) { return before->find_site(name).has_value(); });
+  if (last == former.rend()) return;
+  const auto heir =
+      std::ranges::find_if(mesh.relays, [&](const Relay& relay) { return was_at(name, **last, relay); });
+  if (heir == mesh.relays.end()) return;
+  const std::string& new_name = mesh.sites[heir->site].name;
+  const auto had_all_its_relays = [&](const auto& before) {
+    return !before->find_site(new_name) && std::ranges::all_of(mesh.relays, [&](const Relay& relay) {
+      return relay.site != heir->site || was_at(name, *before, relay);
+    });
   };
-  const auto heir = std::ranges::find_if(after.relays, was_there);
-  if (heir == after.relays.end() || before.find_site(after.sites[heir->site].name)) return;
-  const auto is_stranger = [&](const Relay& relay) { return relay.site == heir->site && !was_there(relay); };
-  if (std::ranges::none_of(after.relays, is_stranger)) name = after.sites[heir->site].name;
+  if (std::ranges::any_of(former, had_all_its_relays)) name = new_name;
 }
 
 }  // namespace
 
-void follow_renaming(MatchSpec& spec, const Mesh& before, const Mesh& after) {
-  for (std::string& name : spec.allowed_sites) follow(name, before, after);
-  for (SiteLag& lag : spec.sites) follow(lag.site, before, after);
-  follow(spec.pinned_site, before, after);
+void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh) {
+  for (std::string& name : spec.allowed_sites) follow(name, former, mesh);
+  for (SiteLag& lag : spec.sites) follow(lag.site, former, mesh);
+  follow(spec.pinned_site, former, mesh);
 }
 
 }  // namespace tw

@@ -6,9 +6,12 @@
 
 namespace tw {
 
-/// Puts new names in the spec. A site has been renamed if its name has gone, and a new one has only relays
-/// that it had, at the numeric addresses that they had. Anything else may be a move, which a limit must not
-/// follow.
-void follow_renaming(MatchSpec& spec, const Mesh& before, const Mesh& after);
+/// The oldest first.
+using FormerMeshes = std::span<const std::shared_ptr<const Mesh>>;
+
+/// Puts new names in the spec. A site has been renamed if its name has gone, and its last relays are at a new
+/// site that has only relays which it had, at the numeric addresses that they had. Anything else may be a
+/// move, which a limit must not follow.
+void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh);
 
 }  // namespace tw

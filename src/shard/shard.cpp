@@ -32,7 +32,8 @@ void note_edit(ShardContext& context, const Mesh& after) {
   const auto has_moved = [&](const Relay& was, const Relay& is) {
     return before.sites[was.site].name != after.sites[is.site].name;
   };
-  if (!has_changed(before, after, has_moved)) return;
+  const auto has_gone = [&](const Site& site) { return &before != &after && !after.find_site(site.name); };
+  if (!has_changed(before, after, has_moved) && std::ranges::none_of(before.sites, has_gone)) return;
   if (context.before_moves.size() == kMovesRemembered)
     context.before_moves.erase(context.before_moves.begin());
   context.before_moves.push_back(context.view->mesh);
@@ -413,8 +414,9 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   std::shared_ptr<const Game> game = context_.game(invite.game);
   // The authority's mesh file may be older or newer than ours.
   const Relay& me = context_.view->me();
-  const bool may_sit = (!context_.draining || context_.relieves) && !me.entry &&
-                       context_.mesh().sites[me.site].name == invite.site &&
+  const bool is_where_it_thinks = context_.mesh().sites[me.site].name == invite.site ||
+                                  (!invite.is_limited && !context_.mesh().find_site(invite.site));
+  const bool may_sit = (!context_.draining || context_.relieves) && !me.entry && is_where_it_thinks &&
                        context_.egress.is_self(me.id, invite.match);
   LocalMatch* const local =
       game && may_sit ? matches_.find_or_add_for_seat(invite.match, *game, context_.mesh()) : nullptr;

@@ -75,7 +75,7 @@ TEST(DnsNames, MayHideAMoveSoNoLimitFollowsTheirSite) {
     const Mesh before = file.mesh();
     file.sites[0] = file.relays[0].site = "elsewhere";
     MatchSpec spec{.allowed_sites = {"paris"}};
-    follow_renaming(spec, before, file.mesh());
+    follow_renaming(spec, std::array{std::make_shared<const Mesh>(before)}, file.mesh());
     return spec.allowed_sites.at(0);
   };
   EXPECT_EQ(limit_after_renaming("192.0.2.1:7000"), "elsewhere");

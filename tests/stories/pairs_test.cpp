@@ -1,4 +1,5 @@
 // Matches that were born on two seats, at relays 0 and 1, while the third site was out of reach.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -43,6 +44,15 @@ TEST(APairOfSeats, OutlivesItsStandbyIfAThirdSiteIsInReach) {
   cut_third_site(pair, false);
   fault::crash(pair, 1, 300ms);
   EXPECT_LT(pair.longest_wait_ms(8s), 5000);
+}
+
+// No protocol outlives both this and the standby's death: see journal/three-seats-on-three-relays.md.
+TEST(APairOfSeats, OutlivesTheSilentDeathOfItsAuthority) {
+  Pair pair;
+  cut_third_site(pair, false);
+  fault::crash(pair, 0, 300ms);
+  const std::int64_t wait_ms = pair.longest_wait_ms(8s);
+  KNOWN_BUG("F201") EXPECT_LT(wait_ms, 5000);
 }
 
 TEST(APairOfSeats, IsNotHandedInADrainToAStandbyThatHasJustDied) {
@@ -111,6 +121,86 @@ TEST(APairOfSeats, OutlivesTheCrashOfItsAuthorityAndBecomesWhole) {
     pair.conclude();
     EXPECT_TRUE(pair.match->result());
   }
+}
+
+TEST(APairOfSeats, F820OutlivesItsStandbyHoweverLateAThirdRelayComes) {
+  AuditedPair pair;
+  fault::crash(pair, 1, kForGood);
+  pair.run_for(30s);
+  pair.mend_all_cuts();
+  pair.run_for(5s);
+  pair.expect_smooth_play(*pair.match->players[0]);
+  pair.conclude();
+  EXPECT_TRUE(pair.match->result());
+}
+
+TEST(APairOfSeats, HasOneHistoryIfItsStandbyReturnsJustAsItsAuthorityGoesOn) {
+  for (Duration after = 0ms; after < 2s; after += 130ms) {
+    SCOPED_TRACE(to_ms(after));
+    AuditedPair pair;
+    cut_apart(pair, 0, 1, true);
+    pair.run_for(6s);
+    cut_apart(pair, 0, 2, false);
+    pair.run_for(after);
+    pair.mend_all_cuts();
+    pair.run_for(3s);
+    pair.expect_smooth_play(*pair.match->players[0]);
+    pair.conclude();
+  }
+}
+
+TEST(APairOfSeats, F821IsWhatADrainLeavesOfThreeAndOutlivesEitherCrash) {
+  for (const std::size_t victim : {0, 1}) {
+    Story story(three_small_sites());
+    const Fixture& match = story.play(wired(2));
+    fault::drain(story, 2, 10s);
+    story.run_for(3s);
+    fault::crash_aloud(story, node_of(match.roll().newest().seats[victim]), kForGood);
+    story.run_for(12s);
+    story.expect_smooth_play(*match.players[0]);
+    story.conclude();
+  }
+}
+
+TEST(APairOfSeats, F863OutlivesTheCrashOfAnAuthorityThatHasResigned) {
+  AuditedPair pair;
+  fault::pause(pair, 1, 7s);
+  pair.run_for(6s);
+  fault::crash_aloud(pair, 0, kForGood);
+  pair.run_for(5s);
+  pair.expect_smooth_play(*pair.match->players[0]);
+}
+
+TEST(APairOfSeats, F860OutlivesACrashAsItsTicketsAreGivenOut) {
+  Layout layout = prop_region({}, 3);
+  layout.sites[1].place = {100, 0};
+  Stage stage(layout);
+  fault::crash(stage, 2, kForGood);
+  stage.run_for(3s);
+  std::optional<reply::Created> created;
+  stage.machines[0]->ask(stage.lobby(1),
+                         [&](const Reply& reply) { created = std::get<reply::Created>(reply); });
+  for (int step = 0; step < 5000 && !created; ++step) stage.run_for(1ms);
+  fault::crash_aloud(stage, 0, kForGood);
+  stage.guests.emplace_back(stage, created.value().tickets[0]);
+  EXPECT_LT(stage.longest_wait_ms(8s), 5000);
+}
+
+TEST(APairOfSeats, F822IsPreferredToASeatThatWasTurnedAway) {
+  Layout layout = three_small_sites();
+  layout.sites[1].relays = 2;
+  Story story(layout);
+  MatchPlan plan = wired(2);
+  plan.pin = "a";
+  const Fixture& match = story.play(plan);
+  fault::isolate(story, 3, 3s);
+  fault::drain(story, 3, kForGood);
+  story.run_for(5s);
+  fault::drain(story, 2, kForGood);
+  story.run_for(4s);
+  fault::crash_aloud(story, 0, kForGood);
+  story.run_for(4s);
+  story.expect_smooth_play(*match.players[0]);
 }
 
 TEST(APairOfSeats, HasOneHistoryIfItsAuthorityDiesJustAfterSeatingAThird) {

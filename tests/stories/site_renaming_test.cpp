@@ -45,5 +45,72 @@ TEST(ASiteRenamedInTwoEdits, KeepsItsSeatsInMatchesFromBeforeAndBetweenThem) {
   EXPECT_LT(stage.longest_wait_ms(3s), 1000);
 }
 
+TEST(ARemovedSite, F856IsNotTakenForOneThatWasSplitFromItEarlier) {
+  Stage stage(with_two_relays_at_c());
+  Mesh file = *stage.mesh;
+  file.sites.push_back({"z"});
+  file.relays[kFirst].site = 3;
+  restart_with(stage, kFirst, file);
+  const MatchId match = open_limited(stage);
+  fault::drain(stage, kSecond, kForGood);
+  stage.run_for(5s);
+  file.relays.pop_back();
+  file.sites.erase(file.sites.begin() + 2);
+  file.relays[kFirst].site = 2;
+  for (Node relay = 0; relay < kSecond; ++relay)
+    stage.machines[relay]->reload(std::make_shared<const Mesh>(file));
+  stage.run_for(5s);
+  EXPECT_THAT(stage.roll(match).newest().seats, testing::Not(testing::Contains(file.relays[kFirst].id)));
+}
+
+TEST(ARenamedSite, F858IsFollowedBySeatsThatHadReloadedBeforeTheyWereSeated) {
+  Stage stage(prop_region({}, 3));
+  Mesh file = *stage.mesh;
+  file.sites[0].name = "z";
+  for (const int relay : {1, 2}) stage.machines[relay]->reload(std::make_shared<const Mesh>(file));
+  stage.run_for(1s);
+  const MatchId match = open_limited(stage);
+  Machine& renamed = *stage.machines[0];
+  renamed.drain();
+  ASSERT_TRUE(stage.run_until([&] { return !renamed.is_running(); }, 70s));
+  renamed.reload(std::make_shared<const Mesh>(file));
+  renamed.start();
+  stage.run_for(5s);
+  EXPECT_TRUE(stage.roll(match).newest().whole);
+}
+
+TEST(ARenamedSite, F859SeatsUnlimitedMatchesOfRelaysThatHaveYetToReload) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  Mesh file = *stage.mesh;
+  for (Site& site : file.sites) site.name += "2";
+  fault::crash(stage, 2, 1s);
+  stage.machines[2]->reload(std::make_shared<const Mesh>(file));
+  stage.run_for(6s);
+  EXPECT_TRUE(stage.roll(match).newest().whole);
+}
+
+TEST(ASiteLeftWithAnEntryRelay, F851DoesNotShrinkAMatchThatIsLimitedToIt) {
+  Layout layout = with_two_relays_at_c();
+  layout.sites[1].relays = 2;
+  layout.sites[1].entries = 1;
+  layout.sites.push_back({{14, 8}});
+  Stage stage(layout);
+  const MatchId match = open_limited(stage);
+  fault::drain(stage, 1, kForGood);
+  stage.run_for(3s);
+  const auto file = std::make_shared<Mesh>(*stage.mesh);
+  file->relays.erase(file->relays.begin() + 1);
+  file->sites[1].holds_seats = false;
+  for (const auto& machine : stage.machines) {
+    if (machine->node() != 1) machine->reload(file);
+  }
+  stage.run_for(3s);
+  EXPECT_EQ(stage.roll(match).newest().seats.size(), 3);
+  EXPECT_FALSE(stage.roll(match).newest().whole);
+  fault::crash(stage, stage.seat(match, 1), kForGood);
+  EXPECT_LT(stage.longest_wait_ms(3s), 1000);
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -97,6 +97,7 @@ std::optional<StepDown> Duties::attend(const Moment& moment, Duration behind) {
 void Duties::follow_reseating(const Moment& moment) {
   if (!serving_since_ || is_saved() || !membership_.busy()) return;
   membership_.review(moment);
+  revise_will();
   report_whereabouts(moment.now);
 }
 

@@ -35,7 +35,7 @@ bool Membership::is_welcome(const Standby& recruit) const {
 }
 
 bool Membership::is_counted_on(const Standby& standby) const {
-  return standby.is_member() && is_heard(standby) && !Seating::is_in(released_, standby.id);
+  return standby.is_member() && is_heard(standby);
 }
 
 bool Membership::is_ready(const Standby& recruit, Instant now) const {
@@ -49,12 +49,11 @@ bool Membership::is_back(const Standby& standby) const {
 
 /// A recruit that drains is seated only to relieve a relay that leaves before it.
 bool Membership::is_at_worst(const Standby& standby, Grade worst) const {
-  return !standby.is_member() || (!Seating::is_in(released_, standby.id) && grade(standby) <= worst);
+  return !standby.is_member() || grade(standby) <= worst;
 }
 
 bool Membership::may_stay(const Standby& standby) const {
-  return !standby.is_member() ||
-         !(standby.condition.leaving || Seating::is_in(released_, standby.id) || group_.is_dead(standby.id));
+  return !standby.is_member() || !(standby.condition.leaving || group_.is_dead(standby.id));
 }
 
 /// The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat seems
@@ -170,7 +169,7 @@ void Membership::review(const Moment& moment) {
     return standby.is_member() && standby.answered && is_well(standby);
   }));
   const auto is_settled = [&] { return leader_.may_change_seats() && !seating().is_joint(); };
-  if (is_settled() && placing(now).standbys.size() == sound) release_leavers(now);
+  if (is_settled() && placing(now).standbys.size() == sound) release_a_leaver(now);
   const bool settled = is_settled();
   whole_ = (whole_ || settled) && is_at_full_strength();
   busy_ = !settled || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
@@ -253,9 +252,7 @@ void Membership::notice_losses(Instant now) {
     avoid(failed_recruit->relay, now);
     leader_.drop_recruit(*failed_recruit, now);
   }
-  const auto is_removed = [&](SeatId id) { return !seating().has(id); };
-  std::erase_if(lost_, is_removed);
-  std::erase_if(released_, is_removed);
+  std::erase_if(lost_, [&](SeatId id) { return !seating().has(id); });
   std::erase_if(invitations_, [&](const Invitation& invitation) {
     if (heard_until_ < invitation.expires) return false;
     avoid(invitation.relay, now);
@@ -263,44 +260,41 @@ void Membership::notice_losses(Instant now) {
   });
 }
 
-/// No relay can replace the seats that want to leave. As many may go as leave a majority on two sites, and
-/// they stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
-void Membership::release_leavers(Instant now) {
+/// No relay can replace the seats that want to leave, or are known to be dead. One goes if that leaves a
+/// majority on two sites. It leaves the seating too, since a pair outlives some deaths, and two of three
+/// outlive none. The rest wait, and are replaced when its relay returns.
+void Membership::release_a_leaver(Instant now) {
   if (now - short_since_ <= timing::kRetryAfter) return;
+  std::vector<SeatId> leavers;
+  for (const Standby& standby : leader_.standbys()) {
+    if (!may_stay(standby) && (group_.is_dead(standby.id) ? !awaits_a_fit_seat(now) : is_heard(standby)))
+      leavers.push_back(standby.id);
+  }
+  if (leavers.empty() || best_seats(now).size() < seating().seats.size()) return;  // It shrinks first.
   // Every match lets the same relay go first, or two that drain would each wait for the other. It must be the
   // earlier, which some matches may have let go before the other began.
-  std::vector<std::reference_wrapper<const Standby>> leavers;
-  std::ranges::copy_if(leader_.standbys(), std::back_inserter(leavers), [&](const Standby& standby) {
-    return standby.is_member() && (standby.condition.leaving || Seating::is_in(released_, standby.id)) &&
-           is_heard(standby);
-  });
-  if (leavers.empty() || best_seats(now).size() < seating().seats.size()) return;  // It shrinks first.
-  std::ranges::sort(leavers, {},
-                    [&](const Standby& leaver) { return context_.view->drain_order(leaver.id.relay); });
-  for (const Standby& leaver : leavers) {
-    const bool released = Seating::is_in(released_, leaver.id);
+  std::ranges::sort(leavers, {}, [&](SeatId leaver) { return context_.view->drain_order(leaver.relay); });
+  for (const SeatId leaver : leavers) {
     const Prospect rest = prospect(
-        seating().seats, [&](const Standby& other) { return &other != &leaver && is_reliable(other); });
-    const bool keeps_two_sites = rest.sites >= 2 || shares_site(leaver.id.relay, group_.self().relay);
+        seating().seats, [&](const Standby& other) { return other.id != leaver && is_reliable(other); });
+    const bool keeps_two_sites = rest.sites >= 2 || shares_site(leaver.relay, group_.self().relay);
     if (rest.endurance.relays < spare_seats() || !keeps_two_sites) continue;
-    if (!released && recall_in_place_of(leaver.id, now)) return;
-    if (!released) released_.push_back(leaver.id);
-    context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
+    std::vector<SeatId> seats = seating().seats;
+    std::erase(seats, leaver);
+    if (const std::optional<SeatId> dropped = seat_to_recall()) {
+      leader_.recall(*dropped, now);
+      seats.push_back(*dropped);
+    }
+    return leader_.change_seats(seats, now);
   }
 }
 
 /// A seat that may only be cut off is worth more than one that is sure to go.
-bool Membership::recall_in_place_of(SeatId leaver, Instant now) {
-  const std::optional<SeatId> dropped = seating().unheard;
-  if (!dropped) return false;
+std::optional<SeatId> Membership::seat_to_recall() const {
+  const std::optional<SeatId> dropped = group_.unheard();
+  if (!dropped) return std::nullopt;
   const auto is_on_its_relay = [&](const Standby& standby) { return standby.id.relay == dropped->relay; };
-  if (std::ranges::any_of(leader_.standbys(), is_on_its_relay)) return false;
-  std::vector<SeatId> seats = seating().seats;
-  std::erase(seats, leaver);
-  seats.push_back(*dropped);
-  leader_.recall(*dropped, now);
-  leader_.change_seats(seats, now);
-  return true;
+  return std::ranges::any_of(leader_.standbys(), is_on_its_relay) ? std::nullopt : dropped;
 }
 
 /// The other seat of a pair may be dead. A third makes a quorum without it.
@@ -378,9 +372,10 @@ void Membership::send_invitations(Instant now) {
     invitation.resend = now + timing::kMarginMin + round_trip_to(*context_.view, invitation.relay);
     const Relay* const relay = context_.mesh().find(invitation.relay);
     if (relay == nullptr) continue;
-    context_.egress.send(invitation.relay, charter_.id, Traffic::kLog,
-                         between::Invite{charter_.id, group_.self().token, charter_.spec.game,
-                                         context_.mesh().sites[relay->site].name});
+    context_.egress.send(
+        invitation.relay, charter_.id, Traffic::kLog,
+        between::Invite{charter_.id, group_.self().token, charter_.spec.game,
+                        context_.mesh().sites[relay->site].name, !charter_.spec.allowed_sites.empty()});
   }
 }
 
@@ -451,8 +446,7 @@ void Membership::begin_change(Instant now) {
 std::optional<SeatId> Membership::unheard_outside(const std::vector<SeatId>& seats) const {
   for (const Standby& standby : leader_.standbys()) {
     const bool goes = standby.is_member() && !Seating::is_in(seats, standby.id);
-    const bool may_live = !Seating::is_in(released_, standby.id) && !group_.is_dead(standby.id);
-    if (goes && may_live && !(standby.answered && is_heard(standby))) return standby.id;
+    if (goes && !group_.is_dead(standby.id) && !(standby.answered && is_heard(standby))) return standby.id;
   }
   return std::nullopt;
 }
@@ -479,7 +473,6 @@ std::vector<SeatId> Membership::candidates(Instant now) {
   };
   std::ranges::stable_sort(standbys, {}, [&](const Standby* standby) {
     return std::tuple{!is_back(*standby),
-                      grade(*standby) == Grade::kSilent || Seating::is_in(released_, standby->id),
                       grade(*standby),
                       standby->condition.leaving ? leaving_after(*standby) : 0,
                       !leader_.keeps_up(*standby),

@@ -48,7 +48,7 @@ class Membership {
 
   /// It answers what it is asked.
   [[nodiscard]] bool is_heard(const Standby& standby) const;
-  /// It is a member that is heard, and that has not been let go.
+  /// It is a member that is heard.
   [[nodiscard]] bool is_counted_on(const Standby& standby) const;
 
   /// The group has all its seats, each on a site of its own and holding the log, and that is committed.
@@ -107,7 +107,6 @@ class Membership {
   [[nodiscard]] bool is_ready(const Standby& recruit, Instant now) const;
   /// It was benched, and has come back with a right state.
   [[nodiscard]] bool is_back(const Standby& standby) const;
-  /// It has not been let go, and its grade is no worse.
   [[nodiscard]] bool is_at_worst(const Standby& standby, Grade worst) const;
   /// Nothing shows that it has gone or will go.
   [[nodiscard]] bool may_stay(const Standby& standby) const;
@@ -135,8 +134,8 @@ class Membership {
   void seek_site_mates(Instant now);
   void seek_relief(Instant now);
   void notice_losses(Instant now);
-  void release_leavers(Instant now);
-  [[nodiscard]] bool recall_in_place_of(SeatId leaver, Instant now);
+  void release_a_leaver(Instant now);
+  [[nodiscard]] std::optional<SeatId> seat_to_recall() const;
   void seek_a_third(Instant now);
   void reinforce(Instant now);
   void bench(SeatId silent, Instant now);
@@ -162,9 +161,8 @@ class Membership {
   Instant whole_at_;  ///< When the group last was, or else when this authority took office.
   bool whole_ = false;
   bool busy_ = true;
-  std::vector<SeatId> lost_;      ///< Members that are silent or leaving.
-  Instant short_since_;           ///< When the last of those was noticed.
-  std::vector<SeatId> released_;  ///< Members that were sent a dismissal, which may reach them at any time.
+  std::vector<SeatId> lost_;  ///< Members that are silent or leaving.
+  Instant short_since_;       ///< When the last of those was noticed.
   std::vector<Invitation> invitations_;
   std::vector<Timed> avoided_;
   std::vector<RelayId> refusers_;  ///< Among those.

@@ -45,8 +45,10 @@ struct Invite {
   SeatToken from{};
   GameVersion game{};
   std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
+  /// The match may use only some sites. Otherwise a name that the relay does not know counts as a renaming.
+  bool is_limited = false;
 
-  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site); }
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site, is_limited); }
 };
 
 struct Reply {

@@ -308,6 +308,7 @@ void Scheduler::tend(LocalMatch& local) {
     if (std::exchange(local.is_listed, false)) std::erase(nearly_behind_, seat.group().self().token);
     return matches_.remove_seat(local);
   }
+  seat.review_bequest();
   if (seat.authority() == nullptr && seat.state().is_nearly_behind() && !std::exchange(local.is_listed, true))
     nearly_behind_.push_back(seat.group().self().token);
   local.trace(context_.egress.links);

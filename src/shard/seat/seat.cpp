@@ -26,7 +26,6 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
            std::shared_ptr<const Game> game, SeatToken token, Instant now)
     : context_(context),
       group_({context.view->self, token}, match, context.transport, game->table().tick_rate),
-      mesh_(context.view->mesh),
       now_(now),
       role_(std::in_place_type<Standby>, group_, MatchClock{now, game->table().tick_rate}, Epoch{}, now),
       state_(context, charter_, group_),
@@ -59,6 +58,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   note_condition();
   const Follower::Received received = standby()->follower.receive(from, message, arrival, now_);
   if (received.snapshot) {
+    mesh_.reset();  // The sender may have an older mesh file.
     state_.adopt(*received.snapshot, now_);
     note_condition();
     start_tape(false);
@@ -147,8 +147,8 @@ void Seat::run(const Moment& moment) {
   if (state_.broken()) return;
   now_ = moment.now;
   if (mesh_ != context_.view->mesh && state_.seeded()) {
-    follow_renaming(charter_.spec, *std::exchange(mesh_, context_.view->mesh), context_.mesh());
-    for (const auto& before : context_.before_moves) follow_renaming(charter_.spec, *before, context_.mesh());
+    mesh_ = context_.view->mesh;
+    follow_renaming(charter_.spec, context_.before_moves, *mesh_);
   }
   if (Standby* const role = standby()) {
     if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);

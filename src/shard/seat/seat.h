@@ -89,6 +89,11 @@ class Seat {
   /// Its group may yet come together and need its vote. This does not ask whether the relay is draining: the
   /// control plane may judge a drain by a report that the shard made before it had read the order.
   [[nodiscard]] bool holds_up_drain(Instant now) const;
+  /// After each call that may change its role. A pair's authority that has resigned still leaves the match to
+  /// the other seat if it crashes.
+  void review_bequest() {
+    if (group_.has_just_led_a_pair() != (bequest_ != nullptr)) revise_bequest();
+  }
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
   /// Its result is on this relay's disk and another site's, so a drain need not wait for the homes.
@@ -140,6 +145,8 @@ class Seat {
   }
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
   void review_stay();
+  void revise_bequest();
+  void review_pair();
   [[nodiscard]] bool wants_to_go(Instant now) const;
   [[nodiscard]] std::vector<RelayId> relays() const;
   void note_condition();
@@ -161,7 +168,8 @@ class Seat {
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;
   bool copies_ = false;
-  bool relieves_ = context_.relieves;    ///< It may be seated though its relay drains.
+  bool relieves_ = context_.relieves;  ///< It may be seated though its relay drains.
+  std::unique_ptr<Will> bequest_;
   std::unique_ptr<RollCall> roll_call_;  ///< While it is orphaned.
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;

@@ -22,6 +22,18 @@ constexpr Duration kUnsavedAfter = 5s;
 constexpr Duration kEagerFor = 30s;
 constexpr int kReviewsPerQuestion = 5;
 
+SeatId other_of_pair(const Group& group) {
+  const std::vector<SeatId>& seats = group.log().seating().seats;
+  return seats.front() == group.self() ? seats.back() : seats.front();
+}
+
+/// Whether a relay beside the pair's own could take a third seat.
+bool reaches_a_third(const MeshView& view, const Charter& charter, RelayId other, Instant now) {
+  const Placing where{view, charter.id, charter.spec, {&other, 1}, {}, now, true};
+  return group_size(*view.mesh, charter.spec) >= kSeatsForFailover &&
+         (choose_standby(where) || choose_site_mate(where));
+}
+
 }  // namespace
 
 bool Seat::adrift(Instant now) const {
@@ -82,6 +94,25 @@ void Seat::name_fellows(std::set<RelayId>& relays) const {
   if (roll_call_) roll_call_->name_fellows(relays);
 }
 
+void Seat::revise_bequest() {
+  if (!group_.has_just_led_a_pair()) return bequest_.reset();
+  if (!bequest_)
+    bequest_ = std::make_unique<Will>(context_.wills, charter_.id, group_.epoch(), group_.release().head);
+  if (group_size(context_.mesh(), charter_.spec) < kSeatsForFailover) return;
+  bequest_->name(std::array{other_of_pair(group_)}, *context_.view);
+  bequest_->bequeath(true);
+}
+
+/// The other seat may be dead, and only an authority can seat a third. So it inherits from itself.
+void Seat::review_pair() {
+  if (!group_.has_just_led_a_pair()) return;
+  if (adrift(now_) && reaches_a_third(*context_.view, charter_, other_of_pair(group_).relay, now_)) {
+    standby()->follower.receive(group_.self().relay, seat::Bequest{group_.release()}, now_, now_);
+    reconsidering_ = true;
+  }
+  revise_bequest();
+}
+
 void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
   slices_.expire(now_);
@@ -89,6 +120,7 @@ void Seat::review_stay() {
   for (const SeatId seat : group_.log().seating().seats) {
     if (seat != group_.self()) context_.transport.keep_in_touch(*group_.reach(seat).peer, now_);
   }
+  review_pair();
   if (silence(now_) <= kOrphanedAfter || group_.is_wanted(now_)) {
     roll_call_.reset();
   } else if (!roll_call_) {
