@@ -43,3 +43,4 @@ A leap of 500 ms costs 2 of 126 inputs their ticks in `AClockThatHasJumped.AtThe
 |---|---|
 | Slip over every long gap between turns | Real pauses are far commoner, and cost no input today, since the kernel stamps arrivals. After a slip every client is ahead, and must stop giving ticks or be refused |
 | Tell a leap from a pause by the peers' pulses | Those that waited out a machine's pause look just like those around a leap. Only a fresh round trip tells them apart, so after every stall no tick could be closed until one had been made |
+| Slip only over a gap in which nothing at all arrived, and go on taking stamps that the old clock would have | Not tried. It would cost no input after a leap or after a machine's pause |

@@ -15,7 +15,7 @@ MatchClocks::MatchClocks(const Facts& facts) : tick_rate_(facts.tick_rate()) {
     clock.origin = std::min(clock.origin, frame.at - length_of(frame.tick));
     clock.oldest_head = std::min(clock.oldest_head, frame.tick);
     clock.newest_head = std::max(clock.newest_head, frame.tick);
-    ++clock.frames;
+    if (++clock.frames <= kFramesToJudgeClock) clock.known_from = frame.tick;
   }
   for (auto& [epoch, clock] : clocks_) {
     for (const Sight& sight : facts.confirmed) {
@@ -40,7 +40,7 @@ void MatchClocks::note_delivery(const InputFact& input, Instant at) {
   if (!input.judged_with || input.judged_with->epoch != epoch || input.verdict->fate != Fate::kApplied)
     return;
   const auto found = clocks_.find(epoch);
-  if (found == clocks_.end() || found->second.ungated) return;
+  if (found == clocks_.end() || frames_date(found->second, input.arrival())) return;
   found->second.deliveries.emplace(input.arrival(), at);
 }
 
@@ -52,7 +52,8 @@ bool MatchClocks::knows(Epoch epoch) const {
 std::optional<Instant> MatchClocks::earliest_due(Epoch epoch, Tick tick) const {
   if (!knows(epoch)) return std::nullopt;
   const Clock& clock = clocks_.at(epoch);
-  const std::optional<Instant> origin = clock.ungated ? clock.origin : origin_by_inputs(clock, tick);
+  const std::optional<Instant> origin =
+      frames_date(clock, tick) ? clock.origin : origin_by_inputs(clock, tick);
   if (!origin) return std::nullopt;
   return std::min(*origin, clock.origin) + length_of(tick) - kClockSlack;
 }

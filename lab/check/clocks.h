@@ -16,6 +16,7 @@ class MatchClocks {
   [[nodiscard]] bool knows(Epoch epoch) const;
   /// The tick was due no sooner. That is read off the epoch's promptest frame. But the gate may have held
   /// every frame, for any time, and then it is read off the inputs that came before their ticks were due.
+  /// So it is if few frames came before the tick's window ended, since the clock may have slipped after that.
   [[nodiscard]] std::optional<Instant> earliest_due(Epoch epoch, Tick tick) const;
   /// Of an epoch that it knows.
   [[nodiscard]] Tick newest_head(Epoch epoch) const { return clocks_.at(epoch).newest_head; }
@@ -25,12 +26,17 @@ class MatchClocks {
     Instant origin = kNever;  ///< When tick 0 was due, at the latest.
     Tick oldest_head{UINT32_MAX};
     Tick newest_head;
+    Tick known_from;       ///< The head by which enough frames had been seen.
     bool ungated = false;  ///< Some tick was confirmed before the head that needs it closed was due.
     std::size_t frames = 0;
-    /// Unless it is ungated: when inputs were delivered, by the tick that their verdicts say was next due.
+    /// Where frames will not do: when inputs were delivered, by the tick that their verdicts say was next
+    /// due.
     std::multimap<Tick, Instant> deliveries;
   };
 
+  [[nodiscard]] bool frames_date(const Clock& clock, Tick tick) const {
+    return clock.ungated && tick + window_ticks(tick_rate_) >= clock.known_from;
+  }
   void note_delivery(const InputFact& input, Instant at);
   [[nodiscard]] std::optional<Instant> origin_by_inputs(const Clock& clock, Tick tick) const;
   [[nodiscard]] Duration length_of(Tick ticks) const { return Duration{1s} * ticks.value / tick_rate_; }

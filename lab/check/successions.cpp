@@ -47,6 +47,13 @@ bool may_have_missed(const Facts& facts, const history::Succession& succession, 
   return false;
 }
 
+/// Whether the successor has to play through the tick. Its log may end a window short of what was shown.
+bool is_in_the_pause(const Facts& facts, const MatchClocks& clocks, const history::Succession& succession,
+                     Tick tick) {
+  return clocks.knows(succession.previous_epoch) &&
+         tick + facts.window() < clocks.newest_head(succession.previous_epoch) + kOutageTicksMax;
+}
+
 void check_player(const Facts& facts, const MatchClocks& clocks, const history::Succession& succession,
                   std::size_t player, Notebook& notebook) {
   for (InputSeq seq; seq.value < facts.inputs[player].size(); ++seq) {
@@ -56,7 +63,9 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
       continue;
     }
     const Tick stamp = input.input.stamp;
-    const bool lost = input.verdict->fate == Fate::kTooLate || input.verdict->fate == Fate::kMoved;
+    const Fate fate = input.verdict->fate;
+    const bool lost = fate == Fate::kTooLate || fate == Fate::kMoved ||
+                      (fate == Fate::kTooFarAhead && is_in_the_pause(facts, clocks, succession, stamp));
     const std::optional<Instant> arrival =
         lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
     const std::optional<Instant> was_due =

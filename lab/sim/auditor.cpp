@@ -78,16 +78,16 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
 void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
   const Successions::Run run = run_of(inputs, timeline_.now(), post.clock, &link);
   successions_.came_up(post.relay, run);
-  note_arrival(post.relay, post.relay, link.player, link.connection, run, inputs.skipped > 0);
+  note_arrival(post.relay, link.player, link.connection, run, inputs.skipped > 0);
 }
 
-void Auditor::passed_up(const Post& post, Node via, PlayerIndex player, ConnectionId connection,
+void Auditor::passed_up(const Post& post, PlayerIndex player, ConnectionId connection,
                         const up::Inputs& inputs) {
-  note_arrival(post.relay, via, player, connection, run_of(inputs, timeline_.now(), post.clock, nullptr),
+  note_arrival(post.relay, player, connection, run_of(inputs, timeline_.now(), post.clock, nullptr),
                inputs.skipped > 0);
 }
 
-void Auditor::note_arrival(Node relay, Node via, PlayerIndex player, ConnectionId connection,
+void Auditor::note_arrival(Node relay, PlayerIndex player, ConnectionId connection,
                            const Successions::Run& run, bool skips) {
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
@@ -101,7 +101,7 @@ void Auditor::note_arrival(Node relay, Node via, PlayerIndex player, ConnectionI
     Submission& submission = submissions[seq];
     if (submission.connection != connection || submission.reached != epoch) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
-      submission.arrival = {epoch, run.clock, run.link, via, run.at};
+      submission.arrival = {epoch, run.clock, run.link};
   }
 }
 
@@ -346,9 +346,7 @@ void Auditor::check_pause_was_played(PlayerIndex index, InputSeq seq, Epoch succ
 }
 
 bool Auditor::was_readable(const Arrival& arrival) const {
-  if (arrival.link != nullptr) return links_.was_held(*arrival.link, arrival.clock);
-  const auto refused = refused_through_.find(arrival.via);
-  return refused == refused_through_.end() || refused->second < arrival.at;
+  return arrival.link == nullptr || links_.was_held(*arrival.link, arrival.clock);
 }
 
 bool Auditor::hear(const Appeal& appeal) {

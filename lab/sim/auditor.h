@@ -47,10 +47,7 @@ class Auditor {
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void asked_for_fewer_confirmed(ConnectionId connection) { want_fewer_confirmed_.insert(connection); }
   /// By way of another relay. These count only at an authority.
-  void passed_up(const Post& post, Node via, PlayerIndex player, ConnectionId connection,
-                 const up::Inputs& inputs);
-  /// That relay is being dropped from the mesh file, so what it has passed up may be refused when it is read.
-  void forget_passed_by(Node via) { refused_through_[via] = timeline_.now(); }
+  void passed_up(const Post& post, PlayerIndex player, ConnectionId connection, const up::Inputs& inputs);
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
   /// `differed` if its state has just proved wrong, though nothing had led it astray.
@@ -95,8 +92,6 @@ class Auditor {
     Epoch epoch;
     Instant clock;                ///< The authority's.
     const Hello* link = nullptr;  ///< Null if it came along a trunk.
-    Node via = 0;                 ///< The other end of that trunk.
-    Instant at;
   };
 
   struct Submission {
@@ -142,8 +137,8 @@ class Auditor {
     bool confirmed = false;
   };
 
-  void note_arrival(Node relay, Node via, PlayerIndex player, ConnectionId connection,
-                    const Successions::Run& run, bool skips);
+  void note_arrival(Node relay, PlayerIndex player, ConnectionId connection, const Successions::Run& run,
+                    bool skips);
   const Published* decode_head(const Hello& link, const down::FrameBody& body);
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
   void check_joins(const Witness& confirmed);
@@ -174,7 +169,6 @@ class Auditor {
   std::map<Epoch, Reign> reigns_;
   std::vector<std::optional<Settled>> settled_;  ///< By tick.
   std::map<Epoch, Instant> first_vote_;
-  std::map<Node, Instant> refused_through_;
   Successions successions_;
   TrueClocks clocks_;
   std::vector<Appeal> appeals_;

@@ -137,9 +137,6 @@ void World::expect_refusals(const std::shared_ptr<const Mesh>& smaller) {
   for (const auto& machine : machines) {
     if (smaller->find(machine->relay().id) != nullptr) continue;
     dropped |= 1U << machine->node();
-    for (const auto& fixture : fixtures) {
-      if (fixture->is_created()) fixture->auditor().forget_passed_by(machine->node());
-    }
   }
 }
 
@@ -325,7 +322,7 @@ void World::passed_up(Node from, Node relay, const between::Up& up) {
   const std::optional<up::Message> message = decode<up::Message>(up.message);
   const auto* inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
   if (Fixture* fixture = fixture_of(up.match); inputs != nullptr && fixture != nullptr)
-    fixture->auditor().passed_up(post_of(relay), from, up.player, up.connection, *inputs);
+    fixture->auditor().passed_up(post_of(relay), up.player, up.connection, *inputs);
 }
 
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {

@@ -11,7 +11,8 @@ Monitor::Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals, bo
       rig_(rig),
       totals_(totals),
       dice_(circumstances.scenario.seed + 1),
-      latest_(circumstances.scenario.relays.size(), {.at = circumstances.timed.from, .ready = true}) {
+      latest_(circumstances.scenario.relays.size(), {.at = circumstances.timed.from, .ready = true}),
+      ran_after_(latest_.size(), circumstances.timed.from) {
   totals_.relays.resize(latest_.size());
   around_.tick_rate = totals.tick_rate;
   if (meter_stalls) stall_meter_.emplace();
@@ -44,10 +45,11 @@ void Monitor::note(RelayStatus status) {
                               around_.scenario.relays[status.relay].name);
   }
   if (status.counters["overflowed_datagrams"] > 0) {
-    // A shard that is far behind is slow to count its losses, too.
+    // A shard counts its losses once a second, but only while it runs.
     around_.overflows.push_back(
-        {status.relay, {std::min(latest_[status.relay].at, status.at) - 1s, net::now()}});
+        {status.relay, {std::min(ran_after_[status.relay], status.at) - 1s, net::now()}});
   }
+  if (status.counters["player_datagrams_in"] > 0) ran_after_[status.relay] = latest_[status.relay].at;
   if (around_.timed.contains(status.at)) {
     totals_.timeline.add(status, around_.timed);
     for (const auto& [name, count] : status.counters) relay.counters[name] += count;

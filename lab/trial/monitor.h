@@ -33,6 +33,7 @@ class Monitor final : public Directory {
   std::optional<StallMeter> stall_meter_;
   Dice dice_;
   std::vector<RelayStatus> latest_;
+  std::vector<Instant> ran_after_;  ///< By relay: its shards have reported work that they did since then.
   Instant next_weighing_;
   bool feed_overflowed_ = false;
 };

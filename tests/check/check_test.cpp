@@ -431,6 +431,12 @@ TEST_F(TakenOver, WindowCatchesTheRefusalOfAnInputThatTheSuccessorHadInTime) {
   expect_broken(Promise::kWindow, "seq 96 reached the authority of epoch 2 95 ms after tick 98 was due");
 }
 
+TEST_F(TakenOver, F749WindowCatchesATimelyInputThatIsCalledTooFarAhead) {
+  entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
+  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1);
+  EXPECT_EQ(losses_if_handed(RelayId{3}, 95ms), 0);
+}
+
 TEST_F(TakenOver, WindowCountsOnlyTheInputsThatADatagramHeld) {
   lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false, 9});
   EXPECT_EQ(check().checked.window_losses, 0);

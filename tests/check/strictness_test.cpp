@@ -1,6 +1,7 @@
 // The checker holds a trial to the whole window, and each player to the second.
 #include <gmock/gmock.h>
 
+#include "lab/check/clocks.h"
 #include "lab/check/rules.h"
 #include "lab/sim/witness/witness.h"
 #include "tests/base/known_bug.h"
@@ -103,6 +104,23 @@ TEST_F(Strictness, FramesThatTheGateHeldDoNotMoveTheWindow) {
                 testing::SizeIs(1));
     EXPECT_THAT(complaints({.refused_after = 146ms, .ticks_to_confirm = 10, .held = held}), IsEmpty());
   }
+}
+
+/// Epoch 2 stands for half a second at tick 20, before its first frame.
+TEST_F(Strictness, ASlipMakesNoEarlierInputTimely) {
+  Diary& diary = match_.diaries.emplace_back(0);
+  diary.write(due_time(0), Joined{});
+  diary.write(due_time(0), Provisional{{1}, {1}});
+  diary.write(due_time(4), Submitted{{0}, {{5}}});
+  for (std::uint32_t head = 20; head < 100; ++head) {
+    diary.write(due_time(head) + 500ms, Provisional{{2}, {head}});
+    diary.write(due_time(head) + 500ms, Confirmed{{head - 1}});
+    if (head == 20) diary.write(due_time(head) + 500ms, Judged{{0}, {Fate::kTooLate, 12}});
+  }
+  Notebook notebook(match_.match);
+  const MatchClocks clocks(gather_facts(match_, *game_, notebook));
+  EXPECT_LE(clocks.earliest_due(Epoch{2}, Tick{5}).value_or(kLongAgo), due_time(5));
+  EXPECT_GE(clocks.earliest_due(Epoch{2}, Tick{60}), due_time(60) + 500ms - kClockSlack - 1us);
 }
 
 TEST_F(Strictness, TheWindowIsJudgedJustAfterAFailure) {

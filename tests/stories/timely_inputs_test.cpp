@@ -47,16 +47,19 @@ TEST_P(AnHeirThatMissedAStall, F749PlaysThroughTheNextPause) {
 INSTANTIATE_TEST_SUITE_P(, AnHeirThatMissedAStall, testing::Values(750, 930));
 
 TEST(TimelyInputs, F749ARecordThatNoStandbyKnowsToBeCommittedEndsAPauseToo) {
-  Story story(triangle());
-  Fixture& match = story.play(pinned(wired(2)));
-  for (const auto& machine : story.machines) fault::pause(story, machine->node(), 750ms);
-  story.run_for(759ms);  // One record has been committed, and no other sent.
-  fault::crash(story, seat(match, 0), kForGood);
-  story.run_for(8ms);
-  fault::cut(story, seat(match, 1), seat(match, 2), 700ms);
-  story.run_for(2s);
-  EXPECT_GT(match.roll().newest().epoch, Epoch{1});
-  story.expect_smooth_play(*match.players[0]);
+  // In some of these, one record has been committed and no other sent.
+  for (Duration dies = 752ms; dies <= 770ms; dies += 3ms) {
+    SCOPED_TRACE(to_ms(dies));
+    Story story(triangle(2));
+    Fixture& match = story.play(pinned(wired(2)));
+    for (const auto& machine : story.machines) fault::pause(story, machine->node(), 750ms);
+    story.run_for(dies);
+    fault::crash(story, seat(match, 0), kForGood);
+    fault::cut(story, seat(match, 1), seat(match, 2), 700ms);
+    story.run_for(2s);
+    EXPECT_GT(match.roll().newest().epoch, Epoch{1});
+    story.expect_smooth_play(*match.players[0]);
+  }
 }
 
 TEST(TimelyInputs, F750ThoseThatOverflowARecordKeepTheirTicks) {
@@ -151,9 +154,21 @@ TEST_F(ARestartedHeir, F641CostsATakeoverNoInput) {
   expect_a_successor_that_loses_nothing();
 }
 
-TEST_F(ARestartedHeir, F641CostsAHandoffNoInput) {
-  fault::drain(story, match.authority(), kForGood);
-  expect_a_successor_that_loses_nothing();
+/// The other two relays drain just as it has a seat again.
+TEST(TimelyInputs, F641AHandoffWaitsForTheLinksOfARestartedHeir) {
+  for (Duration after = 1400ms; after <= 1700ms; after += 75ms) {
+    SCOPED_TRACE(to_ms(after));
+    Story story(triangle(80));
+    Fixture& match = story.play(pinned({.entrants = {4, Entrant{{40, 23}, {.delay = 100ms}}}}));
+    const Node other = seat(match, 2);
+    fault::crash(story, seat(match, 1), 1s);
+    story.run_for(after - 100ms);
+    fault::drain(story, other, kForGood);
+    story.run_for(100ms);
+    fault::drain(story, match.authority(), kForGood);
+    story.run_for(4s);
+    EXPECT_GT(match.roll().newest().epoch, Epoch{1});
+  }
 }
 
 }  // namespace
