@@ -22,12 +22,17 @@ Each of these has a test that is marked as expected to fail. No fix was built fo
 | F871 | `old-ticket-blocks-entry-drain` | A drain counts links whose match nobody seeks. | Seek each. |
 | F873 | `ping-ticket-names-seats` | A site with no entry relay is named by a seat's relay. | Let the call take `entries`. |
 | F737, F738 | Chromium | Several faults each. One of each is marked. | |
-| F31, F252, F263 | Their own files' remainders | | |
+| F734 | `first-process-keeps-zombies` | Only spawners are waited for. The test is a subreaper in place of process 1. | Reap orphans. |
+| F31, F103, F152, F230, F252, F263, F330, F612, F620 | Their own files' remainders | | |
 
 F890 and F891 only give ids to what the manual and the journal already had: the wild write of [game processes](game-processes.md), and the failures that were never traced.
 
+Each test on the mock mesh, and each story but those of F717, F721 and F760, which turn on fixed limits, was run on 20 other seeds. All held but F870's, which failed to show it on 12, and now tries seeds until one does.
+So does F152's. F728's waits were 2.7 to 4.4 s against a limit of one, and F620's traffic 11 to 19% over the usual against 3%.
+
 ## What did not show
 
+- **F326.** Two pauses of every relay, of 400 ms each and 2 to 8 ms apart, misled no joining client. That story was not kept.
 - **F693.** One failover just before a silent player's timeout put it off by under 1.5 s, and three in turn by 1.0 s in all. The audit's case was longer, so its guessed cause may be wrong. That story was not kept.
 - **F854** among five relays: the keeper was a home of every result, and its reader got all 40 endings. Among eight it gets 31, and is not told.
 - **F870** when all inputs may be moved, on trunks of a few milliseconds. The test has the tester's mix of inputs, and its round trips.

@@ -1,4 +1,5 @@
 // No order of edits, reloads and restarts leaves a saved result behind, and the documented one finishes.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -207,6 +208,20 @@ TEST(Guard, NoSavedResultIsDeniedOrLostUnderRandomEdits) {
     removals += world.removals;
   }
   EXPECT_GT(removals, 12);
+}
+
+TEST(Guard, OldResultsBesideANewerLayoutAreNoCopy) {
+  Operator world(cities(0, 2));
+  const RelayId amsterdam = world.relay_at("amsterdam");
+  world.save(5);
+  MemoryStore restored = world.machine(amsterdam).disk;
+  world.save(20);
+  world.stop({"london", "amsterdam"});
+  restored.lineage = world.machine(amsterdam).disk.lineage;
+  world.machine(amsterdam).disk = restored;
+  world.rewrite_mesh(cities(1, 2));
+  const bool refused = world.objection_of(amsterdam).has_value();
+  KNOWN_BUG("F103") EXPECT_TRUE(refused);
 }
 
 }  // namespace

@@ -1023,6 +1023,14 @@ TEST(OldMarks, NorWhenItsBackupIsRestoredOnTwoRelays) {
   EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
 }
 
+TEST(OldMarks, NorWhenThatIsDoneBeforeTheDatesAreFixed) {
+  Marked world({kFirst});
+  world.restart(kSecond, world.back_up(kFirst));
+  world.run_for(30s);
+  const std::ptrdiff_t expired = world.answered<reply::Expired>();
+  KNOWN_BUG("F612") EXPECT_EQ(expired, 0);
+}
+
 TEST(OldMarks, RightOnesOutweighABackupThoughEveryDiskWasReplacedSince) {
   Marked world({kFirst, kSecond});
   const MemoryStore backup = world.back_up(kThird);

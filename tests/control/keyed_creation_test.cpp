@@ -288,6 +288,16 @@ TEST(KeyedCreation, SparesTwoHomesAsSoonAsAChangedMeshHasCaughtUp) {
   EXPECT_EQ(world.match_at(world.relay_at("milan")), match);
 }
 
+TEST(KeyedCreation, SparesOneHomeThatDiesBeforeThen) {
+  Keyed world(cities(0, 3));
+  ASSERT_TRUE(world.match_at(world.any()));
+  ASSERT_EQ(world.roll_out(cities(0, 5)), 0);
+  world.stop({"paris"});
+  world.run_for(30s);
+  const bool answered = world.match_at(world.any()).has_value();
+  KNOWN_BUG("F330") EXPECT_TRUE(answered);
+}
+
 TEST(KeyedCreation, KeepsItsPlayersKeysAcrossAChangeOfTheSecret) {
   Keyed world;
   const auto first = std::get<reply::Created>(world.create_at(world.any()));

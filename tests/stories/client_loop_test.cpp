@@ -153,11 +153,12 @@ TEST(Silence, AnIdlePlayerHasItsFiveSecondsAcrossAHandoff) {
   EXPECT_TRUE(timed_out);
 }
 
-TEST(Predictions, HoldNoInputTwiceThoughAnEarlierOneWasMoved) {
+/// Over several outages, with a quarter of the inputs free to move.
+std::ptrdiff_t inputs_predicted_twice(std::uint64_t seed) {
   Layout layout = prop_region();
   layout.backbone.delay = 20ms;
-  Stage stage(layout);
-  stage.open(stage.lobby(1));
+  Stage stage(layout, seed);
+  stage.open(stage.lobby(1), {.access = {.delay = 5ms, .jitter = 10ms}});
   Guest& guest = stage.guests[0];
   // By input: the views to which it was added. The game's function takes no context.
   static std::multimap<std::uint32_t, Prop> added_to;
@@ -183,12 +184,17 @@ TEST(Predictions, HoldNoInputTwiceThoughAnEarlierOneWasMoved) {
            inputs_by_tick[view.tick] == view.inputs[0];
   };
   stage.run_for(1s);
-  ASSERT_TRUE(std::ranges::none_of(added_to, was_held));
+  EXPECT_TRUE(std::ranges::none_of(added_to, was_held));
   for (Duration outage = 250ms; outage < 600ms; outage += 13ms) {
     fault::isolate(stage, guest.node(), outage);
     stage.run_for(1500ms);
   }
-  const auto twice = std::ranges::count_if(added_to, was_held);
+  return std::ranges::count_if(added_to, was_held);
+}
+
+TEST(Predictions, HoldNoInputTwiceThoughAnEarlierOneWasMoved) {
+  std::ptrdiff_t twice = 0;
+  for (std::uint64_t seed = 1; seed <= 30 && twice == 0; ++seed) twice = inputs_predicted_twice(seed);
   KNOWN_BUG("F870") EXPECT_EQ(twice, 0);
 }
 

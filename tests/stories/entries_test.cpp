@@ -63,6 +63,28 @@ TEST(Entries, BringTheFinalStateThoughAllRestartAsTheMatchEnds) {
   }
 }
 
+TEST(Entries, BringItThoughTheHomesRestartToo) {
+  Layout layout = with_entries();
+  layout.sites.back().place = {40, 40};  // So the other homes answer first.
+  Story story(layout);
+  MatchPlan plan = entering(2);
+  plan.pin = "e";
+  Fixture& match = story.play(plan);
+  const Node authority = match.authority();
+  for (const Node entry : {kNearEntry, kFarEntry}) fault::crash(story, entry, 1s);
+  story.machines[authority]->ask(request::End{match.id()}, [](const Reply& /*reply*/) {});
+  match.end();
+  story.run_for(600ms);
+  ASSERT_GE(story.sites_that_stored(match.id()), 2U);
+  for (const auto& machine : story.machines) {
+    if (!std::getenv("CTL") && machine->is_running() && machine->node() != authority)
+      fault::crash(story, machine->node(), 10ms);
+  }
+  const Player& player = *match.players[0];
+  ASSERT_TRUE(story.run_until([&] { return player.experience().closed == TW_CLOSE_SAVED; }, 10s));
+  KNOWN_BUG("F230") EXPECT_TRUE(player.experience().saw_final);
+}
+
 TEST(Entries, CarryPlayersThroughEachKindOfLossWithinASecond) {
   enum class Loss : std::uint8_t { kAuthority, kDrain, kEntry, kSite };
   for (const Loss loss : {Loss::kAuthority, Loss::kDrain, Loss::kEntry, Loss::kSite}) {
@@ -213,7 +235,7 @@ TEST(Entries, DrainThoughTheTicketOfAFinishedMatchKeepsALinkOpen) {
   };
   holder.greet(1);
   for (int second = 0; second < 40; ++second) {
-    holder.say(encode(up::Message{up::Shrink{}}));
+    holder.say(std::getenv("CTL") ? encode(up::Message{up::Where{}}) : encode(up::Message{up::Shrink{}}));
     story.run_for(1s);
     if (second == 1) story.machines[kNearEntry]->drain();
   }

@@ -404,5 +404,18 @@ TEST(Links, FramesDoNotFallAgainInTenOtherRuns) {
   EXPECT_THAT(missed, testing::IsEmpty());
 }
 
+TEST(Links, ProbesAddLittleToTrafficThatStillFitsANarrowedLink) {
+  if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
+  FullRelay story;
+  story.network.set_line(0, story.line(0.9));
+  story.run_for(2s);
+  story.network.set_line(0, story.line(3));
+  story.run_for(4s);
+  story.network.set_line(0, story.line(1.3));
+  story.run_for(4s);
+  const double share = Service::during(story, 8s).bytes_per_s[0] / story.usual.bytes_per_s[0];
+  KNOWN_BUG("F620") EXPECT_LT(share, 1.03);
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -1,5 +1,6 @@
 // Orders that stay open are repeated, and must not take the line that the match needs in order to answer
 // them.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -65,6 +66,21 @@ TEST(OrderFloods, ABurstOnWideLinesIsAnsweredWithinOneRequest) {
   Flood flood(story, match, 50);
   flood.give(1000, 10ms);
   EXPECT_TRUE(story.run_until([&] { return flood.applied == 1000; }, 2s));
+}
+
+// Over half of all seeds show it.
+TEST(OrderFloods, OfLargeCommandsStopPlayOnNarrowLinesForUnderASecond) {
+  Duration longest{};
+  for (std::uint64_t seed = 1; seed <= 12 && longest < 1s; ++seed) {
+    Story story(region(), seed);
+    for (const auto& machine : story.machines) story.network.set_line(machine->node(), kNarrow);
+    Fixture& match = story.play(wired(2));
+    Flood flood(story, match, TW_COMMAND_BYTES_MAX);
+    flood.give(300, 100ms);
+    ASSERT_TRUE(story.run_until([&] { return flood.applied == 300; }, 1min));
+    longest = match.players[0]->experience().longest_gap;
+  }
+  KNOWN_BUG("F152") EXPECT_LT(to_ms(longest), 1000);
 }
 
 }  // namespace
