@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <map>
+#include <mutex>
 
 #include "game/spawning.h"
 #include "net/process_tree.h"

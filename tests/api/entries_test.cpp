@@ -69,7 +69,7 @@ TEST_F(EntriesTest, APrivateRelayThatJoinsAmidARequestIsNotNamed) {
 
 TEST_F(EntriesTest, NoRequestIsJudgedBeforeTheJoinedRelaysAreKnown) {
   Context context = test_context();
-  const auto partial = std::make_shared<MeshView>(*context.view());
+  auto partial = std::make_shared<MeshView>(*context.view());
   partial->is_partial = true;
   context.view = [partial] { return partial; };
   const std::string lobby = R"({"players": [{"rtt_ms": {"paris": 12}, "entries": "nearest"}]})";

@@ -1,5 +1,6 @@
 #include "control/results/receipt_pages.h"
 
+#include "control/context.h"
 #include "crypto/keys.h"
 
 namespace tw::control {

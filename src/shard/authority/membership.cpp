@@ -505,7 +505,7 @@ std::vector<SeatId> Membership::safest(std::vector<SeatId> seats, const std::vec
 
   // A seat is a poor heir to one on its own site, since they may fail together.
   const std::vector<SeatId> by_rank = best;
-  std::ranges::stable_partition(best, [&](SeatId seat) {
+  std::stable_partition(best.begin(), best.end(), [&](SeatId seat) {
     const Standby* const standby = leader_.find(seat);
     return (standby == nullptr || is_at_worst(*standby, Grade::kCarried)) &&
            std::none_of(by_rank.begin(), std::ranges::find(by_rank, seat),
