@@ -29,7 +29,8 @@ class Visit {
 
     if (one_in(2)) server_.stop();
     // Each turn reads only some of the relay's answers, and those keep the connection open.
-    for (int turn = 0; turn < 100 && server_.connections() > 0; ++turn) server_.pass(kLinkIdleMax);
+    for (int turn = 0; turn < 100 && server_.connections() > 0; ++turn) server_.pass({});
+    server_.pass(kLinkIdleMax + 2 * tunnel::kOpeningMax);
     TW_CHECK(server_.connections() == 0);
     listen();
   }
