@@ -191,11 +191,11 @@ TEST_F(Recordings, AFullBudgetEvictsTheOldestAndNoResult) {
 TEST_F(Recordings, OfFortyFiveMinutesComeWholeFromPiecesOnSeveralSitesOrNotAtAll) {
   const std::string match = plant(1, 45min);
   start_relays();
+  // The sweep that follows a start would find the damage first, and the download would rightly be refused.
+  // It cannot end while a home is down.
+  ASSERT_TRUE(eventually([&] { return has_swept("paris-1") && has_swept("london-1"); }));
   relays_.at("frankfurt-1").kill();
   EXPECT_GE(verified(match, "london-1")["final_tick"], 45 * 60 * 60);
-
-  // The sweep that follows a start would find the damage first, and the download would rightly be refused.
-  ASSERT_TRUE(eventually([&] { return has_swept("paris-1") && has_swept("london-1"); }));
 
   // Found only once the download is under way, when the status has long been sent.
   const std::string whole = contents(twr_);
