@@ -122,7 +122,7 @@ void HostedStates::write_restoration(JobWriter& job, StateNumber first_kept) con
   for (StateNumber next = first + 1; next <= made_; ++next) job.add_step(next, next <= first_kept, ticks);
 }
 
-void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* questions) const {
+void HostedStates::write_steps(JobWriter& job, bool in_place, bool yields, const Questions* questions) const {
   const bool keeps_all = history_.keeps_all_saved();
   const StateNumber oldest = std::max({history_.oldest(), first_held_, first_salvaged_});
   if (!keeps_all && wants_checkpoint()) job.add(call::Save{oldest}, state_bytes());
@@ -131,7 +131,7 @@ void HostedStates::write_steps(JobWriter& job, bool in_place, const Questions* q
   }
   Reader ticks(history_.ticks_after(made_));
   for (StateNumber next = made_ + 1; next <= history_.newest() && (!keeps_all || job.has_room()); ++next) {
-    if (questions != nullptr && history_.newest() > made_ + 1) job.add(call::Yield{});
+    if (yields && history_.newest() > made_ + 1) job.add(call::Yield{});
     job.add_step(next, in_place || !job.holds_all, ticks);
     if (keeps_all && (!in_place || next == history_.newest())) job.add(call::Save{next}, state_bytes());
     if (questions == nullptr) continue;
@@ -150,8 +150,11 @@ bool HostedStates::wants_checkpoint() const {
          history_.ticks_after(last).size() >= kRestoredBytesMax;
 }
 
-void HostedStates::queue(const JobWriter& job, bool keeps_plan) {
-  job_ = {job.first_step, keeps_plan, job.holds_all};
+void HostedStates::queue(const JobWriter& job, bool keeps_plan, bool in_place) {
+  job_ = {.next_step = job.first_step,
+          .keeps_plan = keeps_plan,
+          .holds_all = job.holds_all,
+          .is_in_place = in_place};
   was_left_asking_ = false;
   if (std::max(job.calls.size(), job.answer_bytes_max) > GameHost::kJobBytesMax)
     return take({GameHost::Fate::kLost});
@@ -222,7 +225,7 @@ void HostedStates::rehearse() {
 void HostedStates::queue_steps(Questions questions, bool in_place) {
   in_place &= !history_.keeps_all_saved();
   JobWriter job = begin_job(made_);
-  write_steps(job, in_place, &questions);
+  write_steps(job, in_place, true, &questions);
   if (in_place) first_held_ = history_.newest();
   queue(job, false);
 }
@@ -255,7 +258,7 @@ bool HostedStates::ask(StateNumber used, const auto& write, const auto& is_answe
 bool HostedStates::make_planned(bool in_place) {
   const StateNumber goal = history_.newest();
   const bool stepped = ask(
-      made_, [&](JobWriter& job) { write_steps(job, in_place, nullptr); }, [&] { return made_ == goal; },
+      made_, [&](JobWriter& job) { write_steps(job, in_place, false); }, [&] { return made_ == goal; },
       in_place && !past().is_long() ? Wait::kEvenForAStart : Wait::kAlways);
   history_.drop_after(made_);
   return stepped;
@@ -266,15 +269,21 @@ bool HostedStates::step() {
 }
 
 bool HostedStates::step_in_place() {
+  await();
   return make_planned(true);
 }
 
 void HostedStates::queue_in_place() {
   if (is_busy()) return;
   JobWriter job = begin_job(made_);
-  write_steps(job, true, nullptr);
-  queue(job, true);
+  write_steps(job, true, !history_.keeps_all_saved());  // Such a job fetches its last state.
+  queue(job, true, true);
   was_left_asking_ = true;
+}
+
+bool HostedStates::ran_out_of_time() {
+  await();
+  return is_resident_ && history_.oldest() < made_ && made_ < history_.newest();
 }
 
 std::optional<ByteView> HostedStates::view(std::size_t at, Viewer viewer, Wait wait) {
@@ -350,6 +359,7 @@ void HostedStates::take(const GameHost::Reply& reply) {
   const bool is_done = reply.fate == GameHost::Fate::kDone && verdict == Verdict::kSound;
   is_resident_ = is_done && job_->holds_all;
   is_primed_ = is_done;
+  if (is_resident_ && job_->is_in_place) first_held_ = made_;
   if (is_done) made_in_ = reply.memory;
   if (is_done && changed.words > 0) extend_primer(reply.answers, changed.words);
   if (is_done && (changed.hides_more || (changed.words > 0 && primer().is_full()))) history_.past().keep();

@@ -81,8 +81,11 @@ class HostedStates final : GameHost::Receiver {
   /// Of the states before the newest, only the hashes and events are left. Forget them before the next job.
   /// It waits even for a process to start, unless that would have a long past to step. Ask is_ready() first.
   [[nodiscard]] bool step_in_place();
-  /// Puts that job in the host's next batch. step_in_place() must follow.
+  /// Puts that job in the host's next batch. step_in_place() must follow, and makes the steps that it found
+  /// no time for.
   void queue_in_place();
+  /// Waits for that job, and says whether it left any.
+  [[nodiscard]] bool ran_out_of_time();
   /// For the host's next batch. Steps that it loses, or finds no time for, are dropped. States that
   /// are stepped `in_place` must be restored if anything more is asked of them.
   void queue_steps(Questions questions, bool in_place = false);
@@ -122,6 +125,7 @@ class HostedStates final : GameHost::Receiver {
     bool keeps_plan = false;  ///< If it is lost.
     bool holds_all = true;    ///< It leaves the slot with all the states.
     bool is_salvage = false;
+    bool is_in_place = false;
   };
 
   /// To all copies, since they may share a process, where only one of them sees a change or rehearses.
@@ -146,7 +150,7 @@ class HostedStates final : GameHost::Receiver {
   JobWriter begin_job(StateNumber used);
   /// States before `first_kept` are stepped in place.
   void write_restoration(JobWriter& job, StateNumber first_kept) const;
-  void write_steps(JobWriter& job, bool in_place, const Questions* questions) const;
+  void write_steps(JobWriter& job, bool in_place, bool yields, const Questions* questions = nullptr) const;
   [[nodiscard]] bool wants_checkpoint() const;
   [[nodiscard]] bool has_every_state(StateNumber used) const;
   /// The slot's process has not stepped the past play, nor been asked to.
@@ -156,7 +160,7 @@ class HostedStates final : GameHost::Receiver {
   /// Fetches states that came out differently from the process that first made them.
   void salvage();
   void take_salvage(ByteView answers);
-  void queue(const JobWriter& job, bool keeps_plan);
+  void queue(const JobWriter& job, bool keeps_plan, bool in_place = false);
   /// Runs a job that uses that state, and again while it is lost, until `is_answered`.
   bool ask(StateNumber used, const auto& write, const auto& is_answered, Wait wait = Wait::kAlways);
   bool make_planned(bool in_place);

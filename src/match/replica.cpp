@@ -71,7 +71,8 @@ bool RecordBatch::read(ByteView payload, const std::function<void()>& stepped) {
 
 void RecordBatch::seal_next(const Summary& summary) {
   Ledger& ledger = replica_.ledger;
-  if (replica_.fit) replica_.state.plan(ledger.tick(ledger.sealed() + 1));
+  if (replica_.fit && count_ >= replica_.state.newest())
+    replica_.state.plan(ledger.tick(ledger.sealed() + 1));
   Sealed& sealed = unstepped_[count_++];
   sealed = {.presence = ledger.seal_next_without_events()};
   if (ledger.sealed() < summary.sealed) return;
@@ -81,6 +82,15 @@ void RecordBatch::seal_next(const Summary& summary) {
 
 void RecordBatch::queue() {
   if (count_ > 0 && replica_.fit && !replica_.ledger.diverged()) replica_.state.queue_in_place();
+}
+
+std::optional<std::int64_t> RecordBatch::cut_short() {
+  HostedStates& state = replica_.state;
+  if (!ledger_before_ || std::cmp_not_equal(count_, steps()) || !state.ran_out_of_time()) return std::nullopt;
+  replica_.ledger = *ledger_before_;
+  state.drop_after(state.newest());
+  count_ = 0;
+  return state.newest();
 }
 
 void RecordBatch::take_back() {

@@ -45,6 +45,9 @@ class RecordBatch {
   [[nodiscard]] bool read(ByteView payload, const std::function<void()>& stepped = {});
   /// After the last record, puts the steps in the host's next batch. It need not be called.
   void queue();
+  /// If that job found no time for all its steps, forgets the records and returns how many steps it made. The
+  /// first records must then be read again, until they have at least as many.
+  [[nodiscard]] std::optional<std::int64_t> cut_short();
   [[nodiscard]] Replica& replica() const { return replica_; }
   [[nodiscard]] bool finish() { return step({}, true); }
   [[nodiscard]] std::int64_t steps() const { return replica_.ledger.sealed() - first_; }

@@ -182,6 +182,17 @@ TEST(SlowGames, LeaveOtherSpectatorsTimeAtTheirAuthority) {
   EXPECT_GT(bystander.states, 20U * 15);
 }
 
+TEST(SlowGames, F900AreReplayedInPiecesFromTheirFirstSlowStep) {
+  SlowGame stage;
+  for (const char* const site : {"b", "c"}) stage.open_at(site);
+  const reply::Created slow = stage.create_slow(25ms);
+  Guest silent(stage, slow.tickets[0]);
+  silent.submits = false;
+  const Guest prompt(stage, slow.tickets[1]);
+  EXPECT_LT(stage.longest_wait_ms(3s), 150);
+  for (const Guest& neighbour : stage.guests) EXPECT_EQ(neighbour.epoch, 1U);
+}
+
 TEST(SlowGames, AreTakenOverInPieces) {
   SlowGame stage;
   for (const char* const site : {"b", "c"}) stage.open_at(site);

@@ -49,6 +49,7 @@ void CommittedState::note_seeded() {
 
 void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   if (fit() && snapshot.index <= index_) return;
+  ahead_.reset();
   const tw_game& table = charter_.game->table();
   const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
   Reader reader(contents ? contents->header : ByteView{});
@@ -144,11 +145,12 @@ std::optional<Duration> CommittedState::short_replay_time() const {
 }
 
 std::optional<CommittedState::Reading> CommittedState::queue_replay() {
+  ahead_.reset();
   if (!can_step(replica_, GameHost::Patience::kNone)) {
     next_turn_ = log().committed() + 1;
     return std::nullopt;
   }
-  std::optional<Reading> reading = read(replica_, log().committed());
+  std::optional<Reading> reading = read(replica_, index_, log().committed());
   if (!broken_) reading->batch.queue();
   return reading;
 }
@@ -169,6 +171,7 @@ bool CommittedState::is_overwhelmed(Instant now) const {
 
 bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
   if (broken_) return false;
+  ahead_.reset();
   if (keep_warm(now)) {
     next_turn_ = log().committed() + kRecordsPerLook;
     return false;
@@ -187,7 +190,7 @@ bool CommittedState::can_step(Replica& replica, GameHost::Patience patience) {
 }
 
 bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
-  if (broken_) return false;
+  if (broken_ || !seeded_) return false;
   fetch_.reset();
   if (!can_step(replica_, GameHost::Patience::kNone)) {
     next_turn_ = log().committed() + 1;
@@ -195,14 +198,24 @@ bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
   }
   const auto records = std::clamp<std::int64_t>(kJobTime / step_time_, 1, records_max);
   const LogIndex from = index_;
-  advance_to(std::min(log().committed(), index_ + records), now);
+  Reading reading = read(replica_, index_, std::min(log().committed(), index_ + records));
+  if (!broken_) reading.batch.queue();
+  advance(reading, now);
   return from < index_ && index_ < log().committed();
+}
+
+LogIndex CommittedState::next_stop(LogIndex after, LogIndex goal) const {
+  return step_time_ > kSlowStep ? std::min(after + 1, goal) : goal;
 }
 
 void CommittedState::catch_up_fully(Instant now) {
   fetch_.reset();
   diverged_copy_.reset();
-  advance_to(log().committed(), now);
+  if (seeded_ && (index_ >= log().committed() || can_step(replica_, GameHost::Patience::kBrief))) {
+    Reading reading = read(replica_, index_, next_stop(index_, log().committed()));
+    if (reading.through < log().committed()) hot_until_ = std::max(hot_until_, now + kHotAfterFailure);
+    advance(reading, now);
+  }
   diverged_copy_.reset();
 }
 
@@ -260,13 +273,8 @@ bool CommittedState::take_checkpoint() {
   return true;
 }
 
-void CommittedState::advance_to(LogIndex index, Instant now) {
-  if (!seeded_ || (index_ < index && !can_step(replica_, GameHost::Patience::kBrief))) return;
-  Reading reading = read(replica_, index);
-  advance(reading, now);
-}
-
 void CommittedState::advance(Reading& reading, Instant now) {
+  shorten(reading);
   const LogIndex index = reading.through;
   // A newcomer can answer only for what follows its snapshot, and we may be gone before the end. Until the
   // authority first copies its state, that snapshot is of tick 0.
@@ -312,24 +320,44 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
   follow_newcomers(charter_.spec, replica_.ledger.orders());
   // Each state is fetched so that its next slot has no ticks to step again.
   static_cast<void>(replica_.state.state());
-  Replica replica = replica_;
-  if (index_ < log().last() && !can_step(replica, GameHost::Patience::kBrief)) return std::nullopt;
-  if (Reading rest = read(replica, log().last()); !step(rest)) return std::nullopt;
+  std::unique_ptr<Ahead> ahead = std::move(ahead_);
+  if (!ahead || ahead->through.index < index_ || !log().contains(ahead->through))
+    ahead = std::make_unique<Ahead>(Ahead{replica_, {log().epoch_at(index_), index_}});
+  auto& [replica, through] = *ahead;
+  if (through.index < log().last() && !can_step(replica, GameHost::Patience::kBrief)) return std::nullopt;
+  const LogIndex goal = next_stop(through.index, log().last());
+  if (Reading rest = read(replica, through.index, goal); !step(rest)) return std::nullopt;
+  if (goal < log().last()) {
+    through = {log().epoch_at(goal), goal};
+    ahead_ = std::move(ahead);
+    return std::nullopt;
+  }
   static_cast<void>(replica.state.state());
-  return replica;
+  return std::move(replica);
 }
 
-CommittedState::Reading CommittedState::read(Replica& replica, LogIndex through) {
+CommittedState::Reading CommittedState::read(Replica& replica, LogIndex after, LogIndex through) {
   const Instant start = context_.host.now();
-  Reading reading{{replica, hosted_game(), true}, through, replica.fit, is_verified()};
-  for (LogIndex index = index_ + 1; index <= through && !broken_; ++index) {
-    const Record record = log().record(index);
-    if (record.kind == Record::Kind::kPlay && !record.payload.empty())
-      broken_ = !reading.batch.read(record.payload);
-    context_.egress.lookahead.sip();
-  }
+  Reading reading{{replica, hosted_game(), true}, after, replica.fit, is_verified()};
+  while (reading.through < through && !broken_) read_next(reading);
   reading.took = context_.host.now() - start;
   return reading;
+}
+
+void CommittedState::read_next(Reading& reading) {
+  const Record record = log().record(++reading.through);
+  if (record.kind == Record::Kind::kPlay && !record.payload.empty())
+    broken_ = !reading.batch.read(record.payload);
+  context_.egress.lookahead.sip();
+}
+
+/// A batch is sized by what steps took before, and a game may have become slow since.
+void CommittedState::shorten(Reading& reading) {
+  const Instant start = context_.host.now();
+  if (const std::optional<std::int64_t> made = reading.batch.cut_short()) {
+    for (reading.through = index_; reading.batch.steps() < *made && !broken_;) read_next(reading);
+  }
+  reading.took += context_.host.now() - start;
 }
 
 bool CommittedState::step(Reading& reading) {

@@ -79,9 +79,10 @@ class CommittedState {
   /// The same, but it replays even if it was warm.
   bool replay_some(std::int64_t records_max, Instant now);
   /// Replays all that is committed, however short of time the shard is.
+  /// For a slow game it only begins, and catch_up() does the rest.
   void catch_up_fully(Instant now);
   /// What a successor starts from: a replica with every record in the log. Nothing if broken(), or if the
-  /// game's process has yet to start.
+  /// game's process has yet to start. A slow game takes one call for each record that is not committed.
   [[nodiscard]] std::optional<Replica> inherit(Instant now);
 
   // As the authority.
@@ -105,6 +106,12 @@ class CommittedState {
   [[nodiscard]] const char* cold_part() const { return reinterpret_cast<const char*>(&replica_); }
 
  private:
+  /// A replica that has gone past the commits.
+  struct Ahead {
+    Replica replica;
+    Position through;
+  };
+
   [[nodiscard]] const Log& log() const { return group_.log(); }
   [[nodiscard]] HostedGame hosted_game() const {
     return {*charter_.game, context_.host.game_host(), GameHost::kOffBeat, charter_.id};
@@ -115,7 +122,9 @@ class CommittedState {
   /// See GameHost::Slot::is_ready().
   [[nodiscard]] bool can_step(Replica& replica, GameHost::Patience patience);
   [[nodiscard]] bool take_checkpoint();
-  void advance_to(LogIndex index, Instant now);
+  [[nodiscard]] LogIndex next_stop(LogIndex after, LogIndex goal) const;
+  void read_next(Reading& reading);
+  void shorten(Reading& reading);
   void advance(Reading& reading, Instant now);
   /// The last so many steps have left its state wrong.
   void keep_diverged_copy(std::int64_t steps);
@@ -129,8 +138,7 @@ class CommittedState {
   void testify();
   void hear(SeatId seat, const checkpoint::Verified& said);
   [[nodiscard]] bool is_verified() const { return final_tick_ == replica_.ledger.sealed(); }
-  /// The records after index().
-  [[nodiscard]] Reading read(Replica& replica, LogIndex through);
+  [[nodiscard]] Reading read(Replica& replica, LogIndex after, LogIndex through);
   /// False if it is left broken(), or as it was before the reading.
   [[nodiscard]] bool step(Reading& reading);
   [[nodiscard]] bool may_replay() const;
@@ -157,7 +165,8 @@ class CommittedState {
   std::vector<Testimony> testimony_;
   std::unique_ptr<DivergedCopy> diverged_copy_;
   bool has_reported_states_ = false;
-  Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
+  Replica draft_;                 ///< The authority's next replica_, once draft_index_ commits.
+  std::unique_ptr<Ahead> ahead_;  ///< Between calls of inherit().
   /// Has no jobs. It keeps the match's process while replicas come and go, so that no takeover waits for one.
   std::unique_ptr<GameHost::Slot> own_process_;
 };
