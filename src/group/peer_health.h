@@ -125,6 +125,8 @@ class PeerHealth {
   }
   /// By its own account.
   [[nodiscard]] bool is_link_full() const { return link_full_; }
+  /// So is ours, as our last pulse said.
+  [[nodiscard]] bool is_link_full_too() const { return link_full_ && own_link_full_; }
 
   // Our support for it.
   [[nodiscard]] Term term() const { return term_; }
@@ -152,6 +154,7 @@ class PeerHealth {
   /// Whether its seats should look again: it has got worse, or has restarted. `forbearance` is 0 unless our
   /// own thread is starved.
   bool review(const Moment& moment, Duration own_stall, Duration forbearance = {});
+  void note_own_link(bool full) { own_link_full_ = full; }
   /// The pulse to send now, if one is due.
   [[nodiscard]] std::optional<Pulse> pulse(Instant now, Duration own_stall);
   [[nodiscard]] bool is_idle() const { return idle_; }
@@ -222,6 +225,7 @@ class PeerHealth {
   bool deaf_ = false;
   bool peer_deaf_ = false;
   bool link_full_ = false;
+  bool own_link_full_ = false;
   bool measured_ = false;
   bool recovering_ = false;  ///< From an outage, which says nothing of how late pulses usually are.
   bool delayed_ = false;

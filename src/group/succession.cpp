@@ -33,9 +33,12 @@ bool Follower::Repeater::is_due(const Moment& moment) {
   return true;
 }
 
-/// An election's deadline goes by the support, which has the forbearance in it already.
+/// An election's deadline goes by the support, which has the forbearance in it already. A standby that is
+/// short of the same thing as its authority, be it time or link, would commit no sooner in its place.
 Instant Follower::gives_up_at() const {
-  return is_following() && backed_.peer != nullptr ? deadline_ + backed_.peer->forbearance() : deadline_;
+  if (!is_following() || backed_.peer == nullptr) return deadline_;
+  return deadline_ +
+         (backed_.peer->is_link_full_too() ? timing::kForbearanceMax : backed_.peer->forbearance());
 }
 
 Follower::Trust Follower::trust(Instant heard_until) const {

@@ -36,6 +36,7 @@ class ShardTransport final : public Transport {
         egress_.send_by(hop, to, Traffic::kLiveness, knock);
       });
       pulse.link_full = egress_.short_of_link;
+      peer(to).note_own_link(pulse.link_full);
       egress_.send(to, Traffic::kLiveness, pulse);
     };
     liveness.send_pulses(now, send, [&](Peer to) { return !egress_.trunks.is_resting(to, now); });
