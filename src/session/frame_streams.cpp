@@ -527,6 +527,7 @@ ByteView FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::S
   Stream& stream = streams_[player];
   // One that is large only by its events will soon have fewer.
   stream.last_was_large = body.size() > kDatagramBytesMax / 2 && pieces_of(stream.last_bytes) > 1;
+  if (stream.last_was_large && shape.baseline_age != 0) stream.had_large_delta = true;
   if (shape.settled) {
     stream.rounds = 1;
     return stream.paced_frame = joined(body, tail);

@@ -86,6 +86,10 @@ class FrameStreams {
   [[nodiscard]] bool is_wanting(PlayerIndex player) const {
     return !streams_[player].proven || streams_[player].controller.is_stalled();
   }
+  /// Some frame that had a baseline took several datagrams.
+  [[nodiscard]] bool has_had_large_delta(PlayerIndex player) const {
+    return streams_[player].had_large_delta;
+  }
   /// Its first frame is large, and the pieces have yet to be given their chance to add up.
   [[nodiscard]] bool is_gathering_first_view(PlayerIndex player) const {
     const Stream& stream = streams_[player];
@@ -146,6 +150,7 @@ class FrameStreams {
     std::uint8_t rounds = 0;       ///< That `paced_frame` has begun.
     std::uint8_t vain_tries = 0;   ///< Large frames that stood alone, since a baseline was proven.
     bool last_was_large = false;   ///< Its view made it several datagrams.
+    bool had_large_delta = false;
     bool repeated_in_vain = false;
     bool came_by_repeats = false;      ///< The last frame that it acknowledged had to go more than once.
     Instant overflowed_at = kLongAgo;  ///< When its line last showed that it cannot buffer a frame.

@@ -478,7 +478,7 @@ Sessions::Service Sessions::service(Instant since) const {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     if (!session.streaming || session.heard <= since) continue;
-    service.losing += session.losing_at > since ? 1 : 0;
+    service.losing += session.losing_at > since && streams_.has_had_large_delta(player) ? 1 : 0;
     ++service.heard;
     // That can take seconds on any relay's line, and another authority would have to begin again.
     if (!streams_.is_gathering_first_view(player))

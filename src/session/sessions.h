@@ -95,8 +95,9 @@ class Sessions {
   struct Service {
     std::size_t served = 0;
     std::size_t starving = 0;
-    std::size_t heard = 0;   ///< Those, and any who are gathering their first view.
-    std::size_t losing = 0;  ///< Of all, those who have since reported heavy loss on a link of ours.
+    std::size_t heard = 0;  ///< Those, and any who are gathering their first view.
+    /// Of all, those who get large deltas, and have since reported heavy loss on a link of ours.
+    std::size_t losing = 0;
   };
   [[nodiscard]] Service service(Instant since) const;
 

@@ -191,6 +191,7 @@ TEST(LargeViews, ReachPlayersWhoLoseAFifthOfTheirDatagrams) {
     stage.guests.emplace_back(stage, ticket, Visitor::Line{.access = {.delay = 20ms, .loss_pct = 20}});
   const std::int64_t wait_ms = stage.longest_wait_ms(6s);
   EXPECT_LT(wait_ms, 5000);
+  EXPECT_EQ(stage.tally.handoffs, 0);  // Each player would have to gather a whole view again.
 }
 
 TEST(LargeRecords, ATakeoverWithManyKeptInputsCrossesLossyTrunks) {
