@@ -26,10 +26,16 @@ inline MatchPlan wired(std::size_t count) {
   return {.entrants = {count, Entrant{{-2, -2}, {.delay = 2ms, .jitter = 1ms}}}};
 }
 
+/// SEED_SHIFT in the environment is added to every story's seed, to show whether it passes only by luck.
+inline std::uint64_t shifted(std::uint64_t seed) {
+  const char* const shift = std::getenv("SEED_SHIFT");
+  return shift != nullptr ? seed + std::stoull(shift) : seed;
+}
+
 class Story : public World {
  public:
   explicit Story(Layout mesh_layout = region(), std::uint64_t seed = 1)
-      : World(std::move(mesh_layout), seed, std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
+      : World(std::move(mesh_layout), shifted(seed), std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
     run_for(1s);
   }
   ~Story() override { EXPECT_THAT(failures.lines(), testing::IsEmpty()); }
