@@ -1,5 +1,6 @@
 // A game with slow steps holds its thread for a step or two at a time, and no longer.
 #include "game/module.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -9,7 +10,8 @@ constexpr Duration kStep = 10us;
 
 class SlowGame : public Stage {
  public:
-  explicit SlowGame(const Layout& mesh_layout = prop_region({}, 3)) : Stage(mesh_layout) {
+  explicit SlowGame(const Layout& mesh_layout = prop_region({}, 3), std::uint64_t seed = 1)
+      : Stage(mesh_layout, seed) {
     for (const auto& machine : machines) machine->step_cost = kStep;
   }
 
@@ -165,8 +167,8 @@ TEST(SlowGames, MakeTheirSpectatorsViewsInPieces) {
   for (const Viewer& viewer : viewers) EXPECT_TRUE(viewer.saw_final);
 }
 
-TEST(SlowGames, LeaveOtherSpectatorsTimeAtTheirAuthority) {
-  SlowGame stage(with_slow_views());
+std::uint32_t scenes_beside_slow_views(std::uint64_t seed) {
+  SlowGame stage(with_slow_views(), seed);
   const MatchId sound = stage.open(stage.lobby(1));
   request::Create lobby = stage.lobby(10, {.slowness = 25ms / kStep});
   lobby.pin = "a";
@@ -179,7 +181,21 @@ TEST(SlowGames, LeaveOtherSpectatorsTimeAtTheirAuthority) {
     viewers.emplace_back(stage, slow.match, Visitor::Line{}, 0, tw_audience{TW_SCOPE_PLAYER, ticket.player});
   }
   stage.run_for(20s);
-  EXPECT_GT(bystander.states, 20U * 15);
+  return bystander.states;
+}
+
+constexpr std::uint32_t kTooFewScenes = 20 * 15;
+
+TEST(SlowGames, LeaveOtherSpectatorsTimeAtTheirAuthority) {
+  EXPECT_GT(scenes_beside_slow_views(1), kTooFewScenes);
+}
+
+/// One seed in four fails.
+TEST(SlowGames, LeaveThemThatTimeInEveryRun) {
+  std::uint32_t scenes = ~0U;
+  for (std::uint64_t seed = 2; seed <= 60 && scenes > kTooFewScenes; ++seed)
+    scenes = scenes_beside_slow_views(seed);
+  KNOWN_BUG("F904") EXPECT_GT(scenes, kTooFewScenes);
 }
 
 TEST(SlowGames, F900AreReplayedInPiecesFromTheirFirstSlowStep) {
