@@ -9,7 +9,7 @@
 | F733 | With SIGCHLD ignored by a supervisor, `waitpid` fails | The relay and the spawner restore the default |
 | F733 | With `vm.memfd_noexec`, a memory file runs only if it was made with `MFD_EXEC` | It is, where the kernel knows the flag |
 
-**What is left.** A takeover within 5 s of a spawner's death, plus the time to load, still waits. F733's chart on IPv6 nodes is another matter, and is open.
+**What is left.** A takeover within 5 s of a spawner's death, plus the time to load, still waits. F733's chart on IPv6 nodes is [another matter](F733-chart-on-ipv6-nodes.md).
 
 **Cost.** One system call for each new child, and for each build every 5 s.
 

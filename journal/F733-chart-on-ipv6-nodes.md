@@ -6,4 +6,4 @@
 
 **Fix.** The command adds them to a host with a colon, unless `addressCommand` already has. It costs nothing.
 
-**Test.** `test_the_charts_joined_relays_take_an_address_of_either_family`, which failed without the fix. It runs the template's shell line, and no cluster.
+**Test.** `test_the_charts_joined_relays_take_an_address_of_either_family`, which failed without the fix. It runs the template's shell line, and no cluster. The tester's script passes.

@@ -6,4 +6,4 @@
 
 **Fix.** That scene is left out, and the next is tried. Only the game's own failure ends the scenes. The failure is taken from the states, so that one audience's crash is not read as another's. It costs nothing.
 
-**Test.** `AScene.F759...`, which failed without the fix.
+**Test.** `AScene.F759...`, which failed without the fix. The tester's script then held through 60 kills, in one run.

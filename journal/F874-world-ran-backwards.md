@@ -6,4 +6,4 @@
 
 **Fix.** It remembers the fraction too, and never draws a smaller one towards the same tick. It costs nothing.
 
-**Test.** `WholeWorld.F874...`, which failed without the fix.
+**Test.** `WholeWorld.F874...`, which failed without the fix. The tester's script and its control then passed, once each.
