@@ -17,8 +17,11 @@ It kills through the child's lifeline, since a process id may have been given ag
 
 The first version waited until under a fifth of the limit was left. The script then lost no match, but still one relay. A restored match steps its past again at full speed, and so probably used that fifth between two readings.
 
+A tester then filled the container with twelve even leaks, each of which alone would have fitted. Adding up all growth would end sound games that have settled at what is booked for them.
+So the last second's growth is added up, and must fit too.
+
 **What is left.** Leaks of under 8 MiB in each of very many children can still fill a container, and so can one call that takes the whole rest at once.
 
-**Cost.** One thread, and a few small files read each second while such a game runs.
+**Cost.** One thread. While such games run, it reads a few small files each second, and one for each child.
 
-**Test.** `Neighbourhood.F708...`. It failed with the children left unwatched.
+**Tests.** `Neighbourhood.F708...`. The first failed with the children left unwatched, and the second under the rule for one child.

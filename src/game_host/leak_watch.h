@@ -34,7 +34,8 @@ class LeakWatch {
   /// It calls `measure` on a thread of its own, the more often the less is left.
   explicit LeakWatch(std::function<FreeMemory()> measure);
 
-  /// Ends the child that has grown most, if so much again would not fit.
+  /// Ends the children that have grown most, until each of the rest could grow so much again, and all of them
+  /// could go on for another second.
   static void look(const FreeMemory& memory);
 
  private:

@@ -250,6 +250,19 @@ TEST_F(Neighbourhood, F708OnlyTheChildThatLeaksIsEndedWhenMemoryRunsShort) {
   for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
 }
 
+TEST_F(Neighbourhood, F708LeaksThatEachWouldFitAreWeighedTogether) {
+  use(VANDAL_MODULE, "1016");
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint64_t seed = 0; seed < 10; ++seed) batch.add(*game_, seed, "swell 1");
+  batch.play_until(kTicks);
+  const std::uint64_t lost = host.counters().lost;
+  LeakWatch::look({.limit = 512 << 20, .left = 100 << 20});
+  batch.play_until(kTicks + 2);
+  EXPECT_THAT(host.counters().lost - lost, testing::AllOf(testing::Ge(2U), testing::Lt(10U)));
+  for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
+}
+
 TEST_F(Neighbourhood, ALeakMeetsALimit) {
   use(VANDAL_MODULE, "1000");
   EXPECT_EQ(play("leak 2"), "step aborted");
