@@ -9,6 +9,6 @@ It now moves at most a quarter of what is free, so steps grow as room comes back
 
 **What is left.** A wreck that has yet to be salvaged is still given up, once the reserve is gone and the disk is still full.
 
-**Cost.** 16 MiB of disk, and one more `statvfs` for each batch.
+**Cost.** 16 MiB of disk.
 
 **Tests.** `SmallDisk.F765...` makes SQLite's writes fail by the size of its folder. It failed without the fix. `OnDisk.AWriteThatFindsNoRoom...` demanded the deletion, and now forbids it.

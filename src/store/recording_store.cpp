@@ -64,15 +64,15 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
     count_as_lost();
   }
   if (const auto why = file_ ? std::nullopt : folder_.claim()) throw std::runtime_error(*why);
-  tend_reserve();
+  fs::space_info disk = tend_reserve();
   if (!file_ || salvager_.wants_a_look()) close_and_inspect();
   if (salvager_.has_work()) {
     if (!file_) file_.emplace(path_, usage_);
     salvager_.salvage_into(*file_);
+    disk = measure_(path_.parent_path());
   }
   usage_.salvaging = salvager_.is_unfinished();
   const bool exists = file_ || fs::exists(path_);
-  fs::space_info disk = measure_(path_.parent_path());
   // Wrecks give way before any recording has to.
   while (disk.available < reserve_of(disk) + kWorkingBytes && delete_oldest_wreck(path_))
     disk = measure_(path_.parent_path());
@@ -94,13 +94,14 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
   return answers;
 }
 
-void RecordingStore::tend_reserve() {
+fs::space_info RecordingStore::tend_reserve() {
   const fs::space_info disk = measure_(path_.parent_path());
   if (disk.available < RecordingsFile::kWritingBytesMin) {
-    for_evictions_.release();
+    if (for_evictions_.release()) return measure_(path_.parent_path());
   } else if (file_) {
     for_evictions_.replenish(disk);
   }
+  return disk;
 }
 
 void RecordingStore::recover_from(const sqlite::Error& error) {

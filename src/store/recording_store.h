@@ -22,8 +22,8 @@ class RecordingStore {
  private:
   std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks,
                                          const recording::TaskTime& time);
-  /// Frees or takes again what evictions need.
-  void tend_reserve();
+  /// Frees or takes again what evictions need, and measures the disk.
+  std::filesystem::space_info tend_reserve();
   void recover_from(const sqlite::Error& error);
   void close_and_inspect();
   void give_up_a_wreck();
