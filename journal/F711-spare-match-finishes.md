@@ -5,7 +5,9 @@
 **Cause.** Only the dead relay knew that the match was a spare.
 
 **Fix.** A match's spec carries its key. If its game is over while nobody has ever joined it or given it an order, it does not end by itself. Its authority's relay reads the key as a repeat would, but founds nothing.
-The match is `finished` if the key is bound to it, and `expired` if to another. With no answer it asks each second, and expires at its `empty_timeout_s`, which is true too. Nothing is logged, so a successor just asks again.
+The match is `finished` if the key is bound to it, and `expired` if to another. With no answer it asks each second, and expires 5 s after its `empty_timeout_s`. Nothing is logged, so a successor just asks again.
+
+The first fix let it expire at `empty_timeout_s` itself. A tester's `finished-match-called-expired` showed that a game which was over just then lost the race with its own question, in half of the matches.
 
 | Dropped on paper | Why |
 |---|---|
@@ -18,3 +20,4 @@ Without a `creation_id`, a match whose `201` was lost cannot be told from one wh
 
 **Test.** `RepeatedCreation.FinishesOnlyItsOwnMatchWheneverTheRelayThatWasAskedDies`.
 It was seen to fail without the fix.
+So was `RepeatedCreation.AGameThatIsOverJustAsItsMatchWouldExpireHasFinished` without the 5 s.

@@ -4,15 +4,30 @@
 
 **Cause.** The end is found in sealed state, which a silent player holds back by the window. An order was answered as soon as its tick was stepped.
 
-**Fix.** The answer, and the word to a revoked client, wait until the order's tick is sealed and committed. Before the referee seals it, it asks whether the game was over at the tick before.
-If so it logs `Overruled`: places and tickets go back to what they were, the result has no receipt, and the answer is `409 match_over`.
+**Fix.** The end of a game undoes no order that has had any effect. An answer waits until the order's tick is sealed and committed.
 
-The game never has such an order in its history. The authority leaves a tick's orders out whenever the state before it is over, in provisional steps too, so the verdict needs no correction of its own. Other seats go by the entry.
+- A command acts only through the game. The authority leaves it out whenever the state before its tick is over, in provisional steps too. If that state is sealed so, it logs `Overruled`, which drops the tick's commands with their receipts. The answer is `409 match_over`.
+- A kick, reissue, replace or fill shuts a ticket out as soon as it is logged, and so it stands. While the game is over at the head, none is logged. The relay that was asked repeats it, until the end is sealed (409) or a late input has undone the end (200).
 
-The first fix still gave the game the order, since that cannot change the outcome. Seed 10 of `sim --joined` convicted it: a confirmed state held an order that had been refused.
-Dropped on paper: taking the order out only at the seal, when its tick can be older than a published head's window; and leaving it out in `Game::step`, which would break 0.6.0's recordings.
+**Still open.** One of those four gets 200 for a tick past the end, if a late input then moves the end before it, or if the game ends between the head and the order's tick. That tick follows the inputs that the player has sent ahead, and any earlier order.
+The result and the tickets agree with the 200, as in 0.6.0, but the game's outcome was fixed already. `LateOrders.ALateWinDropsTheCommandsOfATickAndItsKickStands` marks it.
 
-**Cost.** While a present player sends no inputs, an order's answer takes up to a rewind window longer, and the 8 KiB of commands under way turn over that much more slowly. A recording may hold the new entry, which 0.6.0 cannot replay.
+| Tried | What failed |
+|---|---|
+| Overrule every order at the seal, and still give it to the game | Seed 10 of `sim --joined`: a confirmed state held a refused order. `Audit.RealRelays*` found three such orders in its game's history. |
+| The same, but withhold it from the game, and give the place and ticket back | A tester's `refused-order-changes-outcome`: a refused kick had already shut out timely inputs, in 16 of 16 matches. And `refused-order-leaves-trace`: its presence item and its disconnect stayed. That is worse than the old bug. |
+| Ask first whether the game is over at the seal, to save questions | `order-and-fault-lose-final-state`: after a crash in `result` that repeated the crash, and players got no final state. Now only what the replay has asked is asked. |
 
-**Test.** `LastOrders.ReachTheGameBeforeItIsOverOrAreRefusedAndInNoResult`, half of whose runs kill the authority.
-It was seen to fail without the fix.
+| Dropped on paper | Why |
+|---|---|
+| Hold the head until the tick before the order is sealed | Every kick would stop the match for up to a window. |
+| Take a command out only at the seal | Its tick can be older than a published head's window. |
+| Leave it out in `Game::step` | It would break 0.6.0's recordings. |
+
+**Left to try.** Log every order as a late input would be, for the first tick that is not closed, when the state before it is final. That needs no `Overruled`. But the old ticket's later inputs must wait unjudged meanwhile, and keep their ticks if the order is refused or the authority dies.
+
+**Cost.** While a present player sends no inputs, an order's answer takes up to a rewind window longer, and the 8 KiB of commands under way turn over that much more slowly. An order that waits for the end is answered only when its relay repeats it.
+A recording may hold the new entry, which 0.6.0 cannot replay. 0.6.0's entries mean what they did.
+
+**Tests.** Three `LastOrders` stories give an order at each tick around the end, and half of their runs kill the authority. `tests/match/late_orders_test.cpp` has the late win and the crash in `result`.
+Its three tests, and the story about an active player, were seen to fail with the design that gave places back.

@@ -71,7 +71,7 @@ void Referee::abort(EndReason reason, std::string outcome) {
   ledger_.reach(final_tick);
   if (fit_) {
     if (!has_head) rollback_.change(ledger_.sealed() + 1);
-    fit_ = rollback_.replay(ledger_, final_tick) && overrule_late_orders(final_tick);
+    fit_ = rollback_.replay(ledger_, final_tick) && overrule_late_commands(final_tick);
     seal_through(rollback_.first_wrong() - 1);
   }
   conclude({reason, final_tick}, std::move(outcome));

@@ -232,12 +232,12 @@ struct Located {
   void fields(auto& io) { io(trips); }
 };
 
-/// The game was over before this tick, which is not yet sealed. The orders from it on are refused after all,
-/// and none was acknowledged. The game is still given them, since their ticks may be too old to change.
+/// The game was over before this tick, which the same record seals. So the backend's commands for it are
+/// dropped. None was acknowledged, and the game has had none.
 struct Overruled {
-  Tick from;
+  Tick tick;
 
-  void fields(auto& io) { io(from); }
+  void fields(auto& io) { io(tick); }
 };
 
 }  // namespace entry

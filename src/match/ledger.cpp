@@ -151,7 +151,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           },
           [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
           [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
-          [&](const entry::Overruled& overruled) { return overrule_orders(overruled.from); },
+          [&](const entry::Overruled& overruled) { return orders_.drop_commands(overruled.tick); },
           [&](const entry::Issued& issued) {
             orders_.issues.push_back({player, entrant.pass.ticket, issued.secret_mark});
             return orders_.issues.size() <= orders_.receipts.size();

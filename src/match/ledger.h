@@ -197,9 +197,6 @@ class Ledger {
   /// Takes back the orders for ticks after this one.
   void withdraw_presence(Tick final_tick);
   void withdraw_orders(Tick final_tick);
-  [[nodiscard]] bool overrule_orders(Tick from);
-  /// Gives its place back as it was before one of the open orders. The newest goes first.
-  void undo_order(std::size_t index);
   // ending.cpp
   [[nodiscard]] bool withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn);
   [[nodiscard]] Account account_of(PlayerIndex player) const;

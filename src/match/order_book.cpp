@@ -10,23 +10,32 @@ tw_order game_order(BackendOrder::Kind kind, PlayerIndex player, ByteView bytes)
 }
 
 std::span<const tw_order> OrderBook::at(Tick tick) const {
-  if (overruled_from && tick >= *overruled_from) return {};
   const std::span<const Receipt> unsealed = std::span(receipts).last(open.size());
   const auto first = std::ranges::lower_bound(unsealed, tick, {}, &Receipt::tick);
   const auto end = std::ranges::upper_bound(unsealed, tick, {}, &Receipt::tick);
   return std::span(open).subspan(first - unsealed.begin(), end - first);
 }
 
-void OrderBook::seal(Tick tick) {
-  const std::ptrdiff_t count =
-      std::ranges::count(std::span(receipts).last(open.size()), tick, &Receipt::tick);
-  open.erase(open.begin(), open.begin() + count);
-  before.erase(before.begin(), before.begin() + count);
+bool OrderBook::has_commands(Tick tick) const {
+  return std::ranges::count(at(tick), TW_ORDER_COMMAND, &tw_order::kind) != 0;
 }
 
-std::span<const Receipt> OrderBook::applied() const {
-  return {receipts.begin(),
-          std::ranges::partition_point(receipts, [&](const Receipt& one) { return !is_overruled(one); })};
+bool OrderBook::drop_commands(Tick tick) {
+  if (!has_commands(tick)) return false;
+  const std::ptrdiff_t sealed = std::ssize(receipts) - std::ssize(open);
+  for (std::ptrdiff_t index = std::ssize(open) - 1; index >= 0; --index) {
+    if (receipts[sealed + index].tick != tick || open[index].kind != TW_ORDER_COMMAND) continue;
+    receipts.erase(receipts.begin() + sealed + index);
+    open.erase(open.begin() + index);
+    before.erase(before.begin() + index);
+  }
+  return true;
+}
+
+void OrderBook::seal(Tick tick) {
+  const std::ptrdiff_t count = std::ssize(at(tick));
+  open.erase(open.begin(), open.begin() + count);
+  before.erase(before.begin(), before.begin() + count);
 }
 
 SecretMark OrderBook::secret_mark_of(PlayerIndex player, TicketNumber ticket) const {
@@ -51,7 +60,6 @@ void OrderBook::fields(Writer& io) const {
   io(receipts, replacements, issues, before);
   marked_part(io, 1, born_open != 0, born_open);
   marked_part(io, 2, !declined.empty(), declined);
-  marked_part(io, 3, overruled_from.has_value(), overruled_from);
   for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
 }
 
@@ -59,7 +67,6 @@ void OrderBook::fields(Reader& io) {
   io(receipts, replacements, issues, before);
   marked_part(io, 1, born_open != 0, born_open);
   marked_part(io, 2, !declined.empty(), declined);
-  marked_part(io, 3, overruled_from.has_value(), overruled_from);
   const std::size_t open_count = before.size();
   io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
              std::ranges::is_sorted(receipts, {}, &Receipt::tick));

@@ -60,16 +60,13 @@ struct OrderBook {
   std::vector<tw_order> open;
   std::vector<Before> before;  ///< One for each of those.
   std::vector<entry::Declined> declined;
-  std::optional<Tick> overruled_from;  ///< See entry::Overruled.
-  std::uint32_t born_open = 0;         ///< MatchSpec::open_places.
+  std::uint32_t born_open = 0;  ///< MatchSpec::open_places.
 
   [[nodiscard]] std::span<const tw_order> at(Tick tick) const;
+  [[nodiscard]] bool has_commands(Tick tick) const;
+  /// It is as if they had never been given. False if there are none.
+  bool drop_commands(Tick tick);
   void seal(Tick tick);
-  [[nodiscard]] bool is_overruled(const Receipt& receipt) const {
-    return overruled_from && receipt.tick >= *overruled_from;
-  }
-  /// The receipts that are not.
-  [[nodiscard]] std::span<const Receipt> applied() const;
 
   [[nodiscard]] SecretMark secret_mark_of(PlayerIndex player, TicketNumber ticket) const;
   /// A bit for each place that has never had a player.

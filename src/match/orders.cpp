@@ -81,15 +81,13 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
   return receipts.back();
 }
 
-/// A game that is over stays so, and so one question is mostly enough, which look_for_the_end() asks anyway.
-bool Referee::overrule_late_orders(Tick seal) {
-  const OrderBook& book = ledger_.orders();
-  for (const Receipt& receipt : std::span(book.receipts).last(book.open.size())) {
-    if (receipt.tick > seal || book.overruled_from) break;
-    std::optional<bool> over = rollback_.is_over(seal);
-    if (over.value_or(false)) over = rollback_.is_over(receipt.tick - 1);
+/// Rollback::replay() has asked the same of the same states, and left these commands out.
+bool Referee::overrule_late_commands(Tick seal) {
+  for (Tick tick = ledger_.sealed() + 1; tick <= seal && !ledger_.orders().open.empty(); ++tick) {
+    if (!ledger_.orders().has_commands(tick)) continue;
+    const std::optional<bool> over = rollback_.is_over(tick - 1);
     if (!over) return false;
-    if (*over) ledger_.write(0, entry::Overruled{receipt.tick}, draft_.entries);
+    if (*over) ledger_.write(0, entry::Overruled{tick}, draft_.entries);
   }
   return true;
 }
@@ -98,8 +96,10 @@ std::optional<OrderOutcome> Referee::answer_for(const OrderOutcome& outcome) con
   const auto* const receipt = std::get_if<Receipt>(&outcome);
   if (!has_confirmed(receipt != nullptr ? receipt->tick : Tick{})) return std::nullopt;
   if (receipt == nullptr) return outcome;
-  const bool withdrawn = ledger_.cut_short() && receipt->tick > ledger_.ending()->final_tick;
-  if (withdrawn || ledger_.orders().is_overruled(*receipt)) return OrderRefusal::kMatchOver;
+  const auto is_it = [&](const Receipt& kept) {
+    return kept.tick == receipt->tick && kept.key == receipt->key;
+  };
+  if (std::ranges::none_of(ledger_.orders().receipts, is_it)) return OrderRefusal::kMatchOver;
   return outcome;
 }
 
@@ -134,33 +134,20 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
   return true;
 }
 
-void Ledger::undo_order(std::size_t index) {
-  Player& entrant = players_[orders_.open[index].player];
-  const auto kind = static_cast<Kind>(orders_.open[index].kind);
-  if (kind != Kind::kCommand) {
-    entrant.pass = orders_.before[index].pass;
-    // Its client's next datagram joins it again.
-    if (entrant.presence == Presence::kLeft && !orders_.before[index].left)
-      entrant.presence = Presence::kTimedOut;
-  }
-  if (kind == Kind::kReplace && !orders_.replacements.empty()) {
-    entrant.figures = orders_.replacements.back().figures;
-    orders_.replacements.pop_back();
-  }
-}
-
-bool Ledger::overrule_orders(Tick from) {
-  if (orders_.overruled_from || from <= sealed_) return false;
-  orders_.overruled_from = from;
-  const std::span<const Receipt> unsealed = std::span(orders_.receipts).last(orders_.open.size());
-  for (std::size_t end = unsealed.size(); end > 0 && orders_.is_overruled(unsealed[end - 1]); --end)
-    undo_order(end - 1);
-  return true;
-}
-
 void Ledger::withdraw_orders(Tick final_tick) {
   while (!orders_.open.empty() && orders_.receipts.back().tick > final_tick) {
-    if (!orders_.is_overruled(orders_.receipts.back())) undo_order(orders_.open.size() - 1);
+    Player& entrant = players_[orders_.open.back().player];
+    const auto kind = static_cast<Kind>(orders_.open.back().kind);
+    if (kind != Kind::kCommand) {
+      entrant.pass = orders_.before.back().pass;
+      // Its client's next datagram joins it again.
+      if (entrant.presence == Presence::kLeft && !orders_.before.back().left)
+        entrant.presence = Presence::kTimedOut;
+    }
+    if (kind == Kind::kReplace && !orders_.replacements.empty()) {
+      entrant.figures = orders_.replacements.back().figures;
+      orders_.replacements.pop_back();
+    }
     orders_.receipts.pop_back();
     orders_.open.pop_back();
     orders_.before.pop_back();

@@ -13,6 +13,8 @@ constexpr Duration kReachKept = 1s;
 constexpr Duration kSealPause = 50ms;
 /// By then the players have heard that a pause is over.
 constexpr Duration kSealNews = 100ms;
+/// A game that is over just as its match would expire leaves this long to learn whether that is a spare.
+constexpr Duration kSpareInquiryMax = 5s;
 
 static_assert(kOutageTicksMax > window_ticks(TW_TICK_RATE_MAX));
 static_assert(kStatesMax > kOutageTicksMax + 2 * window_ticks(TW_TICK_RATE_MAX));
@@ -265,7 +267,9 @@ Tick Referee::goal() const {
 void Referee::simulate(const std::function<bool()>& has_time) {
   const Tick last = rollback_.needs_batch() ? std::min(goal(), rollback_.ready_until()) : goal();
   const Tick old_head = ledger_.head();
-  Tick head = std::min(last, std::max(rollback_.first_wrong(), rollback_.ready_until()));
+  const Tick first_wrong = rollback_.first_wrong();
+  const Tick ready = rollback_.ready_until();
+  Tick head = std::min(last, std::max(first_wrong, ready));
   bool stepped = !rollback_.has_failed() && rollback_.replay(ledger_, head);
   while (stepped && head < last && (!has_time || has_time())) stepped = rollback_.replay(ledger_, ++head);
   rewinding_ = !stepped || head < ledger_.head();
@@ -274,6 +278,8 @@ void Referee::simulate(const std::function<bool()>& has_time) {
   if (!stepped) return;
   ledger_.reach(head);
   log_deferrals(true);
+  // Only a queued step comes with this answer, which is not worth a job of its own.
+  if (first_wrong <= head && head <= ready) is_head_over_ = rollback_.is_over(head).value_or(false);
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
@@ -285,7 +291,7 @@ void Referee::simulate(const std::function<bool()>& has_time) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
   }
-  if (!overrule_late_orders(seal)) return handle_failure();
+  if (!overrule_late_commands(seal)) return handle_failure();
   seal_moved_ = due_;
   seal_through(seal);
   look_for_the_end();
@@ -314,9 +320,10 @@ void Referee::look_for_the_end() {
     return std::ranges::any_of(ledger_.players(), [](const auto& player) { return player.generation > 0; });
   };
   is_over_unplayed_ = *over && may_be_spare_ && !was_joined() && ledger_.orders().empty();
+  const Duration patience = unattended_max_ + (is_over_unplayed_ ? kSpareInquiryMax : Duration{});
   if (*over && !is_over_unplayed_) {
     end(EndReason::kFinished);
-  } else if (unattended_ticks(ledger_) > clock_.ticks_in(unattended_max_)) {
+  } else if (unattended_ticks(ledger_) > clock_.ticks_in(patience)) {
     end(was_joined() ? EndReason::kAbandoned : EndReason::kExpired);
   } else if (ledger_.head().value > clock_.ticks_in(std::chrono::seconds(MatchSpec::kLengthMaxS))) {
     end(EndReason::kTooLong);

@@ -58,6 +58,11 @@ class Referee {
   void leave(PlayerIndex player, bool timed_out);
   /// Gives the player's next command a tick, or refuses it if the match is ending.
   void command(PlayerIndex player, ByteView bytes);
+  /// Any order but a command takes effect as it is logged. So it waits while the game seems to be over, until
+  /// that is sealed or a late input undoes it.
+  [[nodiscard]] bool must_wait(const BackendOrder& order) const {
+    return order.kind != BackendOrder::Kind::kCommand && is_head_over_ && !ledger_.ending();
+  }
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
   /// And then only this, once there is any: the game may break, or be over, before the order's tick.
@@ -183,7 +188,7 @@ class Referee {
   /// Whatever is logged for this tick may be acknowledged: a committed record has stepped it, or else has
   /// fixed the result.
   [[nodiscard]] bool has_played(Tick tick) const { return tick < first_unplayed(); }
-  /// And no order of this tick can be overruled any more.
+  /// And no command of this tick can be overruled any more.
   [[nodiscard]] bool has_confirmed(Tick tick) const {
     return has_played(tick) && (tick <= gate_.committed().sealed || gate_.committed().concluded);
   }
@@ -220,9 +225,9 @@ class Referee {
   void seal_through(Tick tick);
   void look_for_the_end();
   // orders.cpp
-  /// Of the orders that are about to be sealed, those that came after the game was over. False if the states
-  /// fail.
-  [[nodiscard]] bool overrule_late_orders(Tick seal);
+  /// Of the backend's commands that are about to be sealed, those that came after the game was over. False if
+  /// the states fail.
+  [[nodiscard]] bool overrule_late_commands(Tick seal);
   // ending.cpp
   void compare_outcome(const std::string& outcome);
   void date_the_start();
@@ -248,6 +253,7 @@ class Referee {
   bool awaits_inputs_ = false;
   bool may_be_spare_ = false;
   bool is_over_unplayed_ = false;
+  bool is_head_over_ = false;
   bool slipped_ = false;              ///< Since the last record.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.

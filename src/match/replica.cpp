@@ -7,7 +7,7 @@ namespace {
 
 OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
-  const std::span<const Receipt> applied = book.applied();
+  const std::span<const Receipt> applied = book.receipts;
   const auto last = applied.last(std::min(applied.size(), OrderHistory::kReceiptsMax));
   OrderHistory history{static_cast<std::uint32_t>(applied.size()), {last.begin(), last.end()}};
   history.earlier.assign(applied.begin(), applied.end() - std::ssize(last));

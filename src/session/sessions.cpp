@@ -154,7 +154,7 @@ void Sessions::tell_gone(const Origin& origin) {
   const Ledger::Player& player = entrant(origin.player);
   // A ticket from the future means that we have been deposed.
   if (player.pass.revokes(origin.ticket) && referee_.is_settled(origin.player) &&
-      referee_.has_confirmed(player.presence_tick))
+      referee_.has_played(player.presence_tick))
     tell(origin.path, down::Standing{.epoch = epoch_, .generation = player.generation, .left = true});
 }
 
@@ -165,7 +165,7 @@ OrderOutcome Sessions::obey(const BackendOrder& order) {
   const OrderOutcome outcome = referee_.obey(order);
   if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand) {
     sessions_[order.player] = {.heard = sessions_[order.player].heard};
-    // The game's fault or end may yet undo the order, and the same client then goes on.
+    // A fault of the game may yet withdraw the order, and the same client then goes on.
     streams_.start_over(order.player);
   }
   return outcome;

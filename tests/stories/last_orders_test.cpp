@@ -70,19 +70,23 @@ TEST(LastOrders, AreEitherSteppedOrRefusedWithoutTraceWhenTheGameBreaks) {
   EXPECT_LT(refused, 20);
 }
 
-/// A silent player holds the seal back, so the end is found a window after it came.
-TEST(LastOrders, ReachTheGameBeforeItIsOverOrAreRefusedAndInNoResult) {
-  constexpr std::uint32_t kOverAt = 150;
+constexpr std::uint32_t kOverAt = 150;
+
+/// Gives the order at each tick around the game's end, and returns the last tick for which it was confirmed.
+/// Player 1 is silent and holds the seal back, so the end is found a window after it came.
+Tick last_confirmed_around_the_end(Kind kind, PlayerIndex player) {
   int refused = 0;
+  Tick last;
   for (std::uint32_t head = kOverAt - 15; head < kOverAt + 15; ++head) {
     SCOPED_TRACE(head);
     Stage stage;
     const reply::Created created = stage.create(stage.lobby(2, {.over_at = kOverAt}));
-    const Guest& replaced = stage.guests.emplace_back(stage, created.tickets[0]);
+    const Guest& active = stage.guests.emplace_back(stage, created.tickets[0]);
     stage.guests.emplace_back(stage, created.tickets[1]).submits = false;
-    ASSERT_TRUE(stage.run_until([&] { return replaced.head >= head || replaced.closed; }, 10s));
+    EXPECT_TRUE(stage.run_until([&] { return active.head >= head || active.closed; }, 10s));
     const Node via = node_of(created.seats[1].id);
-    const request::Order order{created.match, {.key = {1}, .kind = Kind::kReplace, .name = "newcomer"}};
+    const request::Order order{created.match,
+                               {.key = {1}, .kind = kind, .player = player, .name = "newcomer"}};
     std::optional<Reply> first;
     stage.machines[via]->ask(order, [&](const Reply& given) { first = given; });
     stage.run_for(60ms);
@@ -93,12 +97,29 @@ TEST(LastOrders, ReachTheGameBeforeItIsOverOrAreRefusedAndInNoResult) {
     refused += std::holds_alternative<reply::Refused>(*first) ? 1 : 0;
     const MatchResult result =
         std::get<reply::Saved>(stage.ask(via, request::ReadResult{created.match})).result;
-    EXPECT_LE(applied != nullptr ? applied->tick : Tick{}, Tick{kOverAt});
-    EXPECT_EQ(result.players[0].name == "newcomer", applied != nullptr);
-    EXPECT_EQ(replaced.closed, applied != nullptr ? TW_CLOSE_REVOKED : TW_CLOSE_SAVED);
+    const bool revoked = applied != nullptr && kind != Kind::kCommand;
+    if (applied != nullptr) last = std::max(last, applied->tick);
+    EXPECT_EQ(result.players[player].name == "newcomer", revoked && kind == Kind::kReplace);
+    EXPECT_EQ(result.players[player].figures.disconnects, revoked && kind == Kind::kReissue ? 1U : 0U);
+    EXPECT_EQ(stage.guests[player].closed, revoked ? TW_CLOSE_REVOKED : TW_CLOSE_SAVED);
+    EXPECT_EQ(std::holds_alternative<reply::Applied>(stage.ask(via, order)), applied != nullptr);
   }
   EXPECT_GT(refused, 0);
   EXPECT_LT(refused, 30);
+  return last;
+}
+
+TEST(LastOrders, ACommandReachesTheGameBeforeItIsOverOrIsRefused) {
+  EXPECT_LE(last_confirmed_around_the_end(Kind::kCommand, 0), Tick{kOverAt});
+}
+
+TEST(LastOrders, ASilentPlayerIsReplacedBeforeTheGameIsOverOrNotAtAll) {
+  EXPECT_LE(last_confirmed_around_the_end(Kind::kReplace, 1), Tick{kOverAt});
+}
+
+TEST(LastOrders, OneAboutAnActivePlayerComesBeforeTheEndOrLeavesNoTrace) {
+  for (const Kind kind : {Kind::kReplace, Kind::kReissue})
+    EXPECT_LE(last_confirmed_around_the_end(kind, 0), Tick{kOverAt});
 }
 
 /// The order stops its player's frames, and the fault takes it back.

@@ -45,5 +45,19 @@ TEST(RepeatedCreation, FinishesOnlyItsOwnMatchWheneverTheRelayThatWasAskedDies) 
   EXPECT_GT(spares, 0U);
 }
 
+TEST(RepeatedCreation, AGameThatIsOverJustAsItsMatchWouldExpireHasFinished) {
+  for (std::uint16_t over_at = 174; over_at <= 180; ++over_at) {
+    SCOPED_TRACE(over_at);
+    Stage stage;
+    stage.run_for(3s);
+    request::Create lobby = stage.lobby(2, {.over_at = over_at});
+    lobby.once = request::Create::Once{};
+    lobby.empty_timeout_s = 3;
+    stage.create(lobby);
+    stage.run_for(10s);
+    EXPECT_EQ(stage.endings(0).at(0).reason, EndReason::kFinished);
+  }
+}
+
 }  // namespace
 }  // namespace tw::sim

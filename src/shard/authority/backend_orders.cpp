@@ -24,7 +24,7 @@ std::vector<SiteTrip> trips_to(std::span<const SiteLag> sites, std::span<const S
 
 void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
   const bool decidable = referee_.has_room() || referee_.ledger().outcome();
-  if (!decidable || answers_owed_.size() >= kAnswersOwedMax) return;
+  if (!decidable || referee_.must_wait(obey.order) || answers_owed_.size() >= kAnswersOwedMax) return;
   const tw_game& game = charter_.game->table();
   const std::vector<GameSetup::Player>& roster = charter_.spec.setup.players;
   BackendOrder order = obey.order;
