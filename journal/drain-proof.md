@@ -41,7 +41,7 @@ Three real relays on loopback were drained in turn, with results of 300 bytes fr
 | 1,000 | 0.26 to 0.33 s | 0.53 to 0.63 s |
 | 500,000 | 3.0 to 3.2 s | 8.7 to 10.5 s |
 
-- Others read all that the relay shares with them, and up to three keepers read their whole logs. That is paced at 1,000 rows a batch. It was not timed on a cold disk, or with a launch's log.
+- Others read all that the relay shares with them, and up to three keepers read their whole logs. [F814](F814-a-drain-stalled-every-disk.md) has the pacing, and a slow disk. It was not timed with a launch's log.
 - The disk closes before the recordings are handed over. In a mesh of two relays, results wait for that long too.
 - A relay whose disk hangs or cannot be read exits with 1, even if the others have everything.
 - `Take`, `Taken`, `Survey`, `Holdings` and `List` have new fields. No stored format changes.

@@ -18,6 +18,12 @@ bool may_be_counted_on(const Host& host, RelayId relay) {
   return host.stays(relay) && !host.is_failing(relay);
 }
 
+/// A relay that drains beside us may be waiting for us. One of our own site is restarted only once we exit.
+bool may_return(const Host& host, const Relay& relay) {
+  if (relay.entry || relay.id == host.self() || may_be_counted_on(host, relay.id)) return false;
+  return !host.is_leaving(relay.id) || (host.is_lost(relay.id) && host.are_apart(relay.id, host.self()));
+}
+
 /// Adds other relays that stay, until there are `count`. Each match starts at a relay of its own.
 void add_stand_ins(const Host& host, const MatchId& match, std::vector<RelayId>& keepers, std::size_t count,
                    const std::function<bool(RelayId)>& is_worth_asking) {
@@ -244,8 +250,8 @@ bool Sweep::conclude_leaving(Check& check) {
 
   // No relay as large as we are would keep it. If no wait could bring one, the largest that would has to do.
   const bool none_is_missing =
-      silent_in(check).empty() && std::ranges::all_of(host_.mesh().listed(), [&](const Relay& relay) {
-        return relay.entry || relay.id == host_.self() || may_be_counted_on(host_, relay.id);
+      silent_in(check).empty() && std::ranges::none_of(host_.mesh().listed(), [&](const Relay& relay) {
+        return may_return(host_, relay);
       });
   if (const std::vector<RelayId> smaller = those_in(check, keeps); none_is_missing && !smaller.empty()) {
     const auto budget_of = [&](RelayId relay) { return check.heard.at(relay).room.allowed_bytes; };
@@ -322,7 +328,10 @@ bool Sweep::copy(const Check& check, const Test& counts, const Test& takes) {
 
 void Sweep::owe(const Check& check) {
   tally_.owed.insert(check.match);
-  tally_.met_silence = tally_.met_silence || !silent_in(check).empty();
+  const bool met_silence = !silent_in(check).empty();
+  tally_.met_silence = tally_.met_silence || met_silence;
+  // Those are checked again, and may then need no home that is down.
+  if (met_silence || tally_.copied.contains(check.match)) return;
   for (const RelayId home : host_.homes(check.match)) {
     if (host_.is_lost(home)) tally_.awaited.insert(home);
   }

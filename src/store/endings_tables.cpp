@@ -81,6 +81,7 @@ LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
 }
 
 EndingsPage EndingsTables::read(const store::ReadEndings& task) {
+  if (task.drops_caches) database_.drop_caches();
   EndingsPage page{.end = task.after ? *task.after : newest(),
                    .partial = database_.query("SELECT 1 FROM pulled WHERE relay = ?", kPartial).next()};
   sqlite::Rows fit = database_.query("SELECT 1 FROM endings WHERE position = ? AND chain = ?",

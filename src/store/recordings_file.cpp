@@ -239,6 +239,7 @@ Answer RecordingsFile::perform(const Offer& offer) {
 }
 
 Answer RecordingsFile::perform(const Seek& seek) {
+  if (seek.audit != 0 && audits_.insert(seek.audit).second) database_.drop_caches();
   const std::optional<Entry> entry = find(seek.match);
   Holdings holdings{.question = seek.question,
                     .readable = true,
@@ -311,10 +312,10 @@ void RecordingsFile::drop_damaged(std::int64_t row) {
 Answer RecordingsFile::perform(const List& list) {
   Listed listed{list.question, true};
   if (list.oldest > 0) {
-    for (sqlite::Rows rows =
-             database_.query("SELECT id FROM recordings ORDER BY written LIMIT ?", std::int64_t{list.oldest});
+    for (sqlite::Rows rows = database_.query("SELECT number, id FROM recordings ORDER BY written LIMIT ?",
+                                             std::int64_t{list.oldest});
          rows.next();)
-      listed.matches.push_back(decode<MatchId>(rows.blob(0)).value_or(MatchId{}));
+      listed.matches.push_back(listed_in(rows));
     return listed;
   }
   for (sqlite::Rows rows =
@@ -322,9 +323,17 @@ Answer RecordingsFile::perform(const List& list) {
                            static_cast<std::int64_t>(list.after), Listed::kMatchesMax);
        rows.next();) {
     listed.next = rows.integer(0);
-    listed.matches.push_back(decode<MatchId>(rows.blob(1)).value_or(MatchId{}));
+    listed.matches.push_back(listed_in(rows));
   }
   return listed;
+}
+
+MatchId RecordingsFile::listed_in(const sqlite::Rows& row) {
+  const std::optional<MatchId> match = decode<MatchId>(row.blob(1));
+  sqlite::Rows indexed = database_.query("SELECT number FROM recordings WHERE id = ?", row.blob(1));
+  if (!match || !indexed.next() || indexed.integer(0) != row.integer(0))
+    sqlite::fail_as_corrupt("a recording does not match the index");
+  return *match;
 }
 
 std::optional<RecordingsFile::Entry> RecordingsFile::find(const MatchId& match) {

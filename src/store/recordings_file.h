@@ -55,6 +55,8 @@ class RecordingsFile : public Refuge {
   recording::Answer perform(const recording::List& list);
 
   std::optional<Entry> find(const MatchId& match);
+  /// Takes a row's number and id. The file is corrupt unless its index has the same.
+  MatchId listed_in(const sqlite::Rows& row);
   recording::Pulled piece_for(const recording::Pull& pull);
   /// Drops the damaged pieces, once for each audit, and once if it was in the file when that was opened.
   void verify(const recording::Seek& seek, const Entry& entry);
@@ -78,6 +80,7 @@ class RecordingsFile : public Refuge {
   recording::Usage& usage_;
   std::int64_t last_inherited_ = 0;
   std::map<std::int64_t, std::uint64_t> verified_;  ///< By number: for which audit it last was.
+  std::set<std::uint64_t> audits_;                  ///< For which the caches have been dropped.
   /// The file's own time, which dates pieces and so orders recordings. It runs with the monotonic clock, so
   /// no step of a calendar ages anything. Only the time for which the file was closed is read from one.
   std::int64_t now_us_ = 0;

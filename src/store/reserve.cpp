@@ -29,9 +29,12 @@ fs::space_info measure_disk(const fs::path& directory) {
 std::int64_t Reserve::replenish(const fs::space_info& disk) {
   const auto bytes = static_cast<std::int64_t>(std::min(kBytesMax, disk.capacity / kShareOfSmallDisk));
   const auto available = static_cast<std::int64_t>(disk.available);
-  if (fs::exists(file_)) return available;
-  if (available >= 2 * bytes && !allocate(file_, bytes)) release();
-  return available - bytes;
+  // A kill while it is being made leaves it short.
+  const std::int64_t lacking =
+      bytes - (fs::exists(file_) ? static_cast<std::int64_t>(fs::file_size(file_)) : 0);
+  if (lacking <= 0) return available;
+  if (available >= bytes + lacking && !allocate(file_, bytes)) release();
+  return available - lacking;
 }
 
 bool Reserve::release() {

@@ -218,6 +218,7 @@ store::Answer ResultsFile::perform(const store::List& list) {
 }
 
 store::Answer ResultsFile::perform(const store::Scrub& scrub) {
+  if (scrub.drops_caches) database_.drop_caches();
   cleanse(scrub.slot);
   return store::Done{};
 }

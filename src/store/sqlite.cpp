@@ -1,5 +1,6 @@
 #include "store/sqlite.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 namespace tw::sqlite {
@@ -118,6 +119,18 @@ void Database::run_script(const std::string& sql) {
 std::int64_t Database::integer(std::string_view sql) {
   Rows rows = query(sql);
   return rows.next() ? rows.integer(0) : 0;
+}
+
+void Database::drop_caches() {
+  check(handle_.get(), sqlite3_db_release_memory(handle_.get()));
+  const std::string name = sqlite3_db_filename(handle_.get(), "main");
+  if (name.empty()) return;  // It is in memory.
+  for (const char* const suffix : {"", "-wal"}) {
+    auto& file = files_by_suffix_[suffix];
+    if (!file) file.reset(std::fopen((name + suffix).c_str(), "re"));
+    if (!file || ::posix_fadvise(::fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED) != 0)
+      throw Error(SQLITE_CANTOPEN, "it cannot be read back from the disk");
+  }
 }
 
 bool Database::has_moved() const {

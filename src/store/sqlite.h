@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 
 #include <array>
+#include <cstdio>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -88,6 +89,10 @@ class Database {
   [[nodiscard]] std::int64_t last_rowid() const { return sqlite3_last_insert_rowid(handle_.get()); }
   [[nodiscard]] bool in_transaction() const { return sqlite3_get_autocommit(handle_.get()) == 0; }
 
+  /// Drops the pages that SQLite and the kernel hold in memory, so that the next reads show what the disk
+  /// has.
+  void drop_caches();
+
   /// The file was deleted or replaced, so what we write to it will never be read.
   [[nodiscard]] bool has_moved() const;
   /// Call it once the log is in use.
@@ -99,6 +104,7 @@ class Database {
   struct Close {
     void operator()(sqlite3* handle) const { sqlite3_close(handle); }
     void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+    void operator()(std::FILE* file) const { static_cast<void>(std::fclose(file)); }
   };
 
   using Inodes = std::array<ino_t, 2>;
@@ -106,6 +112,8 @@ class Database {
   sqlite3_stmt* prepare(std::string_view sql);
   [[nodiscard]] Inodes inodes_of_log() const;
 
+  /// The file and its log, for drop_caches(). They outlive `handle_`, since closing one would drop its locks.
+  std::map<std::string_view, std::unique_ptr<std::FILE, Close>> files_by_suffix_;
   std::unique_ptr<sqlite3, Close> handle_;
   std::map<std::string_view, std::unique_ptr<sqlite3_stmt, Close>> statements_;
   std::optional<Inodes> log_inodes_;

@@ -1,4 +1,5 @@
 // A drain exits with 0 only if relays that stay have all that its disk holds, at that moment.
+#include "tests/base/known_bug.h"
 #include "tests/recording/stocked.h"
 
 namespace tw::sim {
@@ -67,6 +68,24 @@ TEST(DrainProof, CountsNoRottenRow) {
   for (const auto& [kind, match] : rows) story.machines[1]->disk.rot(match);
   EXPECT_EQ(story.drain(0, 3s), 0);
   EXPECT_THAT(story.missing(rows, true), IsEmpty());
+}
+
+TEST(DrainProof, IsReadFromASlowDiskAFewRowsAtATime) {
+  Stocked story({1, 1});
+  const Stocked::Items rows = story.plant(kRow, 1000);
+  MemoryStore& disk = story.machines[1]->disk;
+  // Reading throws a rotten row out, so the rows that go at one instant were one batch.
+  for (const auto& [kind, match] : rows) disk.rot(match);
+  fault::slow_disk(story, 1, 500ms, kForGood);
+  story.machines[0]->drain();
+  std::ptrdiff_t largest = 0;
+  for (int step = 0; step < 2000; ++step) {
+    const std::ptrdiff_t before = std::ssize(disk.copies());
+    story.run_for(10ms);
+    largest = std::max(largest, before - std::ssize(disk.copies()));
+  }
+  EXPECT_GT(largest, 0);
+  EXPECT_LT(largest, 100);
 }
 
 TEST(DrainProof, CoversEndingsThatHaveNoResult) {
@@ -151,6 +170,28 @@ TEST(DrainProof, MakesDoWithSmallBudgetsIfThereAreNoOthers) {
   story.usage(1).allowed_bytes = story.usage(2).allowed_bytes = 1U << 20;
   story.plant(kRecording, 30);
   EXPECT_EQ(story.drain(0, 1s), 0);
+}
+
+TEST(DrainProof, WaitsForNoLargeBudgetThatLeavesWithIt) {
+  for (const Duration head_start : {Duration(1ms), Duration(5s)}) {
+    Stocked story({2, 1, 1, 1});
+    for (Node relay = 2; relay < story.count(); ++relay) story.usage(relay).allowed_bytes = 1U << 20;
+    const Stocked::Items recordings = story.plant(kRecording, 30);
+    story.machines[1]->drain();
+    story.run_for(head_start);
+    EXPECT_EQ(story.drain(0, 5s), 0);
+    EXPECT_THAT(story.missing(recordings, true), IsEmpty());
+  }
+}
+
+TEST(DrainProof, WaitsForNoDeadRelayWithASmallBudget) {
+  Stocked story({1, 1, 1, 1});
+  for (Node relay = 1; relay < story.count(); ++relay) story.usage(relay).allowed_bytes = 1U << 20;
+  story.plant(kRecording, 30);
+  fault::crash(story, 3, kForGood);
+  story.run_for(3s);
+  const std::optional<int> status = story.drain(0, 5s);
+  KNOWN_BUG("F811") EXPECT_EQ(status, 0);
 }
 
 TEST(DrainProof, LetsNoRecordingGoWhileAFullRelayKeepsOlderOnes) {

@@ -70,6 +70,16 @@ TEST(Mending, IsReportedWhileItWaitsForAHomeThatIsDown) {
   EXPECT_FALSE(story.figures(1).mending);
 }
 
+TEST(Mending, IsNoLongerReportedOnceAHomeThatStaysDownIsMadeUpFor) {
+  Stocked story({1, 1, 1, 1});
+  story.plant(kRecording, 60);
+  story.let_disks_report();
+  story.run_for(5s);
+  story.lose_with_its_disk(3, kForGood);
+  story.run_for(330s);
+  for (Node relay = 0; relay < 3; ++relay) EXPECT_FALSE(story.figures(relay).mending);
+}
+
 TEST(HomesWithNoRoom, LeaveEachPieceToTwoOtherSites) {
   Stocked story({2, 2, 2});
   Fixture& match = story.play_recorded();

@@ -159,6 +159,41 @@ TEST_F(OnDisk, ALargeShrinkIsMadeInStepsThatNeedLittleRoom) {
   EXPECT_FALSE(seek(60).evicted);
 }
 
+TEST_F(OnDisk, AnAuditReadsTheFileAndNotItsCache) {
+  put('r', {0, 1});
+  reopen();
+  ASSERT_THAT(seek('r').spans, ElementsAre(Span{0, 1}));
+  const auto place = static_cast<std::streamoff>(contents(file).find(std::string(100, 'r')));
+  std::fstream(file).seekp(place + 50).put('R');
+  EXPECT_THAT(ask<Holdings>(Seek{0, recorded_id('r'), 1}).spans, ElementsAre());
+  EXPECT_EQ(usage.losses, 1U);
+}
+
+TEST_F(OnDisk, ARecordingWhoseIdHasRottedIsListedByItsTrueOne) {
+  put(1, {0, 2});
+  recording_store.reset();
+  const std::int64_t page = sqlite::Database(file, SQLITE_OPEN_READWRITE)
+                                .integer("SELECT rootpage FROM sqlite_schema WHERE name = 'recordings'");
+  reopen();
+  put(1, {2, 3}, 100, true);
+  reopen();
+  const MatchId match = recorded_id(1);
+  const std::size_t place = contents(file).find(std::string(match.bytes.begin(), match.bytes.end()),
+                                                static_cast<std::size_t>(page - 1) * 4096);
+  std::fstream(file).seekp(static_cast<std::streamoff>(place) + 5).put('R');
+  EXPECT_FALSE(ask<Listed>(List{}).readable);
+  EXPECT_THAT(ask<Listed>(List{}).matches, testing::Contains(match));
+  EXPECT_TRUE(fs::exists(wreck));
+}
+
+TEST_F(OnDisk, AReserveThatAKillLeftEmptyIsFilled) {
+  const fs::path reserve = folder / "recordings.reserve";
+  put(1, {0, 1});
+  std::ofstream(reserve).close();
+  put(1, {1, 2});
+  EXPECT_EQ(fs::file_size(reserve), 16 * kMib);
+}
+
 TEST_F(OnDisk, ABudgetOfNothingRefusesEverything) {
   reopen(0);
   EXPECT_EQ(put(1, {0, 1}), State::kRefused);

@@ -283,7 +283,8 @@ TEST(Recordings, HoldUpNoDrainThatLeavesACopyBehindOrCouldNotMakeOne) {
     leaver.drain();
     story.run_for(own_disk_hangs ? 9s : control::DrainProof::kPatience);
     ASSERT_TRUE(leaver.is_running());
-    EXPECT_NE(std::get<reply::Status>(story.ask(leaver.node(), request::Status{})).drain_debt, "");
+    EXPECT_THAT(std::get<reply::Status>(story.ask(leaver.node(), request::Status{})).drain_debt,
+                testing::HasSubstr("recordings"));
     if (own_disk_hangs) {
       EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 6s));
     }

@@ -166,6 +166,16 @@ class SqliteStore : public testing::Test {
   bool damaged = false;
 };
 
+TEST_F(SqliteStore, FindsRotBehindItsCacheWhenAskedTo) {
+  fill(20);
+  reopen();
+  ASSERT_EQ(readable(20), 20U);
+  std::fstream(file).seekp(static_cast<std::streamoff>(contents(file).find("result 7;"))).put('R');
+  run(store::Scrub{.slot = slot_of(copy_number(7).match), .drops_caches = true});
+  EXPECT_TRUE(damaged);
+  EXPECT_EQ(readable(20), 19U);
+}
+
 TEST_F(SqliteStore, AgreesWithTheReferenceAcrossRestarts) {
   MemoryStore reference;
   std::mt19937_64 random(1);

@@ -3,7 +3,10 @@
 namespace tw::control {
 namespace {
 
-/// A result that is being saved waits for no more reading than this, for each relay that drains.
+/// A result that is being saved waits behind a batch of reading, so batches are sized to take about this
+/// long.
+constexpr Duration kBatchTime = 100ms;
+constexpr std::uint64_t kVerifiedRowsMin = 16;
 constexpr std::uint64_t kVerifiedRowsMax = 1000;
 constexpr std::size_t kVerifiedSlotsMax = 512;
 constexpr Duration kVerifyRetryPeriod = 1s;
@@ -22,6 +25,7 @@ void Taker::on(RelayId from, const Take& take) {
   Leaver& leaver = leavers_[from];
   if (leaver.take.run != take.run) {
     leaver = {};
+    batch_rows_ = kVerifiedRowsMin;
   } else if (take.clock_us < leaver.take.clock_us) {
     return;
   }
@@ -87,13 +91,14 @@ void Taker::beat() {
     return true;
   });
   if (jobs_ > 0 || context_.now < verify_at_) return;
-  bool reads_log = false;
+  batch_began_at_ = context_.now;
+  const auto wants_log = [&](const auto& entry) {
+    return is_waiting(entry.second) && log_readings_ < entry.second.log_reading;
+  };
+  if (std::ranges::any_of(leavers_, wants_log)) verify_log();
   for (const auto& [relay, leaver] : leavers_) {
-    if (!is_waiting(leaver)) continue;
-    verify_results(relay, leaver);
-    reads_log = reads_log || log_readings_ < leaver.log_reading;
+    if (is_waiting(leaver)) verify_results(relay, leaver);
   }
-  if (reads_log) verify_log();
 }
 
 /// Damage that this finds makes repair start over, and so fetch again what was thrown out.
@@ -102,11 +107,13 @@ void Taker::verify_results(RelayId relay, const Leaver& leaver) {
   if (slots == nullptr) return;
   std::uint64_t rows = 0;
   for (const store::SlotDigest& held : *slots) {
-    if (rows >= kVerifiedRowsMax || jobs_ >= kVerifiedSlotsMax) return;
+    if (rows > batch_rows_ || jobs_ >= kVerifiedSlotsMax) return;
     if (leaver.verified.test(held.slot)) continue;
+    const bool drops_caches = rows == 0 && leaver.verified.none();
     rows += held.count;
-    verify(store::Scrub{held.slot},
+    verify(store::Scrub{held.slot, drops_caches},
            [this, relay, slot = held.slot, run = leaver.take.run](const auto& /*done*/) {
+             if (jobs_ == 0) end_batch();
              const auto same = leavers_.find(relay);
              if (same != leavers_.end() && same->second.take.run == run) same->second.verified.set(slot);
            });
@@ -115,13 +122,20 @@ void Taker::verify_results(RelayId relay, const Leaver& leaver) {
 
 /// Reading checks the log's chain.
 void Taker::verify_log() {
-  log_read_to_ = log_read_to_.value_or(LogMark{});
-  verify(store::ReadEndings{.after = log_read_to_, .limit = UINT16_MAX}, [this](const store::Answer& answer) {
+  const store::ReadEndings read{
+      .after = log_read_to_.value_or(LogMark{}), .limit = UINT16_MAX, .drops_caches = !log_read_to_};
+  log_read_to_ = read.after;
+  verify(read, [this](const store::Answer& answer) {
     const auto& page = std::get<EndingsPage>(answer);
     ++log_pages_read_;
     log_read_to_ = page.more ? std::optional(page.end) : std::nullopt;
     if (!page.more) ++log_readings_;
   });
+}
+
+void Taker::end_batch() {
+  const bool was_quick = context_.now - batch_began_at_ < kBatchTime;
+  batch_rows_ = std::clamp(was_quick ? batch_rows_ * 2 : batch_rows_ / 2, kVerifiedRowsMin, kVerifiedRowsMax);
 }
 
 void Taker::verify(store::Task task, std::function<void(const store::Answer&)> then) {

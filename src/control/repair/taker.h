@@ -34,6 +34,7 @@ class Taker {
   void confirm(RelayId relay, const Take& take);
   void verify_results(RelayId relay, const Leaver& leaver);
   void verify_log();
+  void end_batch();
   /// `then` is called only if the disk did it.
   void verify(store::Task task, std::function<void(const store::Answer&)> then);
 
@@ -42,6 +43,8 @@ class Taker {
   EndingsFeed& feed_;
   std::map<RelayId, Leaver> leavers_;
   std::size_t jobs_ = 0;
+  std::uint64_t batch_rows_ = 0;  ///< How many to read at once, for each relay that drains.
+  Instant batch_began_at_ = kLongAgo;
   Instant verify_at_ = kLongAgo;
   std::optional<LogMark> log_read_to_;  ///< By the reading under way.
   std::uint64_t log_readings_ = 0;      ///< That have ended.

@@ -5,6 +5,12 @@
 #include "control/endings/endings_feed.h"
 
 namespace tw::control {
+namespace {
+
+/// For the slots that are owed, while no question or answer is new.
+constexpr Duration kSlotReviewPeriod = 100ms;
+
+}  // namespace
 
 void HandOver::start_over() {
   for (auto& [relay, asked] : asked_) {
@@ -15,6 +21,7 @@ void HandOver::start_over() {
 }
 
 void HandOver::owe_all() {
+  review_at_ = kLongAgo;
   counted_on_.clear();
   owed_.resize(kSlotCount);
   std::iota(owed_.begin(), owed_.end(), Slot{0});
@@ -65,7 +72,8 @@ Debt HandOver::beat() {
   if (!std::ranges::all_of(counted_on_, [&](RelayId relay) { return has_results(relay).has_value(); }))
     owe_all();
   // Even a relay that cannot read its disk leaves its duties to others.
-  if (log_end_ || context_.now >= began_at_ + kDrainGrace) {
+  if (context_.now >= review_at_ && (log_end_ || context_.now >= began_at_ + kDrainGrace)) {
+    review_at_ = context_.now + kSlotReviewPeriod;
     std::erase_if(owed_, [&](Slot slot) {
       const std::vector<RelayId> staff = stand_ins_.staff_of(slot);
       const bool relieved = hand_over_duties(slot, staff);
@@ -169,6 +177,7 @@ void HandOver::ask_anew(Asked& asked) {
   asked.question = context_.new_question();
   asked.ask_at = context_.now + kBeat;  // By then the other slots have been added.
   asked.answer.reset();
+  review_at_ = kLongAgo;
 }
 
 HandOver::Asked& HandOver::ask(RelayId relay) {
@@ -199,6 +208,7 @@ void HandOver::on(RelayId from, const Taken& taken) {
   const std::int64_t earliest_us =
       asked.answer ? asked.answer->clock_us : to_us(began_at_.time_since_epoch());
   if (taken.clock_us < earliest_us || taken.clock_us > to_us(context_.now.time_since_epoch())) return;
+  if (!asked.answer || asked.answer->has_results != taken.has_results) review_at_ = kLongAgo;
   asked.answer = taken;
   for (std::size_t step = 0; step < taken.progress.size(); ++step) {
     if (taken.progress[step] > asked.furthest[step]) ++debt_.progress;

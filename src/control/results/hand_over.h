@@ -75,6 +75,7 @@ class HandOver {
   bool salvaging_ = false;
 
   std::vector<Slot> owed_;
+  Instant review_at_ = kLongAgo;
   std::size_t fewest_owed_ = kSlotCount;
   std::map<RelayId, Asked> asked_;
   std::set<RelayId> counted_on_;  ///< For the slots that are not owed.

@@ -130,6 +130,7 @@ struct List {
 /// Done. Reads the whole slot, and throws out what is damaged.
 struct Scrub {
   Slot slot = 0;
+  bool drops_caches = false;  ///< First, so that this and later jobs read the disk itself.
 };
 
 /// Done. Deletes the slot's copies, if its digest is still this one.
@@ -167,6 +168,7 @@ struct ReadEndings {
   std::optional<LogMark> after;  ///< If none, the newest.
   std::uint16_t limit = 0;
   std::vector<RelayId> others;  ///< For `covered`.
+  bool drops_caches = false;    ///< As in Scrub.
 };
 
 /// Done, whether or not there is a copy. Empties it, or makes an old mark a fixed one.

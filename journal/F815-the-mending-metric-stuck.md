@@ -1,0 +1,11 @@
+# F815: the mending metric stayed at 1 once a dead relay had been made up for
+
+**Found by** a tester, with `mending-metric-sticks`. The fix of F772 brought it.
+
+**Cause.** A sweep noted a dead home as awaited even for a recording that it was copying elsewhere. Only that home's return cleared the note.
+
+**Fix.** A recording that will be checked again awaits nobody. If that check finds it short with nowhere to go, it does. This costs nothing.
+
+**Left.** As in 0.6.0, the metric is 0 for the first five minutes after a plain death, before mending begins.
+
+**Test.** `Mending.IsNoLongerReportedOnceAHomeThatStaysDownIsMadeUpFor` failed without the fix.
