@@ -42,6 +42,8 @@ Three real relays on loopback were drained in turn, with results of 300 bytes fr
 | 500,000 | 3.0 to 3.2 s | 8.7 to 10.5 s |
 
 - Others read all that the relay shares with them, and up to three keepers read their whole logs. [F814](F814-a-drain-stalled-every-disk.md) has the pacing, and a slow disk. It was not timed with a launch's log.
+- Reviewing every owed slot at every beat doubled the CPU time of `Churn`. They are now reviewed when an answer is new or a question is due, and else every 100 ms.
+  A first form let due questions wait for that period, and `AWatchedMatch.HoldsADrainNoLongerForDiverging` failed by 40 ms on seed 1.
 - The disk closes before the recordings are handed over. In a mesh of two relays, results wait for that long too.
 - A relay whose disk hangs or cannot be read exits with 1, even if the others have everything.
 - `Take`, `Taken`, `Survey`, `Holdings` and `List` have new fields. No stored format changes.

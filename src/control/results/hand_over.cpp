@@ -188,6 +188,7 @@ HandOver::Asked& HandOver::ask(RelayId relay) {
     context_.send(relay, Take{asked.question, context_.run, to_us(context_.now.time_since_epoch()),
                               context_.custody.absences().count_of(context_.self), asked.with_log});
   }
+  review_at_ = std::min(review_at_, asked.ask_at);
   return asked;
 }
 
