@@ -329,7 +329,7 @@ TEST_F(OnDisk, AWriteThatFindsNoRoomCostsNoRecordingThoughTheDiskIsStillFull) {
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
 
   recording_store.emplace(folder, 2 * kMib, [looks = 0](const fs::path& /*directory*/) mutable {
-    return fs::space_info{.capacity = kCapacity, .available = ++looks <= 2 ? kCapacity : 0};
+    return fs::space_info{.capacity = kCapacity, .available = ++looks <= 1 ? kCapacity : 0};
   });
   EXPECT_EQ(put(1, {8, 9}, 50'000), State::kRefused);
   sqlite3_reset_auto_extension();

@@ -162,6 +162,22 @@ TEST(APairOfSeats, F821IsWhatADrainLeavesOfThreeAndOutlivesEitherCrash) {
   }
 }
 
+TEST(APairOfSeats, F824OutlivesACrashWhileADrainIsStillMakingIt) {
+  int lost = 0;
+  for (Duration after = 1000ms; after < 2000ms && lost == 0; after += 50ms) {
+    Layout layout = prop_region({.tick_rate = 20}, 3);
+    layout.sites[1].place = {100, 0};
+    Stage stage(layout);
+    const MatchId match = stage.open(stage.lobby(1));
+    fault::drain(stage, 2, kForGood);
+    stage.run_for(after);
+    fault::crash_aloud(stage, 1, 200ms);
+    stage.run_for(15s);
+    lost += stage.saves(0, match) ? 0 : 1;
+  }
+  KNOWN_BUG("F824") EXPECT_EQ(lost, 0);
+}
+
 TEST(APairOfSeats, F863OutlivesTheCrashOfAnAuthorityThatHasResigned) {
   AuditedPair pair;
   fault::pause(pair, 1, 7s);
