@@ -49,7 +49,9 @@ void Monitor::note(RelayStatus status) {
     around_.overflows.push_back(
         {status.relay, {std::min(ran_after_[status.relay], status.at) - 1s, net::now()}});
   }
-  if (status.counters["player_datagrams_in"] > 0) ran_after_[status.relay] = latest_[status.relay].at;
+  if (status.counters["player_datagrams_in"] + status.counters["ticks"] + status.counters["trunk_bytes_out"] >
+      0)
+    ran_after_[status.relay] = latest_[status.relay].at;
   if (around_.timed.contains(status.at)) {
     totals_.timeline.add(status, around_.timed);
     for (const auto& [name, count] : status.counters) relay.counters[name] += count;
