@@ -98,7 +98,10 @@ Instant Referee::on_the_clock(Instant arrival) const {
   const Tick newest = std::max({due_, slipped_to_, due});
   // Once the result is fixed, a client that no verdict reaches says the same by itself.
   if (input.stamp > final_tick || ledger_.outcome()) return {Fate::kMatchOver};
-  if (input.stamp <= ledger_.players()[player].last_stamp) return {Fate::kOutOfOrder};
+  const Ledger::Player& entrant = ledger_.players()[player];
+  // A join that came after the final tick is in no history, so nothing can be out of order with it.
+  if (entrant.presence_tick > final_tick && due_ >= final_tick) return {Fate::kMatchOver};
+  if (input.stamp <= entrant.last_stamp) return {Fate::kOutOfOrder};
   // An inherited clock is behind by a trunk's delay, so it cannot show that a tick of the pause is far ahead.
   const Tick pause_end = gate_.least_head() > Tick{} ? first_limit_ : Tick{};
   if (input.stamp > std::max(pause_end, newest + ahead_ticks_max(game_.table().tick_rate)))

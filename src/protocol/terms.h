@@ -76,7 +76,7 @@ enum class Fate : std::uint8_t {
   kTooLate,      ///< Past the window, and refused.
   kTooFarAhead,  ///< Beyond ahead_ticks_max.
   kOutOfOrder,   ///< Stamped no later than an input that was accepted, or before the player's join.
-  kMatchOver,    ///< For a tick after the final one.
+  kMatchOver,    ///< For a tick after the final one, or of a player who joined after that.
   kLast = kMatchOver
 };
 
