@@ -401,8 +401,9 @@ void ProcessHost::tell_of_wait(Duration began) {
 
 void ProcessHost::attend(Child& child, Duration deadline, Core& core) {
   ChildProcess& process = child.process;
-  // The matches that a suspect has cost their child are being restored, and come first.
-  const ChildProcess::Schedule in_background{.nice = child.tenancy == Tenancy::kSuspect ? 10 : 0};
+  // The matches that a suspect has cost their child are being restored, and come first. But its own
+  // players wait until it has run for kGameCallTimeMax, so it keeps half an ordinary share of a busy core.
+  const ChildProcess::Schedule in_background{.nice = child.tenancy == Tenancy::kSuspect ? 3 : 0};
   while (!child.jobs.empty()) {
     const Duration began = now_;
     const Duration patience = std::clamp(deadline - began, Duration{}, kHoldMax / 2);
