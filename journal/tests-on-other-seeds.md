@@ -43,9 +43,9 @@ All three ran side by side on four cores. The crowded runs also had six busy loo
 
 The recording's test waited for a sweep to end while a home was down. That had passed only because the gauge was falsely 0 (F772).
 
-The first of the audit's failures was for orders that were refused and yet applied, which bc52c8b0 addresses. **Its crowded failures are not traced**, and none is a `no_room`.
+The first of the audit's failures was for orders that were refused and yet applied, which bc52c8b0 addresses. Its crowded failures were not traced at the time, and none is a `no_room`.
 
 - **F905.** In each, a player waited 1.5 to 2.1 s around the pause and crash of a relay that led a diverging game. So did one in the only crowded run of 0.6.0.
 - **F906.** In two, an input was refused as out of order though the last accepted stamp was the tick before. Two of the three runs at bb56a12a had that too.
 
-Either may be the judge's mistake.
+Neither was the judge's mistake: see [F905](F905-hung-game-convicted-slowly.md), which has nothing to do with divergence, and [F906](F906-out-of-order-with-no-grounds.md).

@@ -575,6 +575,20 @@ TEST(ProcessHost, AnotherBuildPlaysOnWhileEveryMatchOfOneHangs) {
     EXPECT_THAT(match.fault.value_or("sound"), HasSubstr(&match == &sound ? "sound" : "did not return"));
 }
 
+/// A hang is measured in CPU time, and the match's players wait for the verdict.
+TEST(ProcessHost, ASuspectIsNotStarved) {
+  ProcessHost host;
+  Batch batch(host);
+  batch.add(*load_build(VANDAL_MODULE, "1004").game, 1, "sleep 1");
+  int nicest = 0;
+  while (batch.advance(~0U)) {
+    for (const pid_t child : processes_named("tw-game"))
+      nicest = std::max(nicest, getpriority(PRIO_PROCESS, child));
+  }
+  EXPECT_THAT(batch.matches[0].fault.value_or("sound"), HasSubstr("did not return"));
+  EXPECT_LE(nicest, std::max(3, getpriority(PRIO_PROCESS, 0)));
+}
+
 TEST(ProcessHost, NeighboursGoOnSharingWhileEachFaultFindsItsCulprit) {
   const auto game = load_build(VANDAL_MODULE, "1000").game;
   ProcessHost host;
