@@ -24,6 +24,9 @@ The result and the tickets agree with the 200, as in 0.6.0, but the game's outco
 | Take a command out only at the seal | Its tick can be older than a published head's window. |
 | Leave it out in `Game::step` | It would break 0.6.0's recordings. |
 
+That wait at first had no bound. A tester kept a game's head over for good, with one player whose inputs were always late, and every kick got 504. It now ends once the first such head is sealed.
+`UnsealedOrders.WaitNoLonger...` failed without that.
+
 **Left to try.** Log every order as a late input would be, for the first tick that is not closed, when the state before it is final. That needs no `Overruled`. But the old ticket's later inputs must wait unjudged meanwhile, and keep their ticks if the order is refused or the authority dies.
 
 **Cost.** While a present player sends no inputs, an order's answer takes up to a rewind window longer, and the 8 KiB of commands under way turn over that much more slowly. An order that waits for the end is answered only when its relay repeats it.

@@ -282,7 +282,10 @@ void Referee::simulate(const std::function<bool()>& has_time) {
   ledger_.reach(head);
   log_deferrals(true);
   // Only a queued step comes with this answer, which is not worth a job of its own.
-  if (first_wrong <= head && head <= ready) is_head_over_ = rollback_.is_over(head).value_or(false);
+  if (first_wrong <= head && head <= ready) {
+    const bool is_over = rollback_.is_over(head).value_or(false);
+    if (!is_over || seems_over_since_ == Tick{}) seems_over_since_ = is_over ? head : Tick{};
+  }
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));

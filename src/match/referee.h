@@ -61,7 +61,8 @@ class Referee {
   /// Any order but a command takes effect as it is logged. So it waits while the game seems to be over, until
   /// that is sealed or a late input undoes it.
   [[nodiscard]] bool must_wait(const BackendOrder& order) const {
-    return order.kind != BackendOrder::Kind::kCommand && is_head_over_ && !ledger_.ending();
+    return order.kind != BackendOrder::Kind::kCommand && ledger_.sealed() < seems_over_since_ &&
+           !ledger_.ending();
   }
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
@@ -253,8 +254,8 @@ class Referee {
   bool awaits_inputs_ = false;
   bool may_be_spare_ = false;
   bool is_over_unplayed_ = false;
-  bool is_head_over_ = false;
   bool slipped_ = false;              ///< Since the last record.
+  Tick seems_over_since_;             ///< The first of the latest heads that were over, or 0.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
   Duration stood_for_{};              ///< At that tick.

@@ -64,6 +64,33 @@ TEST_F(LateOrders, ALateWinDropsTheCommandsOfATickAndItsKickStands) {
   KNOWN_BUG("F713") EXPECT_LE(kicked_at, Tick{29});
 }
 
+TEST(UnsealedOrders, WaitNoLongerForAnEndThatLateInputsKeepUndoing) {
+  tw_game table = summing::game().table();
+  table.step = [](void* state, const tw_tick* tick, tw_game_event*) {
+    static_cast<summing::State*>(state)->inputs |= tick->number > 30 && tick->input_count == 0 ? 1 : 0;
+    return 0U;
+  };
+  table.result = [](const void* state, char*, std::uint32_t*) {
+    return static_cast<const summing::State*>(state)->inputs != 0 ? 1 : 0;
+  };
+  const Game game(table, {});
+  const MatchClock clock{Instant{1h}, 60};
+  Referee referee{game, Replica{Ledger(1, 60), Bytes(sizeof(summing::State))}, Referee::Succession::kOrderly,
+                  clock, clock.origin};
+  referee.join(0, ConnectionId{1});
+  int waits = 0;
+  for (Tick tick{1}; tick < Tick{90}; ++tick) {
+    static_cast<void>(referee.advance(clock.due(tick)));
+    referee.written(LogIndex{tick.value});
+    referee.commit_through(LogIndex{tick.value});
+    if (tick > Tick{20}) referee.admit(0, {.stamp = tick}, clock.due(tick) + 1ms);
+    waits += referee.must_wait({.kind = Kind::kKick}) ? 1 : 0;
+  }
+  EXPECT_FALSE(referee.ledger().ending());
+  EXPECT_GT(waits, 0);
+  EXPECT_LE(waits, 10);
+}
+
 TEST(UnsealedOrders, CostNoFinalStateWhenTheGameFailsToSayWhetherItIsOver) {
   tw_game table = summing::game().table();
   table.result = [](const void* state, char*, std::uint32_t*) {
