@@ -34,6 +34,7 @@ class JoinAddresses {
     if (relay.address.is_wildcard() || relay.trunk_address.is_wildcard())
       throw std::runtime_error("the DNS name of this relay's own address does not resolve");
     relay.by_name = false;
+    relay.started_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     return relay;
   }
 

@@ -49,7 +49,7 @@ class Context {
 
   [[nodiscard]] Question new_question() { return next_question_++; }
   [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
-  [[nodiscard]] joining::Member as_member() const { return {me(), mesh->sites[me().site].name}; }
+  [[nodiscard]] const joining::Member& as_member() const { return as_member_; }
   [[nodiscard]] std::string name_of(RelayId id) const;
   [[nodiscard]] std::vector<reply::Seat> seats_of(std::span<const RelayId> ids) const;
   [[nodiscard]] const std::string& store_trouble() const { return store_trouble_; }
@@ -75,11 +75,16 @@ class Context {
   /// It has been told of the joined relays that came before it. Until then it offers no game, since two seats
   /// that know nothing of each other could not elect an authority.
   bool acquainted = !is_joined(self);
+  /// The mesh has gone on without us, so nobody will look on our disk. See Removal.
+  bool removed = false;
+  /// We have run before, and not every relay has had its chance to tell us so since.
+  bool listing_in_doubt = false;
   bool mesh_is_partial = true;  ///< See MeshView::is_partial.
   reply::Status::Counters counters;
   std::deque<Message> to_self;
 
  private:
+  joining::Member as_member_{me(), mesh->sites[me().site].name};
   struct Waiting {
     std::uint64_t number = 0;
     bool writes = false;

@@ -27,15 +27,15 @@ Instant Parts::run() {
 
 void Parts::follow_directory() {
   directory.beat();
-  if (directory.may_drain_first()) {
+  if (!directory.dismissal().empty()) {
     drain();
     drained |= directory.is_shut_out() && saver_.unsaved() == 0;
-  } else {
-    drained |= !directory.dismissal().empty();
   }
   if (std::shared_ptr<const Mesh> mesh = directory.take_mesh()) return reload(std::move(mesh), context.games);
   if (!directory.has_news()) return;
-  context.mesh = directory.with_members(context.mesh);
+  std::shared_ptr<const Mesh> mesh = directory.with_members(context.mesh);
+  if (mesh->sites != context.mesh->sites) return reload(std::move(mesh), context.games);
+  context.mesh = std::move(mesh);
   context.trunks.set_mesh(context.mesh);
   watch.relays_changed();
   publish();
@@ -186,7 +186,7 @@ reply::Status Parts::status() const {
   reply::Status status{.self = context.seats_of({{context.self}}).front(),
                        .now = context.now,
                        .uptime = context.now - started_at_,
-                       .ready = ready,
+                       .ready = ready && !context.removed,
                        .draining = context.draining,
                        .drained = drained,
                        .caught_up = repair_.is_caught_up(),

@@ -29,6 +29,8 @@ void Lister::list_ports(RelayId self) {
           {(relay.id == self ? own : relay.address).plus_ports(port), relay.address.plus_ports(port)});
   }
   std::ranges::sort(listing_.ports);
+  // For a minute after a joined relay's restart, the mesh has both its runs.
+  listing_.ports.erase(std::unique(listing_.ports.begin(), listing_.ports.end()), listing_.ports.end());
 }
 
 }  // namespace tw::gateway

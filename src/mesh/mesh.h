@@ -32,7 +32,9 @@ enum class Life : std::uint32_t {};
 struct Site {
   std::string name;
   bool holds_seats = true;  ///< False if it has only entry relays.
+  bool in_file = true;      ///< If not, it is kept only for the joined relays that are still there.
 
+  bool operator==(const Site&) const = default;
   void fields(auto& io) { io(name, holds_seats); }
 };
 
@@ -47,6 +49,8 @@ struct Relay {
   bool is_private = false;   ///< Players cannot reach it, and are never told its address.
   bool by_name = false;      ///< `address` is a DNS name's, so the relay can move with no edit of the file.
   std::string gateway{};     ///< Its URL for players without UDP, or empty.
+  /// If it is joined: when it started, by its own wall clock. It is sent with a joining::Member.
+  std::int64_t started_ms = 0;
 
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const { return port_for_lane(match.lane()); }
@@ -111,6 +115,10 @@ struct Mesh {
   [[nodiscard]] std::optional<SiteIndex> find_site(std::string_view name) const {
     const auto found = std::ranges::find(sites, name, &Site::name);
     return found != sites.end() ? std::optional(static_cast<SiteIndex>(found - sites.begin())) : std::nullopt;
+  }
+  [[nodiscard]] bool lists_site(std::string_view name) const {
+    const std::optional<SiteIndex> site = find_site(name);
+    return site && sites[*site].in_file;
   }
   [[nodiscard]] std::size_t group_size() const {
     return seats_on(std::min<std::size_t>(seats, std::ranges::count(sites, true, &Site::holds_seats)));

@@ -10,9 +10,9 @@ bool was_at(const std::string& site, const Mesh& before, const Relay& relay) {
 }
 
 void follow(std::string& name, FormerMeshes former, const Mesh& mesh) {
-  if (mesh.find_site(name)) return;
+  if (mesh.lists_site(name)) return;
   const auto last = std::find_if(former.rbegin(), former.rend(),
-                                 [&](const auto& before) { return before->find_site(name).has_value(); });
+                                 [&](const auto& before) { return before->lists_site(name); });
   if (last == former.rend()) return;
   const auto heir =
       std::ranges::find_if(mesh.relays, [&](const Relay& relay) { return was_at(name, **last, relay); });

@@ -1,5 +1,6 @@
 // Relays that are in no mesh file.
 #include "control/joining/applicant.h"
+#include "control/joining/members.h"
 #include "control/results/home.h"
 #include "tests/control/fixture.h"
 
@@ -259,6 +260,24 @@ TEST(JoinedRelays, AsManyAsSitesWantTakeARisingLoadAndAreNotWantedAfterIt) {
   world.run_for(10s);
   for (const auto& [site, scale] : world.status(world.any()).scales)
     EXPECT_EQ(scale.threads_wanted, 0) << site;
+}
+
+TEST(ASharedName, F718GoesToTheNewerRelayInWhateverOrderTheyAreHeardOf) {
+  const World world(elastic(2));
+  std::vector<joining::Member> twins;
+  for (const int nth : {2, 1}) {
+    Relay relay = *world.mesh().find(world.relay_at("paris", nth));
+    relay.name = "twin";
+    relay.started_ms = std::ssize(twins);
+    twins.push_back({relay, "paris"});
+  }
+  for (const std::size_t first : {0, 1}) {
+    joining::Members members;
+    members.hear_of(twins[first], world.now());
+    members.hear_of(twins[1 - first], world.now() + 1s);
+    const auto mesh = members.add_to(std::make_shared<const Mesh>(world.mesh()));
+    EXPECT_EQ(mesh->find(twins[1].relay.id)->name, "twin");
+  }
 }
 
 struct Posted : Outlet {

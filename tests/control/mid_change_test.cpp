@@ -173,9 +173,12 @@ TEST(MidChange, SoDoesOneWhoseOtherFellowWasOnlyCutOff) {
 
 TEST(MidChange, SoDoesOneWhoseOtherFellowWasCutOffAfterItHadReloaded) {
   Missing world(3);
+  // Told that it was removed, it would save nothing.
+  world.machine(world.relay_at("paris")).out_of_reach.insert(world.relay_at("london"));
   world.reload_the_others();
   world.run_for(2s);
   world.save_without_the_others();
+  world.machine(world.relay_at("paris")).out_of_reach.clear();
   world.run_for(2s);
   EXPECT_FALSE(world.denies_after_the_restart());
   EXPECT_TRUE(world.recovers_with_london());

@@ -46,6 +46,19 @@ TEST(JoinedSeats, AllLeaveAtOnceForRelaysThatHaveJustCome) {
   story.conclude();
 }
 
+TEST(JoinedSeats, F747AreHandedOverWhenTheMeshFileHasNoPlaceForTheirRelays) {
+  Story story(three_sites_with_joined());
+  Fixture& match = play_on_joined(story);
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  const auto renamed = std::make_shared<Mesh>(*story.mesh);
+  for (Site& site : renamed->sites) site.name += "-new";
+  for (Node listed = 0; listed < 3; ++listed) story.machines[listed]->reload(renamed);
+  story.run_for(10s);
+  for (const RelayId seat : seats) EXPECT_FALSE(story.machines[node_of(seat)]->is_running());
+  EXPECT_THAT(match.roll().newest().seats, testing::Each(testing::Not(testing::Truly(is_joined))));
+  story.expect_smooth_play(*match.players[0]);
+}
+
 TEST(JoinedSeats, LeaveWithinSecondsWhileOthersDrainOrDie) {
   // Of the first hundred, these left a recruit behind.
   for (const int seed : {5, 19, 21, 26, 31, 40, 58, 65, 68, 72, 78}) {

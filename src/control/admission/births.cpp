@@ -66,6 +66,7 @@ std::size_t Births::seats_needed(const MatchSpec& spec) const {
 
 std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
+  if (context_.removed) return "the relay has been removed from the mesh file";
   if (context_.me().entry) return "the relay holds no seats";
   if (answers_.size() >= kRememberedMax) return "the relay has just founded too many matches";
   if (!spec.allows(context_.mesh->sites[context_.me().site].name))

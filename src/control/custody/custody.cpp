@@ -187,7 +187,7 @@ Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
 }
 
 bool Custody::may_lack_births_from(RelayId relay) const {
-  return unseen_.contains(relay) && (lineage_.refilling || !is_settled());
+  return unseen_.contains(relay);
 }
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {

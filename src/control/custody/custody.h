@@ -76,7 +76,7 @@ class Custody {
   [[nodiscard]] std::vector<std::uint64_t> former_keys() const;
   [[nodiscard]] Legacy legacy_for(RelayId asker, std::uint64_t run,
                                   const std::vector<std::uint64_t>& keys) const;
-  /// It may know of matches with no result whose home we have become, or that our disk has forgotten.
+  /// It may know of matches with no result that we missed. No disk can tell that it is an old one.
   [[nodiscard]] bool may_lack_births_from(RelayId relay) const;
   /// Returns false if there is more to ask for.
   bool inherit(Legacy legacy, const Mesh& mesh);
@@ -116,6 +116,11 @@ class Custody {
   [[nodiscard]] bool knows_the_past() const { return lineage_.past == Lineage::Past::kKnown; }
   /// Every saved result is where the present roster would have put it.
   [[nodiscard]] bool is_settled() const { return knows_the_past() && formers_.empty(); }
+  /// Every roster that may still be in use has us.
+  [[nodiscard]] bool is_in_every_roster() const {
+    const auto has_us = [&](const Roster& roster) { return roster.includes(self_); };
+    return knows_the_past() && has_us(lineage_.current) && std::ranges::all_of(lineage_.former, has_us);
+  }
   /// If we are stranded: the relays that must come back, or be given up.
   [[nodiscard]] const std::vector<std::string>& stranded_without() const { return stranded_without_; }
   /// No relay was last seen with another layout.

@@ -20,6 +20,10 @@ constexpr Duration kJoinedRemembered = 25h;
 constexpr Rate kDirectoryAnswerRate{10'000, 10'000};
 /// Those at our own site most likely miss the same relays.
 constexpr int kAskedAfterFellows = 3;
+/// A source that objects to us, or was removed, is tried again after this long.
+constexpr Duration kSourceAvoidedFor = 30s;
+/// So many speak for a large mesh, where to poll all would take minutes.
+constexpr std::size_t kObjectorsEnough = 16;
 
 constexpr const char* kSecretIsOld =
     "the secret is being rotated, and only the new one admits a relay, by a listed one that has not "
@@ -50,6 +54,8 @@ void Directory::receive(ByteView datagram, const Address& from) {
                  [&](joining::Application& application) { on(*envelope, application); },
                  [&](joining::Poll& asked) { on(*envelope, asked); },
                  [&](joining::Missed& missed) { on(*envelope, missed); },
+                 [&](joining::ListingCheck& check) { on(*envelope, check); },
+                 [&](joining::Unlisted& unlisted) { removal_.on(envelope->question, unlisted); },
                  [&](joining::Introduction& introduction) {
                    if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now);
                  },
@@ -65,13 +71,16 @@ void Directory::receive(ByteView datagram, const Address& from) {
 }
 
 void Directory::on(const Envelope& asked, const joining::Application& application) {
+  // We may be about to learn that we were removed. It will ask again.
+  if (context_.listing_in_doubt) return;
   const Relay& relay = application.member.relay;
   const Mesh& mesh = *context_.mesh;
-  std::optional<std::string> objection = application.member.objection_in(mesh);
+  std::optional<std::string> objection = application.member.objection_in(Terms::of(mesh).mesh);
   if (members_.is_full())
     objection = fmt::format("the mesh has {} joined relays already", joining::Members::kMax);
   if (!rotation_.is_newest(asked.secret)) objection = kSecretIsOld;
   if (is_joined(context_.self)) objection = "it is a joined relay itself; name one of the mesh file";
+  if (context_.removed) objection = "the other relays' mesh file does not list it";
   if (objection) return answer(asked, relay.trunk_address, joining::Refused{*std::move(objection)});
   if (mesh.find(mesh.id_for(number_of(relay.id))) != nullptr)
     return answer(asked, relay.trunk_address, joining::NumberTaken{});
@@ -87,7 +96,8 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
   if (member != nullptr) {
     if (!takes_members_from(asked)) return;
     members_.hear_of(*member, context_.now);
-    if (!is_joined(context_.self) && poll.terms != terms_digest()) {
+    if (context_.removed) return answer(asked, asker->trunk_address, joining::Removed{});
+    if (!is_joined(context_.self) && !context_.listing_in_doubt && poll.terms != terms_digest()) {
       if (!rotation_.is_newest(asked.secret) && !rotation_.is_proof(poll.proof) &&
           !members_.had_joined_by(*member, rotation_.began_at()))
         return answer(asked, asker->trunk_address, joining::Refused{kSecretIsOld});
@@ -102,8 +112,8 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
     if (!view.of(relay).up) continue;
     whole += Page::digest_of(relay.id);
     const std::uint8_t number = Page::number_for(relay.id);
-    if (poll.pages[number] != offered_[number])
-      pages[number].push_back({relay, view.mesh->sites[relay.site].name});
+    const joining::Member* const known = members_.find(relay.id);
+    if (known != nullptr && poll.pages[number] != offered_[number]) pages[number].push_back(*known);
   }
   for (std::uint8_t number = 0; number < joining::kPages; ++number) {
     if (poll.pages[number] != offered_[number])
@@ -119,11 +129,15 @@ void Directory::on(const Envelope& asked, const joining::Missed& missed) {
     const Relay* const relay = view.mesh->find(id);
     if (const std::optional<joining::Farewell> farewell = members_.farewell_of(id)) {
       answer(asked, asker->trunk_address, *farewell);
-    } else if (relay != nullptr && is_joined(id) && view.of(*relay).up) {
-      answer(asked, asker->trunk_address,
-             joining::Introduction{{*relay, view.mesh->sites[relay->site].name}});
+    } else if (relay != nullptr && members_.find(id) != nullptr && view.of(*relay).up) {
+      answer(asked, asker->trunk_address, joining::Introduction{*members_.find(id)});
     }
   }
+}
+
+void Directory::on(const Envelope& asked, const joining::ListingCheck& check) {
+  if (context_.mesh->find(check.from) == nullptr)
+    answer(asked, check.trunk_address, joining::Unlisted{context_.self, check.clock_us});
 }
 
 /// With the asker's secret, which may be the only one of a rotation that it has yet.
@@ -145,12 +159,36 @@ void Directory::on(Terms terms) {
   if (!is_joined(context_.self) || terms.digest() == terms_digest()) return;
   refusal_.clear();
   if (std::optional<std::string> objection = context_.as_member().objection_in(terms.mesh)) {
+    if (dismissal_.empty() && !heeds_objection_of(terms.mesh)) return;
     dismissal_ = *std::move(objection);
-    may_drain_first_ = false;
-    return;
   }
   terms_digest_ = terms.digest();
   next_mesh_ = std::make_shared<const Mesh>(std::move(terms.mesh));
+}
+
+RelayId Directory::answerer() const {
+  return asked_ - answered_ < polled_.size() ? polled_[answered_ % polled_.size()] : kNoRelay;
+}
+
+/// One file may be an older one, amid a reload. So we turn to each other listed relay first.
+bool Directory::heeds_objection_of(const Mesh& file) {
+  if (answerer() == kNoRelay) return false;
+  objectors_[answerer()] = context_.now;
+  const MeshView& view = *watch_.view();
+  std::size_t holders = 0;
+  std::size_t objecting = 0;
+  bool all_asked = true;
+  for (const Relay& relay : view.mesh->listed()) {
+    if (!holds_results(file, relay.id)) continue;
+    ++holders;
+    objecting += objectors_.count(relay.id);
+    all_asked &= objectors_.contains(relay.id) || !view.of(relay).up;
+  }
+  return objecting >= kObjectorsEnough || (all_asked && 2 * objecting > holders);
+}
+
+void Directory::on(const joining::Removed& /*removed*/) {
+  removed_[answerer()] = context_.now;
 }
 
 void Directory::on(const Page& page) {
@@ -186,7 +224,6 @@ bool Directory::takes_members_from(const Envelope& envelope) const {
 void Directory::on(const joining::Refused& refused) {
   if (!is_joined(context_.self)) return;
   dismissal_ = refused.why;
-  may_drain_first_ = true;
 }
 
 /// Anybody could have sent it, so it counts only once the listed relays must have forgotten us.
@@ -246,10 +283,13 @@ std::shared_ptr<const Mesh> Directory::with_members(std::shared_ptr<const Mesh> 
 const Relay* Directory::choose_source() {
   const MeshView& view = *watch_.view();
   if (is_joined(context_.self)) {
+    for (auto* const avoided : {&objectors_, &removed_})
+      std::erase_if(*avoided, [&](const auto& its) { return context_.now > its.second + kSourceAvoidedFor; });
     const Relay& best = *std::ranges::min_element(view.mesh->listed(), {}, [&](const Relay& relay) {
       const RelayCondition& condition = view.of(relay);
-      return std::tuple(!condition.up, condition.draining, relay.entry, relay.site != view.me().site,
-                        relay.id != source_, condition.rtt);
+      return std::tuple(!condition.up, removed_.contains(relay.id), objectors_.contains(relay.id),
+                        condition.draining, relay.entry, relay.site != view.me().site, relay.id != source_,
+                        condition.rtt);
     });
     if (view.of(best).up) return &best;
   }
@@ -282,7 +322,10 @@ void Directory::poll(const Relay* source) {
     places.push_back(listed[context_.random() % listed.size()].trunk_address);
     to = places[context_.random() % places.size()];
   }
-  if (to) context_.post(*to, std::move(asking), ++asked_);
+  if (!to) return;
+  context_.post(*to, std::move(asking), ++asked_);
+  polled_[asked_ % polled_.size()] =
+      source != nullptr && source->trunk_address == *to ? source->id : kNoRelay;
 }
 
 void Directory::review_members(const Relay* source) {
@@ -316,7 +359,7 @@ void Directory::review_fellows() {
   watch_.set_ended(std::move(ended));
   if (missed.relays.empty()) return;
   const auto first = static_cast<std::ptrdiff_t>(context_.random() % missed.relays.size());
-  std::ranges::rotate(missed.relays, missed.relays.begin() + first);
+  std::rotate(missed.relays.begin(), missed.relays.begin() + first, missed.relays.end());
   missed.relays.resize(std::min(missed.relays.size(), joining::Missed::kRelaysMax));
   for (int count = 0; count < kAskedAfterFellows; ++count) {
     if (const Relay* const relay = draw_relay()) context_.post(relay->trunk_address, missed);
@@ -324,7 +367,10 @@ void Directory::review_fellows() {
 }
 
 void Directory::beat() {
+  context_.listing_in_doubt &= !watch_.has_tried_everyone();
   if (context_.now < polled_at_ + kDirectoryPeriod) return;
+  // At the first beat nobody has been probed yet.
+  if (!is_joined(context_.self) && polled_at_ != kLongAgo) removal_.ask();
   if (is_joined(context_.self) || context_.custody.has_had_joined()) {
     const Relay* const source = choose_source();
     source_ = source != nullptr ? source->id : kNoRelay;

@@ -2,14 +2,14 @@
 //
 // It is all soft state. A joined relay introduces itself to whoever does not answer its probes. Each relay
 // polls one other for the joined relays that answer that one, and forgets those of which there has long been
-// no word. One that was forgotten comes back as any other joins. In a mesh that has had none, nothing is
-// sent.
+// no word. One that was forgotten comes back as any other joins. In a mesh that has had none, nobody polls.
 //
 // The polled relay may be behind the same dead link as we are. So a relay also asks others after those with
 // which it shares matches, since no courier can be sought to one that it does not know.
 #pragma once
 
 #include "control/joining/members.h"
+#include "control/joining/removal.h"
 #include "control/joining/rotation.h"
 #include "control/peers/watch.h"
 
@@ -33,10 +33,8 @@ class Directory {
   [[nodiscard]] std::shared_ptr<const Mesh> with_members(std::shared_ptr<const Mesh> mesh);
   /// A new mesh file of the listed relay that we follow, or null.
   [[nodiscard]] std::shared_ptr<const Mesh> take_mesh() { return std::exchange(next_mesh_, nullptr); }
-  /// Why such a file has no place for us. Empty if it has.
+  /// Why the mesh has no place for us, so that we must drain. Empty if it has.
   [[nodiscard]] const std::string& dismissal() const { return dismissal_; }
-  /// The others still know us, so we can hand our matches over first.
-  [[nodiscard]] bool may_drain_first() const { return may_drain_first_; }
   /// For a relay that is dismissed: nobody will hear its seats again, so its drain cannot end by itself.
   [[nodiscard]] bool is_shut_out() const;
   [[nodiscard]] std::vector<RelayId> departed() const { return members_.departed(); }
@@ -45,7 +43,9 @@ class Directory {
   void on(const joining::Envelope& asked, const joining::Application& application);
   void on(const joining::Envelope& asked, const joining::Poll& poll);
   void on(const joining::Envelope& asked, const joining::Missed& missed);
+  void on(const joining::Envelope& asked, const joining::ListingCheck& check);
   void on(joining::Terms terms);
+  void on(const joining::Removed& removed);
   void on(const joining::Page& page);
   void on(const joining::Refused& refused);
   void on(const joining::Bounce& bounced);
@@ -54,6 +54,10 @@ class Directory {
   void answer(const joining::Envelope& asked, const Address& to, joining::Message message);
   /// Whether it answers a poll of ours, and no later one has been answered.
   bool takes_answer_to(Question question);
+  /// Notes that the last answer's file has no place for us. Returns whether the mesh agrees on that.
+  bool heeds_objection_of(const Mesh& file);
+  /// Who gave the last answer, or kNoRelay if we asked only an address.
+  [[nodiscard]] RelayId answerer() const;
   [[nodiscard]] joining::PageDigests told_digests() const;
   /// We hear other relays, which may be shut out too, and a match may be in play among us.
   [[nodiscard]] bool plays_with_outcasts() const;
@@ -70,6 +74,7 @@ class Directory {
   Watch& watch_;
   joining::EnvelopeReader reader_;
   joining::Members members_;
+  Removal removal_{context_, watch_};
   std::map<PortIndex, std::set<RelayId>> fellows_;  ///< See report::Load.
   joining::Rotation rotation_{*context_.mesh, context_.now};
   Instant had_members_at_;
@@ -89,12 +94,15 @@ class Directory {
   Instant polled_at_ = kLongAgo;
   Question asked_;
   Question answered_ = asked_ + 1;
+  std::array<RelayId, 32> polled_{};  ///< By question, for the last few.
+  /// Listed relays that are not to be followed, and when each last showed it.
+  std::map<RelayId, Instant> objectors_;
+  std::map<RelayId, Instant> removed_;
   std::array<std::vector<RelayId>, joining::kPages> told_;  ///< The members that answer our source.
   std::shared_ptr<const Mesh> next_mesh_;
   std::string refusal_;  ///< The last that was logged.
   std::string dismissal_;
   bool was_told_of_all_ = false;
-  bool may_drain_first_ = false;
   bool retired_ = false;  ///< Our secret is, as a listed relay has proved.
 };
 

@@ -35,6 +35,11 @@ std::vector<RelayId> Members::departed() const {
   return ids;
 }
 
+const Member* Members::find(RelayId id) const {
+  const auto found = known_.find(id);
+  return found != known_.end() ? &found->second.member : nullptr;
+}
+
 bool Members::had_joined_by(const Member& member, Instant time) const {
   const auto found = known_.find(member.relay.id);
   return found != known_.end() && found->second.first_heard_at < time &&
@@ -82,18 +87,20 @@ std::shared_ptr<const Mesh> Members::add_to(std::shared_ptr<const Mesh> mesh) {
   changed_ = false;
   if (known_.empty() && mesh->joined().empty()) return mesh;
   // A name stays with a listed relay, and otherwise goes to the newest run that asks for it.
-  std::map<std::string_view, std::pair<Instant, RelayId>> owners;
-  for (const Relay& relay : mesh->listed()) owners.emplace(relay.name, std::pair(kNever, relay.id));
+  std::map<std::string_view, std::pair<std::int64_t, RelayId>> owners;
+  for (const Relay& relay : mesh->listed()) owners.emplace(relay.name, std::pair(INT64_MAX, relay.id));
   for (const auto& [id, known] : known_) {
     if (known.left) continue;
-    auto& owner = owners.try_emplace(known.member.relay.name, kLongAgo, kNoRelay).first->second;
-    owner = std::max(owner, {known.first_heard_at, id});
+    auto& owner = owners.try_emplace(known.member.relay.name, INT64_MIN, kNoRelay).first->second;
+    owner = std::max(owner, {known.member.relay.started_ms, id});
   }
 
   Mesh whole = Terms::of(*mesh).mesh;
   for (const auto& [id, known] : known_) {
-    if (known.left || known.member.objection_in(*mesh)) continue;
-    Relay& relay = whole.relays.emplace_back(known.member.relay_in(*mesh));
+    if (known.left) continue;
+    if (!whole.find_site(known.member.site))
+      whole.sites.push_back({.name = known.member.site, .holds_seats = false, .in_file = false});
+    Relay& relay = whole.relays.emplace_back(known.member.relay_in(whole));
     if (owners.at(relay.name).second != id) relay.name = unique_name(relay.name, id);
   }
   return std::make_shared<const Mesh>(std::move(whole));

@@ -26,6 +26,8 @@ class Members {
   [[nodiscard]] std::vector<RelayId> ended_among(const std::set<RelayId>& fellows, const MeshView& view);
   [[nodiscard]] std::optional<Farewell> farewell_of(RelayId id) const;
 
+  /// As it calls itself, whatever name the mesh gives it. Null if it is forgotten.
+  [[nodiscard]] const Member* find(RelayId id) const;
   /// At this very address.
   [[nodiscard]] bool had_joined_by(const Member& member, Instant time) const;
   /// Those that left well, until they are forgotten.
@@ -33,7 +35,7 @@ class Members {
   [[nodiscard]] bool is_full() const { return known_.size() >= kMax; }
   /// Since the last add_to().
   [[nodiscard]] bool have_changed() const { return changed_; }
-  /// The mesh with these as its joined relays.
+  /// The mesh with these as its joined relays, and with their sites, whatever its file says.
   [[nodiscard]] std::shared_ptr<const Mesh> add_to(std::shared_ptr<const Mesh> mesh);
 
  private:

@@ -35,6 +35,7 @@ RelayId draw_id(Random& random) {
 Terms Terms::of(const Mesh& whole) {
   Terms terms{whole};
   terms.mesh.relays.resize(whole.listed().size());
+  std::erase_if(terms.mesh.sites, [](const Site& site) { return !site.in_file; });
   return terms;
 }
 

@@ -13,13 +13,13 @@ struct Member {
   Relay relay;
   std::string site;  ///< In place of `relay.site`, which depends on the mesh file.
 
-  /// Why the listed relays of this mesh cannot have it, if they cannot.
+  /// Why this mesh file admits no such relay, if it does not. One that runs already is kept while it drains.
   [[nodiscard]] std::optional<std::string> objection_in(const Mesh& mesh) const;
-  /// There must be no objection.
+  /// The mesh must have its site.
   [[nodiscard]] Relay relay_in(const Mesh& mesh) const;
 
   void fields(auto& io) {
-    io(relay, site);
+    io(relay, site, relay.started_ms);
     io.require(is_joined(relay.id));
   }
 };
@@ -122,7 +122,29 @@ struct Missed {
   }
 };
 
-using Message =
-    std::variant<Application, Introduction, Farewell, Poll, Terms, Page, Refused, NumberTaken, Missed>;
+/// From a listed relay to one that leaves its probes unanswered. The answer, if any, is an Unlisted.
+struct ListingCheck {
+  RelayId from{};
+  Address trunk_address;
+  std::int64_t clock_us = 0;
+
+  void fields(auto& io) { io(from, trunk_address, clock_us); }
+};
+
+/// The mesh file of `by` lacks the asker.
+struct Unlisted {
+  RelayId by{};
+  std::int64_t clock_us = 0;  ///< The ListingCheck's.
+
+  void fields(auto& io) { io(by, clock_us); }
+};
+
+/// Answers a Poll: the sender has been removed from the mesh, so follow another.
+struct Removed {
+  void fields(auto& /*io*/) {}
+};
+
+using Message = std::variant<Application, Introduction, Farewell, Poll, Terms, Page, Refused, NumberTaken,
+                             Missed, ListingCheck, Unlisted, Removed>;
 
 }  // namespace tw::joining

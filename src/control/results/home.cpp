@@ -110,6 +110,7 @@ void Home::forget(const MatchId& match) {
 
 void Home::keep(RelayId from, store::Put keep) {
   const MatchId match = keep.copy.match;
+  if (context_.removed || context_.listing_in_doubt) return;
   // A copy taken under a mesh file that we have left behind would be where no home has yet to look.
   if (!takes_result_of(match) || !writing_.emplace(match, from).second) return;
   // The two copies that save a result go by two relays' dates.
@@ -187,6 +188,7 @@ void Home::on(RelayId from, const Ask& ask) {
 }
 
 Home::Certainty Home::certainty(const Ask& ask) const {
+  if (context_.removed) return Certainty::kNone;
   const auto entry = entries_.find(ask.match);
   if (entry != entries_.end() && entry->second.whereabouts.seats.empty() && !is_overdue(entry->second))
     return Certainty::kNone;

@@ -1,0 +1,16 @@
+# F762: a removed relay admitted joined ones, and saved results
+
+**Found** by a tester: `removed-relays-keep-results` and `removed-relay-misleads-joiner`.
+
+**Cause.** The mesh drops a removed relay's datagrams unread, so that relay took the others for dead and went on by its old file.
+
+**Fix.** A listed relay asks silent ones whether they list it (`Removal`). A no counts if every roster had it before, or if no other listed relay answers it: a relay that is being added hears the same no from older files.
+It then admits nobody, founds no match, keeps no result, denies nothing, and tells its joined relays to follow another. That ends when the relay which said no answers a probe.
+
+**Tried.** At first a no counted while custody was settled. But two removed relays hand each other former rosters and unsettle each other, so the fact is now kept for the run.
+
+**Left.** Removed relays that reach no present one cannot tell removal from a partition. One with an empty disk finds out only a second after its start.
+
+**Cost.** Up to 12 small datagrams a second while a listed relay is silent. A relay that one other's file lacks by mistake is no home until that is mended. A relay that has restarted admits nobody and keeps no result until it has tried every peer, which takes 0.65 s if one is down. Without that wait, two removed relays saved a result in their first 250 ms.
+
+**Tests.** Both `RemovedRelays.F762...` failed without the fix. `MidChange.SoDoesOneWhoseOtherFellowWasCutOffAfterItHadReloaded` needs a removed relay to save results, so it now keeps the news from that relay. Its assertions are unchanged.

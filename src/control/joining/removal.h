@@ -1,0 +1,32 @@
+// Finds out whether this listed relay was taken out of the mesh file while it was down or cut off.
+//
+// The others drop its trunks' datagrams unread, which looks like their death. So it asks the silent ones,
+// outside the trunks, whether they list it. Their word stands until they answer a later probe.
+#pragma once
+
+#include "control/peers/watch.h"
+
+namespace tw::control {
+
+class Removal {
+ public:
+  Removal(Context& context, const Watch& watch) : context_(context), watch_(watch) {
+    context.listing_in_doubt = context.custody.knows_the_past();
+  }
+
+  void on(Question question, const joining::Unlisted& unlisted);
+  /// Asks the next few.
+  void ask();
+
+ private:
+  /// Sets Context::removed.
+  void review();
+
+  Context& context_;
+  const Watch& watch_;
+  std::map<RelayId, Instant> unlisted_at_;                   ///< When we asked each relay that lacks us.
+  bool all_had_us_ = context_.custody.is_in_every_roster();  ///< At some time in this run.
+  std::size_t turn_ = 0;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,91 @@
+// Relays that the mesh has gone on without: removed ones, those with an older file, and those with an older
+// disk.
+#include "tests/control/operator.h"
+
+namespace tw::test {
+namespace {
+
+TEST(AnOldDisk, F862LearnsTheBirthsThatItMissedBeforeItDeniesAMatch) {
+  Operator world(cities(0, 3));
+  ASSERT_TRUE(world.all_catch_up());
+  const RelayId knowing = world.relay_at("london");
+  const RelayId restored = world.relay_at("amsterdam");
+  const RelayId absent = world.relay_at("paris");
+  const MemoryStore old_disk = world.machine(restored).disk;
+  world.kill(absent);
+  world.run_for(2s);
+  const MatchId match = world.create("london").match;
+  // No authority is left to announce it.
+  world.kill(restored);
+  world.kill(knowing);
+  world.machine(restored).disk = old_disk;
+  for (const RelayId relay : {knowing, restored, absent}) world.start(relay);
+  ASSERT_TRUE(world.all_catch_up());
+  world.kill(knowing);
+  world.run_for(2s);
+  EXPECT_FALSE(is<reply::NoSuchMatch>(world.ask(restored, request::LookUp{match})));
+}
+
+/// London's and Amsterdam's relays die and are replaced in turn.
+void replace_two(Operator& world) {
+  EXPECT_TRUE(world.all_catch_up());
+  for (const std::size_t dead : {0, 1}) {
+    world.kill(world.relay_at(kCities.at(dead)));
+    EXPECT_EQ(world.roll_out(cities(dead + 1, dead + 4)), 0);
+    EXPECT_TRUE(world.all_catch_up());
+  }
+}
+
+TEST(RemovedRelays, F762SaveNoResult) {
+  Operator world(cities(0, 3));
+  replace_two(world);
+  world.rewrite_mesh(cities(0, 3));
+  const RelayId removed = world.relay_at("london");
+  for (const char* city : {"london", "amsterdam"}) world.start(world.relay_at(city));
+  for (int repeat = 0; repeat < 50; ++repeat) {
+    world.finish(removed, numbered_match(1));
+    world.run_for(100ms);
+  }
+  EXPECT_FALSE(world.shards().saved().contains(numbered_match(1)));
+  EXPECT_FALSE(world.status(removed).ready);
+  EXPECT_TRUE(world.status(world.relay_at("paris")).ready);
+}
+
+TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceListed) {
+  Plan plan = cities(0, 3);
+  plan[0].relays = 2;
+  plan[0].joined = 1;
+  Operator world(plan);
+  ASSERT_TRUE(world.all_catch_up());
+  const RelayId removed = world.relay_at("london");
+  const auto smaller = std::make_shared<Mesh>(world.mesh());
+  std::erase_if(smaller->relays, [&](const Relay& relay) { return relay.id == removed; });
+  world.kill(world.relay_at("london", 1));
+  for (const char* city : {"amsterdam", "paris"}) {
+    const MockMesh::Machine& its = world.machine(world.relay_at(city));
+    ASSERT_FALSE(its.plane->reload(smaller, its.games, world.now()));
+  }
+  world.run_for(4s);
+  EXPECT_EQ(world.machine(world.relay_at("london", 2)).plane->view()->mesh->find(removed), nullptr);
+  EXPECT_FALSE(world.status(removed).ready);
+
+  for (const char* city : {"amsterdam", "paris"}) world.reload(world.relay_at(city));
+  world.run_for(3s);
+  EXPECT_TRUE(world.status(removed).ready);
+}
+
+TEST(AnOlderFile, F747EndsNoRelayOfANewSite) {
+  Operator world(cities(0, 3));
+  Plan plan = cities(0, 4);
+  plan[3].joined = 8;
+  world.rewrite_mesh(plan);
+  for (const char* city : {"london", "amsterdam"}) world.reload(world.relay_at(city));
+  world.run_for(5s);
+  EXPECT_TRUE(world.status(world.relay_at("frankfurt")).ready);
+  world.stop({"london", "amsterdam", "frankfurt"});
+  world.run_for(40s);
+  for (const Relay& relay : world.mesh().joined()) EXPECT_EQ(world.status(relay.id).dismissal, "");
+}
+
+}  // namespace
+}  // namespace tw::test
