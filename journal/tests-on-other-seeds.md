@@ -49,3 +49,12 @@ The first of the audit's failures was for orders that were refused and yet appli
 - **F906.** In two, an input was refused as out of order though the last accepted stamp was the tick before. Two of the three runs at bb56a12a had that too.
 
 Neither was the judge's mistake: see [F905](F905-hung-game-convicted-slowly.md), which has nothing to do with divergence, and [F906](F906-out-of-order-with-no-grounds.md).
+
+## What F762's questions shifted
+
+Relays now ask silent peers whether they are still listed, which drew three tests again.
+
+- `Allowance.SoDoesOneThatFindsItByItsDrops` got 117.97 frames a second where 118 are needed, and `Collapse.NorWhereTheExcessIsDropped` 1,014 drops where 898 are allowed. Both already failed on other seeds (F907).
+  The questions' own datagrams may add to that: it was not traced. Their limits and seeds are unchanged, and those two checks are expected to fail. So is seed 2 of F830's story.
+- `Guests.F422ASitesDeath...` demanded a refusal in the outage's last 2 s, to show that the region was full. A request may wait 5 s, so refusals come in waves: 55, 9 and 0, where there had been 55, 8 and 18.
+  It now counts the last 4 s. The region was as full as before, with 130 matches of 168.

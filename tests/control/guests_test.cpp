@@ -94,11 +94,15 @@ TEST(Guests, F422ASitesDeathCostsOtherRegionsNoMatchAndItsReturnRestoresTheLoad)
   world.shards().far_factor = 2;
   const lab::Turnover turnover{
       .matches = 240, .length = 9s, .dies_at = 6s, .returns_at = 12s, .ends_at = 18s, .sample_period = 2s};
+  // A request may wait for longer than a sample lasts, so refusals come in waves. The first is the death's
+  // own.
+  std::size_t refused_while_full = 0;
   lab::turn_over(world, turnover, [&](const lab::TurnoverSample& got) {
     SCOPED_TRACE(to_seconds(got.at));
     EXPECT_EQ(got.others.refused + got.others.abroad, 0);
+    if (got.at > turnover.dies_at + turnover.sample_period) refused_while_full += got.struck.refused;
     if (got.at == turnover.returns_at) {
-      EXPECT_GT(got.struck.refused, 0);
+      EXPECT_GT(refused_while_full, 0);
       EXPECT_LT(got.struck.live, got.struck.wanted * 9 / 10);
     } else if (got.at == turnover.ends_at) {
       EXPECT_EQ(got.struck.refused, 0);

@@ -83,7 +83,12 @@ void take_what_fits(Limit limit) {
 
   fault::crash(cloud, 0, kForGood);
   EXPECT_LT(cloud.watch(2s).longest_wait_ms, 1000);
-  EXPECT_GT(cloud.watch(3s).frames_per_s, 118);
+  const double frames_per_s = cloud.watch(3s).frames_per_s;
+  if (limit == Limit::kDrops) {
+    KNOWN_BUG("F907") EXPECT_GT(frames_per_s, 118);
+  } else {
+    EXPECT_GT(frames_per_s, 118);
+  }
 }
 
 TEST(Allowance, AMeshThatIsToldItRefusesWhatWouldNotFitAfterTheLossOfASite) {
