@@ -74,6 +74,21 @@ TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceLi
   EXPECT_TRUE(world.status(removed).ready);
 }
 
+TEST(AnOlderFile, KeepsNoNewerRelayUnreadyOnceItsOwnHasStopped) {
+  Operator world(cities(0, 4));
+  ASSERT_TRUE(world.all_catch_up());
+  const RelayId stale = world.relay_at("london");
+  const RelayId newer = world.relay_at("frankfurt");
+  const auto older = std::make_shared<Mesh>(world.mesh());
+  std::erase_if(older->relays, [&](const Relay& relay) { return relay.id == newer; });
+  ASSERT_FALSE(world.machine(stale).plane->reload(older, world.machine(stale).games, world.now()));
+  world.run_for(4s);
+  ASSERT_FALSE(world.status(newer).ready);
+  world.kill(stale);
+  world.run_for(6s);
+  EXPECT_TRUE(world.status(newer).ready);
+}
+
 TEST(AnOlderFile, F747EndsNoRelayOfANewSite) {
   Operator world(cities(0, 3));
   Plan plan = cities(0, 4);

@@ -6,6 +6,8 @@ namespace tw::control {
 namespace {
 
 constexpr int kListingChecksAtOnce = 3;
+/// Or a relay that once ran with an older file would have its way after it had stopped.
+constexpr Duration kUnlistedLife = 5s;
 
 }  // namespace
 
@@ -37,7 +39,8 @@ void Removal::ask() {
 
 void Removal::review() {
   std::erase_if(unlisted_at_, [&](const auto& word) {
-    return !holds_results(*context_.mesh, word.first) || watch_.alive_at(word.first) >= word.second;
+    return !holds_results(*context_.mesh, word.first) || watch_.alive_at(word.first) >= word.second ||
+           context_.now > word.second + kUnlistedLife;
   });
   const MeshView& view = *watch_.view();
   const auto lists_us = [&](const Relay& relay) {

@@ -1,7 +1,8 @@
 // Finds out whether this listed relay was taken out of the mesh file while it was down or cut off.
 //
 // The others drop its trunks' datagrams unread, which looks like their death. So it asks the silent ones,
-// outside the trunks, whether they list it. Their word stands until they answer a later probe.
+// outside the trunks, whether they list it. Their word stands while they repeat it, and answer no later
+// probe.
 #pragma once
 
 #include "control/peers/watch.h"
