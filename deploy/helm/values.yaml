@@ -28,6 +28,10 @@ listed:
 joined:
   threads: 7
   memory: 16Gi
+  # The key of the Secret that they take the mesh's secret from. Name the new one at a rotation's first step.
+  secretKey: secret
+  # As a listed relay logs it. If it is empty, each trusts the first answer that it gets.
+  publicKey: ""
   minRelays: 1
   maxRelays: 20
   # Prints the address at which players and relays reach the node. Replace it where a node's own address is private.

@@ -93,7 +93,7 @@ MockMesh::MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed, Geogra
   // Clocks have been running for a while, as on a real machine.
   timeline_.run_until(Instant{1h});
   timeline_.after({}, [this] { run_shards(); });
-  mesh_ = std::make_shared<Mesh>(Mesh{.seats = seats});
+  mesh_ = std::make_shared<Mesh>(Mesh{.seats = seats, .signing_key = derive({}, "mock signing key")});
   rewrite_mesh(plan);
 }
 
@@ -221,6 +221,7 @@ void MockMesh::visit(Host& host, Instant when, std::function<void(ControlPlane&)
 }
 
 void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
+  if (on_send) on_send(datagram);
   ++from.machine.datagrams_sent;
   from.machine.bytes_sent += datagram.size();
   Host& host = *hosts_.at(static_cast<RelayId>(to.port));

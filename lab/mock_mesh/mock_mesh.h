@@ -107,6 +107,7 @@ class MockMesh {
 
   double loss = 0;
   Duration jitter = 1ms;
+  std::function<void(ByteView datagram)> on_send;
 
  private:
   class Host;

@@ -46,7 +46,9 @@ void check_joined(const Json& status, Findings& findings) {
   std::map<std::pair<std::string, std::string_view>, int> counts;
   for (const Json& peer : status.at("peers")) {
     if (!peer.value("joined", false) || peer.at("draining") == true) continue;
-    if (peer.at("up") != true) {
+    if (peer.at("up") == true && !peer.value("mismatch", "").empty()) {
+      ++counts[{peer.at("site"), "lack the new secret in their --secret-file"}];
+    } else if (peer.at("up") != true) {
       ++counts[{peer.at("site"), "are not heard"}];
     } else if (peer.at("spare_cores") == 0) {
       ++counts[{peer.at("site"), "have no room for the worst failure next to them"}];

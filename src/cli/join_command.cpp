@@ -12,6 +12,7 @@ namespace {
 /// Then it exits, and whatever started it decides whether to try again.
 constexpr Duration kApplyingTimeMax = 8s;
 constexpr int kApplications = 40;
+constexpr Duration kSecretReadingPeriod = 200ms;
 
 /// The addresses of the options, some of which may be DNS names.
 class JoinAddresses {
@@ -71,7 +72,8 @@ std::string why_not_admitted(const JoinOptions& options, const std::vector<Addre
 /// The mesh, with this relay last. Throws if no listed relay admits it.
 Mesh apply_to_join(const JoinOptions& options, const JoinAddresses& addresses) {
   const auto port = net::open_socket_port(options.relay.trunk_bind.value_or(options.relay.bind));
-  joining::Applicant applicant({addresses.own(), options.relay.site}, options.secret, fresh_secret());
+  joining::Applicant applicant({addresses.own(), options.relay.site}, options.secret, fresh_secret(),
+                               options.public_key);
   const auto has_refused = [&](const Address& address) { return applicant.refusal_by(address).has_value(); };
   std::vector<Address> listed = addresses.listed();
   net::Doorbell doorbell;
@@ -90,8 +92,10 @@ Mesh apply_to_join(const JoinOptions& options, const JoinAddresses& addresses) {
 
 class JoinedRelay {
  public:
-  JoinedRelay(RelayEntry self, const Mesh& mesh, JoinAddresses& addresses, Watcher& watcher)
-      : self_(std::move(self)),
+  JoinedRelay(const JoinOptions& options, RelayEntry self, const Mesh& mesh, JoinAddresses& addresses,
+              Watcher& watcher)
+      : options_(options),
+        self_(std::move(self)),
         addresses_(addresses),
         context_{.run = to_hex(fresh_secret()).substr(0, 16),
                  .certificate = read_certificate(),
@@ -105,6 +109,7 @@ class JoinedRelay {
   void run_until_stopped(const sigset_t& signals) {
     const std::string failure = supervision_.run_until_stopped(signals, [&](bool hung_up) {
       if (take_changes(addresses_.resolver)) relay_.set_join_addresses(addresses_.listed());
+      watch_secret();
       if (hung_up) renew_certificate();
       if (hung_up || relay_.view()->mesh != published_) publish();
     });
@@ -114,6 +119,18 @@ class JoinedRelay {
  private:
   [[nodiscard]] std::shared_ptr<const api::Certificate> read_certificate() const {
     return self_.tls ? std::make_shared<const api::Certificate>(*self_.tls) : nullptr;
+  }
+
+  void watch_secret() {
+    if (net::now() < secret_read_at_ + kSecretReadingPeriod) return;
+    secret_read_at_ = net::now();
+    try {
+      const Secret secret = options_.read_secret();
+      if (std::exchange(secret_, secret) != secret) relay_.take_secret(secret);
+    } catch (const ConfigError& error) {
+      if (std::exchange(secret_, std::nullopt))
+        spdlog::warn("secret_file_unreadable cause={}", api::to_text(error.what()));
+    }
   }
 
   void renew_certificate() {
@@ -152,6 +169,9 @@ class JoinedRelay {
     tell_systemd_ready();
   }
 
+  const JoinOptions& options_;
+  std::optional<Secret> secret_ = options_.secret;  ///< As last read, if it could be.
+  Instant secret_read_at_ = kLongAgo;
   RelayEntry self_;
   JoinAddresses& addresses_;
   api::Context context_;
@@ -173,7 +193,7 @@ void run_joined_relay(const JoinOptions& options) {
   const Mesh mesh = unless_stopped([&] { return apply_to_join(options, addresses); });
   self.id = mesh.relays.back().id;
   const Log log(mesh.relays.back().name);
-  JoinedRelay(std::move(self), mesh, addresses, watcher).run_until_stopped(signals);
+  JoinedRelay(options, std::move(self), mesh, addresses, watcher).run_until_stopped(signals);
 }
 
 }  // namespace tw::cli

@@ -83,6 +83,7 @@ void new_mesh(const NewMesh& wanted) {
     throw std::runtime_error(fmt::format("each relay takes {} ports, so these would pass 65535", stride));
   }
   MeshFile file = fresh_mesh_file();
+  file.signing_key = fresh_secret();
   file.sites = wanted.sites;
   for (const std::string& site : wanted.sites) {
     const auto port = static_cast<std::uint16_t>(wanted.first_port + stride * file.relays.size());

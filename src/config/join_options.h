@@ -1,6 +1,8 @@
 // The options of `tidewater relay --join`: those of a relay in the mesh file, with the same checks.
 #pragma once
 
+#include <functional>
+
 #include "config/address_reader.h"
 #include "config/mesh_file.h"
 
@@ -8,9 +10,11 @@ namespace tw {
 
 struct JoinOptions {
   Secret secret{};
+  std::function<Secret()> read_secret;  ///< From its file, anew. Throws ConfigError.
   /// With no id or folder. Its name is empty, and its API has port 0, unless they were given.
   RelayEntry relay;
   std::vector<Endpoint> listed{};
+  std::optional<PublicKey> public_key{};
 };
 
 /// Throws ConfigError.

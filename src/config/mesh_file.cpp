@@ -29,6 +29,7 @@ const RelayEntry* MeshFile::find(std::string_view relay_name) const {
 std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesystem::path& own) const {
   std::set files{secret_file, token_file};
   if (other_secret) files.insert(other_secret_file);
+  if (signing_key) files.insert(signing_key_file);
   for (const ScopedToken& entry : tokens) {
     files.insert(entry.file);
     if (!entry.other_token.empty()) files.insert(entry.other_file);
@@ -44,6 +45,7 @@ std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesyst
 Mesh MeshFile::mesh() const {
   Mesh mesh{.secret = secret, .seats = seats, .other_secret = other_secret};
   mesh.retention_s = static_cast<std::uint32_t>(std::ceil(retention_days.value_or(0) * 24 * 3600));
+  mesh.signing_key = signing_key.value_or(derive({}, "signing key", token));
   mesh.expired_through_s = expired_through;
   mesh.limits_tokens =
       std::ranges::any_of(tokens, [](const ScopedToken& each) { return !each.games.empty(); });
@@ -70,6 +72,7 @@ Mesh MeshFile::mesh() const {
 std::string MeshFile::fingerprint() const {
   const Mesh shared = mesh();
   Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s, expired_through);
+  if (signing_key) chain = derive(chain, "signing key", *signing_key);
   for (const ScopedToken& entry : tokens) {
     chain =
         derive(chain, "token", entry.name, bytes_of(to_string(entry.scope)), entry.token, entry.other_token);

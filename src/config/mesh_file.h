@@ -121,6 +121,9 @@ struct MeshFile {
   std::filesystem::path other_secret_file{};
   std::filesystem::path token_file{};
   std::vector<std::string> origins{};  ///< Of the pages that may use gateways. None means any.
+  /// Without it, one derives from `token`, of which joined relays are told only a hash.
+  std::optional<Secret> signing_key{};
+  std::filesystem::path signing_key_file{};
 
   bool operator==(const MeshFile&) const = default;
 

@@ -86,6 +86,15 @@ void read_secrets(const TomlTable& top, MeshFile& file) {
   file.other_secret_file = other.file();
 }
 
+void read_signing_key(const TomlTable& top, MeshFile& file) {
+  if (!top.has("signing_key") && !top.has("signing_key_file")) return;
+  const SecretSource key(top, "signing_key");
+  file.signing_key = key.as_secret();
+  file.signing_key_file = key.file();
+  if (file.signing_key == file.secret || file.signing_key == file.other_secret)
+    top.fail(key.key(), "must differ from the secret, which joined relays have too");
+}
+
 void read_tokens(const TomlTable& top, MeshFile& file) {
   Unique<std::string> names;
   Unique<std::string> values;
@@ -338,9 +347,10 @@ MeshFile read_mesh(const TomlTable& top) {
   }
   top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
                   "token_file", "tokens", "seats", "retention_days", "expired_through", "games", "sites",
-                  "relays", "origins"});
+                  "relays", "origins", "signing_key", "signing_key_file"});
   MeshFile file;
   read_secrets(top, file);
+  read_signing_key(top, file);
   read_tokens(top, file);
   file.seats = static_cast<std::uint8_t>(top.integer("seats", 3, 5, 3));
   if (file.seats == 4)
@@ -363,7 +373,13 @@ MeshFile read_mesh(const TomlTable& top) {
 JoinOptions read_join_options(const TomlTable& options) {
   if (!options.has("secret_file"))
     options.fail("secret_file", "is missing; it names a file with the mesh's secret");
-  JoinOptions join{SecretSource(options, "secret").as_secret(), read_machine(options)};
+  const auto read_secret = [options] { return SecretSource(options, "secret").as_secret(); };
+  JoinOptions join{read_secret(), read_secret, read_machine(options)};
+  if (options.has("public_key")) {
+    join.public_key = decode<PublicKey>(from_hex(options.text("public_key")).value_or(Bytes{}));
+    if (!join.public_key)
+      options.fail("public_key", "must be 64 hexadecimal digits, as a listed relay logs them");
+  }
   if (options.has("name")) join.relay.name = read_name(options, "name");
   if (options.has("api") || options.has("tls_certificate") || options.has("tls_key"))
     read_api(options, join.relay);

@@ -95,6 +95,7 @@ std::string to_toml(const MeshFile& file) {
   out.put("version", std::int64_t{kMeshFileVersion});
   out.put_secret("secret", to_hex(file.secret), file.secret_file);
   if (file.other_secret) out.put_secret("other_secret", to_hex(*file.other_secret), file.other_secret_file);
+  if (file.signing_key) out.put_secret("signing_key", to_hex(*file.signing_key), file.signing_key_file);
   out.put_secret("token", file.token, file.token_file);
   out.put("seats", std::int64_t{file.seats});
   if (file.retention_days) out.line(fmt::format("retention_days = {}", *file.retention_days));

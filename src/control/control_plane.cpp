@@ -88,6 +88,8 @@ std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, Ga
     return Refusal{fmt::format("relay \"{}\" runs {} threads, and needs a restart to run {}", before.name,
                                before.threads, after->threads)};
   }
+  if (auto why = parts_->directory.rotation().objection_to(*mesh, *parts_->context.mesh, now))
+    return Refusal{*std::move(why)};
   Custody& custody = parts_->context.custody;
   std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up);
   const std::optional<std::string> loss = custody.objection_to(*mesh);
@@ -115,6 +117,10 @@ void ControlPlane::set_memory(const Memory& memory) {
 
 void ControlPlane::set_join_addresses(std::vector<Address> addresses) {
   parts_->directory.set_join_addresses(std::move(addresses));
+}
+
+void ControlPlane::take_secret(const Secret& secret) {
+  parts_->directory.take_secret(secret);
 }
 
 void ControlPlane::drain(Instant now) {

@@ -88,9 +88,9 @@ class ControlPlane {
   Instant run(Instant now);
 
   /// Takes a new mesh file, and passes it on to the shards. Changes nothing, and returns why, if the
-  /// file drops this relay, changes its threads, or could lose results that the operator has not `given_up`.
-  /// So it does if expired results could come back, but then the longer retention applies until a file is
-  /// taken.
+  /// file drops this relay, changes its threads, cuts joined relays off, or could lose results that the
+  /// operator has not `given_up`. So it does if expired results could come back, but then the longer
+  /// retention applies until a file is taken.
   [[nodiscard]] std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
                                               bool given_up = false);
   /// The file that it has, whose names now resolve otherwise.
@@ -98,6 +98,8 @@ class ControlPlane {
 
   /// For a joined relay: where to look for listed relays while none that it knows of answers.
   void set_join_addresses(std::vector<Address> addresses);
+  /// For a joined relay: its file now has this secret, which it uses once the listed relays name it.
+  void take_secret(const Secret& secret);
 
   /// How many cores the process can use. Until it is told, it assumes one for each thread.
   void set_cores(double cores);

@@ -218,7 +218,9 @@ reply::Status Parts::status() const {
                             .busy = condition.load.busy_permille / 1000.0,
                             .room = condition.load.room,
                             .spare_millicores = condition.load.spare_millicores(),
-                            .mismatch = foreign_versions.mismatch_of(relay),
+                            .mismatch = directory.rotation().lacks_secret(relay.id, context.now)
+                                            ? "it lacks the new secret"
+                                            : foreign_versions.mismatch_of(relay),
                             .threads = relay.threads,
                             .drained = condition.drain_end == DrainEnd::kDone});
   }

@@ -65,7 +65,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](recording::Message& inner) { recorder.on(from, std::move(inner)); },
                  [&](Inspected& inspected) { inspections_.on(from, std::move(inspected)); },
                  [&](ReadBuild& read) { builds.on(from, read); },
-                 [&](BuildPart& part) { builds.on(part); },
+                 [&](BuildPart& part) { builds.on(from, part); },
                  [&](Detour& detour) {
                    if (auto inner = detours_.on(from, detour, arrival)) deliver(detour.from, *inner, arrival);
                  },
@@ -75,7 +75,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
 }
 
 void Parts::hear_beacon(RelayId from, const Beacon& beacon, Instant arrival) {
-  builds.on(beacon);
+  builds.on(from, beacon);
   capacity_.on(from, beacon);
   leads_.on(from, beacon);
   upkeep_.on(from, beacon, arrival);

@@ -15,6 +15,7 @@
 #include "crypto/keys.h"
 #include "game/game.h"
 #include "mesh/load.h"
+#include "mesh/signing.h"
 
 namespace tw {
 
@@ -90,6 +91,12 @@ struct Mesh {
   std::vector<GameVersion> games{};  ///< Those of the file, in its order.
   Bytes api_settings{};        ///< The rest that joined relays take from the file. Only the API reads it.
   bool limits_tokens = false;  ///< Some token is limited to games, so homes must know each match's.
+  Secret signing_key{};        ///< It is never sent, so a joined relay's means nothing.
+  std::optional<PublicKey> told_public_key{};  ///< What a joined relay has in its place.
+
+  [[nodiscard]] PublicKey public_key() const {
+    return told_public_key ? *told_public_key : public_key_of(signing_key);
+  }
 
   /// Those of the mesh file. No other stores anything.
   [[nodiscard]] std::span<const Relay> listed() const {

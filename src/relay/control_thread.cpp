@@ -105,6 +105,12 @@ void ControlThread::set_join_addresses(std::vector<Address> addresses) {
   });
 }
 
+void ControlThread::take_secret(const Secret& secret) {
+  post([this, secret](bool running) {
+    if (running) plane_.take_secret(secret);
+  });
+}
+
 void ControlThread::stop() {
   thread_.request_stop();
   doorbell_.ring();

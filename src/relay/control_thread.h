@@ -45,6 +45,7 @@ class ControlThread final : private ControlHost {
   void use_addresses(std::shared_ptr<const Mesh> mesh, GameList games);
   void drain();
   void set_join_addresses(std::vector<Address> addresses);
+  void take_secret(const Secret& secret);
   void stop();
   bool wait_for(Duration patience) const;
   std::vector<net::PortCounters> port_counters() const;

@@ -11,6 +11,7 @@
 //   roster 2                    each former one
 //   ...
 //   end
+//   build 5aaf3b25...           each of Lineage::builds
 #include "relay/layout_record.h"
 
 #include <fmt/format.h>
@@ -84,6 +85,10 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   if (word != "end" || rosters.empty()) return std::nullopt;
   lineage.current = rosters.front();
   lineage.former = {rosters.begin() + 1, rosters.end()};
+  while (words >> word && word == "build" && words >> word) {
+    if (const auto version = decode<GameVersion>(from_hex(word).value_or(Bytes{})))
+      lineage.builds.push_back(*version);
+  }
   return lineage;
 }
 
@@ -137,6 +142,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   text += text_of(lineage.current);
   for (const Roster& roster : lineage.former) text += text_of(roster);
   text += "end\n";
+  for (const GameVersion& version : lineage.builds) text += fmt::format("build {}\n", to_hex(version));
 
   if (folder_.claim()) return false;
   const fs::path draft = file_.string() + ".new";

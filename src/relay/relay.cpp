@@ -145,6 +145,10 @@ void RelayProcess::set_join_addresses(std::vector<Address> addresses) {
   parts_->control.set_join_addresses(std::move(addresses));
 }
 
+void RelayProcess::take_secret(const Secret& secret) {
+  parts_->control.take_secret(secret);
+}
+
 void RelayProcess::stop() {
   parts_->control.stop();
 }

@@ -63,6 +63,7 @@ class RelayProcess {
   [[nodiscard]] GameList games() const;
   /// As in ControlPlane.
   void set_join_addresses(std::vector<Address> addresses);
+  void take_secret(const Secret& secret);
   /// Stops without handing anything over, which the mesh treats as a crash. Returns at once.
   void stop();
   /// True once the relay has stopped, by either call or by request::Drain. False after `patience`.

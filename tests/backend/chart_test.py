@@ -92,6 +92,8 @@ class Chart(unittest.TestCase):
 
         self.assertEqual(of_kind("StatefulSet")[0]["spec"]["template"]["spec"]["nodeSelector"], {"zone": "a", "public": "yes"})
         self.assertEqual(of_kind("Deployment")[0]["spec"]["template"]["spec"]["nodeSelector"], {"zone": "a"})
+        (volume,) = of_kind("Deployment")[0]["spec"]["template"]["spec"]["volumes"]
+        self.assertEqual([item["key"] for item in volume["secret"]["items"]], ["secret", "tls.crt", "tls.key"])
         listed = {site["name"]: site["address"] for site in sites}
         tables = of_kind("ConfigMap")[0]["data"]["mesh.toml"].split("[[sites]]")
         (self.folder / "mesh.toml").write_text("[[sites]]".join(map(self.as_on, ["", *listed.values()], tables)))

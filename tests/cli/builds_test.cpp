@@ -4,7 +4,11 @@
 namespace tw::cli {
 namespace {
 
-TEST_F(Program, AMatchOutlivesTheRestartOfEveryRelayAfterItsModuleWasOverwritten) {
+/// With whether the signing key changes too, so that each relay has only its own disk's word for the old
+/// build.
+class OverwrittenModule : public Program, public testing::WithParamInterface<bool> {};
+
+TEST_P(OverwrittenModule, LosesNoMatchAsEveryRelayRestarts) {
   const fs::path module = folder_ / "game.so";
   fs::copy_file(fs::path(TIDEWATER_PROGRAM).parent_path().parent_path() / "lib/skyline_brawl.so", module);
   file_.games = {{module}};
@@ -12,6 +16,8 @@ TEST_F(Program, AMatchOutlivesTheRestartOfEveryRelayAfterItsModuleWasOverwritten
   start_relays();
   const std::string match = create();
   std::ofstream(module, std::ios::app) << '\0';
+  if (GetParam()) file_.signing_key = fresh_secret();
+  write_mesh_file(file_, path_, IfExists::kReplace);
 
   for (const std::string relay : {"frankfurt-1", "london-1", "paris-1"}) {
     relays_.at(relay).signal(SIGKILL);
@@ -27,6 +33,8 @@ TEST_F(Program, AMatchOutlivesTheRestartOfEveryRelayAfterItsModuleWasOverwritten
   }
   EXPECT_EQ(finish(match).at("diverged"), false);
 }
+
+INSTANTIATE_TEST_SUITE_P(, OverwrittenModule, testing::Bool());
 
 }  // namespace
 }  // namespace tw::cli

@@ -6,8 +6,10 @@ namespace {
 
 class Joining : public Program {
  protected:
+  fs::path file_of(const Secret& secret) { return folder_ / to_hex(derive(secret, "name")); }
+
   std::vector<std::string> words_to_join(const std::string& site, const Secret& secret) {
-    const fs::path secret_file = folder_ / to_hex(derive(secret, "name"));
+    const fs::path secret_file = file_of(secret);
     if (!fs::exists(secret_file)) std::ofstream(secret_file) << to_hex(secret);
     return {"relay",     "--join",    file_.relays[0].address.to_string(),
             "--site",    site,        "--secret-file",
@@ -55,6 +57,9 @@ TEST_F(Joining, IsRefusedWithTheCause) {
   EXPECT_THAT(refusal(words_to_join("oslo", file_.secret)),
               HasSubstr("no site \"oslo\"; its sites are paris, london"));
   std::vector<std::string> words = words_to_join("paris", file_.secret);
+  std::vector<std::string> pinned = words;
+  pinned.insert(pinned.end(), {"--public-key", to_hex(public_key_of(file_.secret))});
+  EXPECT_THAT(refusal(pinned), HasSubstr("the public key is not that of its mesh"));
   words.end()[-2] = "--trunk-address";
   EXPECT_THAT(refusal(words), HasSubstr("lists no entry relay"));
   words.insert(words.end(), {"--threads", "65"});
@@ -106,7 +111,7 @@ TEST_F(Joining, ATicketOutlastsItsEntryRelay) {
 
 TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {
   start_relays();
-  join("paris");
+  join("paris", {"--public-key", to_hex(file_.mesh().public_key())});
   const auto follows = [&] {
     return eventually([&] {
       Json own = joined("paris").status().body;
@@ -126,6 +131,17 @@ TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {
   EXPECT_FALSE(api::Client({.url = "http://" + apis_["paris"], .token = old_token}).status().ok());
 
   EXPECT_THAT(run(words_to_join("london", file_.secret), false).output, HasSubstr("only the new one admits"));
+  const auto is_named = [&] {
+    return run({"mesh", "check"}).output.find("lack the new secret") != std::string::npos;
+  };
+  ASSERT_TRUE(eventually(is_named));
+  std::ofstream(file_of(file_.secret)) << to_hex(*file_.other_secret);
+  for (const RelayEntry& relay : file_.relays) {
+    ASSERT_TRUE(eventually([&] {
+      return client(relay.name).status().body.dump().find("lacks the new secret") == std::string::npos;
+    }));
+  }
+  EXPECT_FALSE(is_named());
   std::swap(file_.secret, *file_.other_secret);
   join("london");
   reload_all();

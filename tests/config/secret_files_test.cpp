@@ -94,6 +94,26 @@ TEST_F(SecretFiles, StayOutOfAMeshFileThatIsWritten) {
   EXPECT_EQ(parse_mesh_file(text, path), file);
 }
 
+TEST_F(SecretFiles, TheSigningKeyIsNothingThatAJoinedRelayHas) {
+  MeshFile file = parse();
+  const Secret derived = file.mesh().signing_key;
+  file.secret = fresh_secret();
+  EXPECT_EQ(file.mesh().signing_key, derived);
+  file.token += "x";
+  EXPECT_NE(file.mesh().signing_key, derived);
+
+  const std::string lines = "secret_file = 'secret'\nsigning_key_file = 'signing'";
+  save("signing", secret);
+  EXPECT_THAT(complaint(lines), HasSubstr("must differ from the secret"));
+  const Secret key = fresh_secret();
+  save("signing", to_hex(key));
+  file = parse(lines);
+  EXPECT_EQ(file.mesh().signing_key, key);
+  EXPECT_NE(file.fingerprint(), parse().fingerprint());
+  EXPECT_TRUE(file.files_with_secrets(path).contains(folder.path / "signing"));
+  EXPECT_EQ(parse_mesh_file(to_toml(file), path), file);
+}
+
 TEST_F(SecretFiles, AreThoseThatMustBePrivate) {
   const auto in = [&](const char* name) { return folder.path / name; };
   EXPECT_THAT(parse().files_with_secrets(path),

@@ -1,7 +1,6 @@
 // Relays fetch the builds that matches are being played with.
 #include "control/builds/builds.h"
 
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -145,7 +144,7 @@ TEST(Builds, AreEachFetchedOnceThoughManyAreInPlayElsewhere) {
   };
   studio.run_for(20s);
   ASSERT_GE(studio.loads, std::ssize(games));
-  KNOWN_BUG("F761") EXPECT_EQ(studio.loads, std::ssize(games));
+  EXPECT_EQ(studio.loads, std::ssize(games));
 }
 
 TEST(Builds, ThatNoMeshFileHasNamedAreNotLoadedOnAJoinedRelaysWord) {
@@ -158,7 +157,32 @@ TEST(Builds, ThatNoMeshFileHasNamedAreNotLoadedOnAJoinedRelaysWord) {
   studio.in_play = game->version();
   ASSERT_TRUE(studio.comes_to(studio.relay_at("london", 1), 1s));
   const bool loaded = studio.comes_to(studio.paris, 10s);
-  KNOWN_BUG("F720") EXPECT_FALSE(loaded);
+  EXPECT_FALSE(loaded);
+}
+
+TEST(Builds, AreNotLoadedOnTheWordOfAListedRelayWithAnotherSigningKey) {
+  Plan plan = europe(3);
+  plan[2].joined = 1;
+  Studio studio(1, plan);
+  studio.in_play = studio.ship(100);
+  const auto impostors = std::make_shared<Mesh>(studio.mesh());
+  impostors->signing_key = derive({}, "another");
+  const MockMesh::Machine& london = studio.machine(studio.london);
+  ASSERT_FALSE(london.plane->reload(impostors, london.games, studio.now()));
+  studio.run_for(10s);
+  EXPECT_EQ(studio.loads, 0);
+}
+
+TEST(Builds, ThatOnlyAJoinedRelayStillHasComeBackWithTheirSignature) {
+  Plan plan = europe(3);
+  plan[0].joined = 1;
+  Studio studio(1, plan);
+  studio.kill(studio.paris);
+  studio.in_play = studio.ship(100);
+  ASSERT_TRUE(studio.comes_to(studio.relay_at("london", 1), 3s));
+  for (const RelayId listed : {studio.london, studio.amsterdam}) studio.kill(listed);
+  studio.start(studio.paris);
+  EXPECT_TRUE(studio.comes_to(studio.paris, 10s));
 }
 
 }  // namespace

@@ -163,24 +163,6 @@ TEST(JoinedRelays, StopWhenTheirSiteLeavesTheMeshFile) {
   EXPECT_FALSE(world.status(world.relay_at("paris", 1)).drained);
 }
 
-TEST(JoinedRelays, LearnANewSecretOnlyIfTheyJoinedBeforeTheRotation) {
-  for (const std::size_t early : {0, 1}) {
-    World world(elastic(early));
-    const auto rotating = std::make_shared<Mesh>(world.mesh());
-    rotating->other_secret = derive({}, "new");
-    for (const Relay& relay : world.mesh().listed())
-      ASSERT_FALSE(
-          world.machine(relay.id).plane->reload(rotating, world.machine(relay.id).games, world.now()));
-    world.rewrite_mesh(elastic(early + 1));
-    world.run_for(3s);
-    for (std::size_t nth = 1; nth <= early + 1; ++nth) {
-      const ControlPlane& plane = *world.machine(world.relay_at("paris", nth)).plane;
-      EXPECT_EQ(plane.view()->mesh->other_secret.has_value(), nth <= early);
-      EXPECT_EQ(plane.drained(), nth == 2);
-    }
-  }
-}
-
 TEST(JoinedRelays, ThatHaveMissedAWholeRotationDrain) {
   World world(elastic(1));
   const RelayId late = world.relay_at("paris", 1);
@@ -194,6 +176,9 @@ TEST(JoinedRelays, ThatHaveMissedAWholeRotationDrain) {
     world.run_for(2s);
   };
   mesh.other_secret = derive({}, "new");
+  for (const Relay& relay : world.mesh().joined()) {
+    if (relay.id != late) world.machine(relay.id).plane->take_secret(*mesh.other_secret);
+  }
   take_up();
   std::swap(mesh.secret, *mesh.other_secret);
   take_up();

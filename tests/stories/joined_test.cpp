@@ -141,6 +141,9 @@ const Machine& miss_a_whole_rotation(Story& story, std::size_t rank) {
     story.run_for(2s);
   };
   file.other_secret = derive({}, "new");
+  for (const auto& machine : story.machines) {
+    if (is_joined(machine->relay().id) && machine->node() != late) machine->crash();
+  }
   take_up();
   std::swap(file.secret, *file.other_secret);
   take_up();

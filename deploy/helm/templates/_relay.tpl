@@ -21,7 +21,17 @@ nodeSelector: {{ merge dict (and $listed .site.listedNodeSelector | default dict
 terminationGracePeriodSeconds: 86400
 securityContext: {fsGroup: 2000}
 volumes:
-  - {name: secrets, secret: {secretName: {{ quote $values.secretName }}, defaultMode: 0440}}
+  - name: secrets
+    secret:
+      secretName: {{ quote $values.secretName }}
+      defaultMode: 0440
+      {{- if not $listed }}
+      # Neither the operator's token nor a signing key.
+      items:
+        - {key: {{ $values.joined.secretKey | default "secret" | quote }}, path: secret}
+        - {key: tls.crt, path: tls.crt}
+        - {key: tls.key, path: tls.key}
+      {{- end }}
   {{- if $listed }}
   - {name: mesh, configMap: {name: {{ .root.Release.Name }}-mesh}}
   {{- end }}

@@ -28,6 +28,9 @@ spec:
             - --bind=[::]:{{ $.Values.port }}
             - --api=[::]:{{ $.Values.apiPort }}
             - --secret-file=/run/secrets/tidewater/secret
+            {{- with $.Values.joined.publicKey }}
+            - {{ printf "--public-key=%v" . | quote }}
+            {{- end }}
             - --tls-certificate=/run/secrets/tidewater/tls.crt
             - --tls-key=/run/secrets/tidewater/tls.key
 ---

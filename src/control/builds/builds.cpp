@@ -27,9 +27,13 @@ void Builds::want(const GameVersion& version) {
     wanted_[version].renewed = true;
 }
 
-void Builds::on(const Beacon& beacon) {
+void Builds::on(RelayId from, const Beacon& beacon) {
+  if (played_by_.size() > 2 * context_.mesh->relays.size())
+    std::erase_if(played_by_, [&](const auto& entry) { return context_.mesh->find(entry.first) == nullptr; });
+  std::vector<GameVersion>& played = played_by_[from];
+  played.clear();
   for (const std::uint32_t index : beacon.games_in_play) {
-    if (index < beacon.games.size()) want(beacon.games[index]);
+    if (index < beacon.games.size()) want(played.emplace_back(beacon.games[index]));
   }
 }
 
@@ -50,11 +54,23 @@ void Builds::on(RelayId from, const ReadBuild& read) {
   if (part.offset() >= part.total()) return;
   for (std::size_t at = part.offset(); at < part.offset() + part.size(); ++at)
     part.bytes.push_back(at < options.size() ? options[at] : image[at - options.size()]);
+  if (read.part == 0) {
+    part.signature = is_joined(context_.self) ? signatures_[read.version]
+                                              : sign(context_.mesh->signing_key, statement_on(read.version));
+  }
   context_.send(from, std::move(part));
 }
 
-void Builds::on(const BuildPart& part) {
-  if (!fetch_) return;
+void Builds::on(RelayId from, const BuildPart& part) {
+  if (!fetch_ || from != source_ || part.version != fetch_->version()) return;
+  if (part.part == 0) {
+    if (is_signed(context_.mesh->public_key(), statement_on(part.version), part.signature)) {
+      signatures_[part.version] = part.signature;
+    } else if (!context_.custody.has_named(part.version)) {
+      fetch_.reset();
+      return fail(part.version, context_.name_of(from) + " cannot show that a mesh file has named it");
+    }
+  }
   fetch_->take(part);
   read_on();
 }
@@ -80,16 +96,25 @@ std::optional<GameList> Builds::loaded(const LoadedGame& outcome) {
                     fmt::format("build_fetched game={} version={} from={}", outcome.game->table().name,
                                 to_hex(version), context_.name_of(source_)));
   GameList games = context_.games;
-  const auto idle = std::ranges::find_if(fetched_, [&](const auto& each) {
-    return !context_.games_in_play.contains(each) && std::ranges::count(context_.mesh->games, each) == 0;
-  });
-  if (fetched_.size() >= kFetchedMax && idle != fetched_.end()) {
-    std::erase_if(games, [&](const auto& game) { return game->version() == *idle; });
-    fetched_.erase(idle);
+  for (auto next = fetched_.begin(); next != fetched_.end() && fetched_.size() >= kFetchedMax;) {
+    if (is_idle(*next)) {
+      std::erase_if(games, [&](const auto& game) { return game->version() == *next; });
+      next = fetched_.erase(next);
+    } else {
+      ++next;
+    }
   }
   fetched_.push_back(version);
   games.push_back(outcome.game);
   return games;
+}
+
+bool Builds::is_idle(const GameVersion& version) const {
+  const auto plays_it = [&](const auto& entry) {
+    return context_.mesh->find(entry.first) != nullptr && std::ranges::count(entry.second, version) != 0;
+  };
+  return !context_.games_in_play.contains(version) &&
+         std::ranges::count(context_.mesh->games, version) == 0 && std::ranges::none_of(played_by_, plays_it);
 }
 
 void Builds::fail(const GameVersion& version, std::string_view why) {
@@ -117,7 +142,10 @@ std::vector<const Relay*> Builds::sources_of(const GameVersion& version) const {
     if (condition.up && condition.games && std::ranges::count(*condition.games, version) != 0)
       sources.push_back(&relay);
   }
-  std::ranges::stable_sort(sources, {}, [&](const Relay* relay) { return view.of(*relay).rtt; });
+  const bool named = context_.custody.has_named(version);
+  std::ranges::stable_sort(sources, {}, [&](const Relay* relay) {
+    return std::pair(!named && is_joined(relay->id), view.of(*relay).rtt);
+  });
   return sources;
 }
 

@@ -2,6 +2,9 @@
 //
 // A match needs the very build that it began with, and the mesh file may no longer lead to that. So a relay
 // fetches whatever another says that it has seats of, before a group needs to recruit it.
+//
+// Anybody with the mesh's secret can say so, in any relay's name. So a build is taken only if our own mesh
+// file has named it, or it comes with a listed relay's signature.
 #pragma once
 
 #include "control/builds/build_fetch.h"
@@ -11,7 +14,7 @@ namespace tw::control {
 
 class Builds {
  public:
-  /// Past this, the one that was fetched first makes room, unless we have seats of it.
+  /// Past this, the one that was fetched first makes room, unless some relay has seats of it.
   static constexpr std::size_t kFetchedMax = 16;
   /// Past this, a wish is ignored until it is repeated.
   static constexpr std::size_t kWantedMax = 64;
@@ -20,10 +23,10 @@ class Builds {
 
   /// Fetches it, unless we have it. The wish lasts for one attempt, so repeat it for as long as it holds.
   void want(const GameVersion& version);
-  void on(const Beacon& beacon);
+  void on(RelayId from, const Beacon& beacon);
   void on(PortIndex shard, const report::Load& load);
   void on(RelayId from, const ReadBuild& read);
-  void on(const BuildPart& part);
+  void on(RelayId from, const BuildPart& part);
   /// The answer to ControlHost::load(). Returns the games to host from now on, if it adds one.
   [[nodiscard]] std::optional<GameList> loaded(const LoadedGame& outcome);
   /// The games of a new mesh file, and then those that we have fetched or have seats of.
@@ -42,8 +45,10 @@ class Builds {
   };
 
   [[nodiscard]] const Game* find(const GameVersion& version) const;
-  /// The relays that are up and have it, the nearest first.
+  /// The relays that are up and have it, the nearest first. Where a signature is needed, listed ones come
+  /// before.
   [[nodiscard]] std::vector<const Relay*> sources_of(const GameVersion& version) const;
+  [[nodiscard]] bool is_idle(const GameVersion& version) const;
   void begin_next();
   void read_on();
   void fail(const GameVersion& version, std::string_view why);
@@ -51,6 +56,8 @@ class Builds {
   Context& context_;
   const Watch& watch_;
   std::multimap<PortIndex, GameVersion> in_play_;
+  std::map<RelayId, std::vector<GameVersion>> played_by_;  ///< As of each relay's last beacon.
+  std::map<GameVersion, Signature> signatures_;            ///< As they came, for a joined relay to pass on.
   std::map<GameVersion, Wish> wanted_;
   std::optional<BuildFetch> fetch_;  ///< One at a time, and none while one is loading.
   RelayId source_{};

@@ -3,6 +3,7 @@
 
 #include "base/wire.h"
 #include "game/module.h"
+#include "mesh/signing.h"
 
 namespace tw::control {
 
@@ -13,6 +14,11 @@ struct ReadBuild {
   void fields(auto& io) { io(version, part); }
 };
 
+/// That an operator's mesh file has named it. Only a listed relay can sign this, and any may pass that on.
+inline Secret statement_on(const GameVersion& version) {
+  return derive({}, "build", version);
+}
+
 struct BuildPart {
   static constexpr std::size_t kBytesMax = 1024;
   static constexpr std::size_t kOptionsBytesMax = 16U << 20;
@@ -22,6 +28,7 @@ struct BuildPart {
   std::uint32_t options_bytes = 0;
   std::uint32_t image_bytes = 0;
   Bytes bytes{};
+  Signature signature{};  ///< Only in the first part.
 
   [[nodiscard]] std::size_t total() const { return std::size_t{options_bytes} + image_bytes; }
   [[nodiscard]] std::size_t offset() const { return part * kBytesMax; }
@@ -29,6 +36,7 @@ struct BuildPart {
 
   void fields(auto& io) {
     io(version, part, options_bytes, image_bytes, bytes);
+    if (part == 0) io(signature);
     io.require(options_bytes <= kOptionsBytesMax && image_bytes <= kModuleBytesMax);
     io.require(offset() < total() && bytes.size() == size());
   }

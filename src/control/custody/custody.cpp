@@ -37,9 +37,9 @@ std::optional<std::string> Custody::objection_to(const Mesh& next) const {
 }
 
 void Custody::give_up_for(const Mesh& next) {
-  const bool joined = lineage_.joined;
-  lineage_ = given_up_for(next, lineage_);
-  lineage_.joined = joined;
+  const Lineage before = std::exchange(lineage_, given_up_for(next, lineage_));
+  lineage_.joined = before.joined;
+  lineage_.builds = before.builds;
   formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
   homes_ = Homes(next);
   stranded_without_.clear();
@@ -47,6 +47,11 @@ void Custody::give_up_for(const Mesh& next) {
 }
 
 void Custody::take_up(const Mesh& mesh) {
+  for (const GameVersion& version : mesh.games) {
+    std::erase(lineage_.builds, version);
+    lineage_.builds.push_back(version);
+    if (lineage_.builds.size() > kLoadedModulesMax) lineage_.builds.erase(lineage_.builds.begin());
+  }
   Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;

@@ -93,6 +93,11 @@ class Custody {
   [[nodiscard]] bool may_have_stand_ins(Slot slot) const;
   [[nodiscard]] std::vector<RelayId> homes_away_from(Slot slot) const;
 
+  /// See Lineage::builds.
+  [[nodiscard]] bool has_named(const GameVersion& version) const {
+    return std::ranges::count(lineage_.builds, version) != 0;
+  }
+
   /// Sets Lineage::joined.
   void note_joined(bool lately) { unwritten_ |= std::exchange(lineage_.joined, lately) != lately; }
   /// By our lineage, or that of any relay that holds results.

@@ -32,6 +32,8 @@ struct Lineage {
   Absences absences{};
   /// Relays have joined the mesh so lately that a match may still be running on some that we have forgotten.
   bool joined = false;
+  /// Those that our own mesh files have named, the latest last. They need nobody's signature.
+  std::vector<GameVersion> builds{};
   /// Not stored. Each has the record written, so that its deletion overrules the guards of no later reload.
   std::uint64_t reloads = 0;
 

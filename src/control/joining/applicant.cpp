@@ -6,13 +6,18 @@ namespace tw::joining {
 
 std::shared_ptr<const Mesh> first_mesh_of(RelayId self, std::shared_ptr<const Mesh> mesh) {
   if (mesh->joined().empty()) return mesh;
-  Mesh first = Terms::of(*mesh).mesh;
-  if (is_joined(self)) first.relays.push_back(*mesh->find(self));
+  Mesh first = listed_part_of(*mesh);
+  if (is_joined(self)) {
+    first.relays.push_back(*mesh->find(self));
+    first.told_public_key = mesh->public_key();
+    first.signing_key = {};
+  }
   return std::make_shared<const Mesh>(std::move(first));
 }
 
-Applicant::Applicant(Member member, const Secret& secret, const Secret& seed)
-    : member_(std::move(member)), secret_(secret), random_(seed) {
+Applicant::Applicant(Member member, const Secret& secret, const Secret& seed,
+                     const std::optional<PublicKey>& trusted)
+    : member_(std::move(member)), secret_(secret), trusted_(trusted), random_(seed) {
   draw_identity();
 }
 
@@ -40,12 +45,21 @@ void Applicant::receive(ByteView datagram) {
     asked->refusal = std::move(refused->why);
   } else if (std::holds_alternative<NumberTaken>(envelope->message)) {
     draw_identity();
-  } else if (auto* const terms = std::get_if<Terms>(&envelope->message)) {
-    asked->refusal = member_.objection_in(terms->mesh);
-    if (asked->refusal) return;
-    terms->mesh.relays.push_back(member_.relay_in(terms->mesh));
-    mesh_ = std::move(terms->mesh);
+  } else if (auto* const told = std::get_if<SignedTerms>(&envelope->message)) {
+    asked->refusal = take(std::move(*told), asked->question);
   }
+}
+
+std::optional<std::string> Applicant::take(SignedTerms told, std::uint64_t question) {
+  Mesh& mesh = told.terms.mesh;
+  if (trusted_ && !is_signed(*trusted_, told.terms.statement(question), told.signature))
+    return "the public key is not that of its mesh";
+  if (!told.terms.names(secret_) || !told.terms.fill_in({{secret_, told.old_secret.value_or(secret_)}}))
+    return "its mesh has another secret";
+  if (std::optional<std::string> objection = member_.objection_in(mesh)) return objection;
+  mesh.relays.push_back(member_.relay_in(mesh));
+  mesh_ = std::move(mesh);
+  return std::nullopt;
 }
 
 std::optional<std::string> Applicant::refusal_by(const Address& listed) const {

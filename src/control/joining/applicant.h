@@ -11,8 +11,9 @@ std::shared_ptr<const Mesh> first_mesh_of(RelayId self, std::shared_ptr<const Me
 class Applicant {
  public:
   /// It draws the id, and the name if there is none. Answers come to the member's trunk address, which shows
-  /// that the mesh can reach it there.
-  Applicant(Member member, const Secret& secret, const Secret& seed);
+  /// that the mesh can reach it there. With no `trusted` key, it trusts whoever has seen its random question.
+  Applicant(Member member, const Secret& secret, const Secret& seed,
+            const std::optional<PublicKey>& trusted = {});
 
   /// Repeat it for as long as there is no answer.
   void ask(const Address& listed, Outlet& outlet);
@@ -32,10 +33,13 @@ class Applicant {
   };
 
   void draw_identity();
+  /// Returns why it cannot, if so.
+  std::optional<std::string> take(SignedTerms told, std::uint64_t question);
 
   Member member_;
   bool named_ = !member_.relay.name.empty();
   Secret secret_;
+  std::optional<PublicKey> trusted_;
   Random random_;
   EnvelopeReader reader_;
   std::vector<Asked> asked_;

@@ -36,11 +36,15 @@ Directory::Directory(Context& context, Watch& watch)
       watch_(watch),
       had_members_at_(context.custody.has_had_joined() ? context.now : kLongAgo),
       asked_(context.run >> 1) {
-  if (is_joined(context.self)) members_.hear_of(context.as_member(), context.now);
+  if (!is_joined(context.self)) return;
+  members_.hear_of(context.as_member(), context.now);
+  context.random.fill(challenge_seed_);
 }
 
 void Directory::receive(ByteView datagram, const Address& from) {
   auto outcome = reader_.read(datagram, context_.mesh->secret, context_.mesh->other_secret);
+  if (std::holds_alternative<joining::Unopened>(outcome) && !context_.mesh->accepts(secrets_.to_try()))
+    outcome = reader_.read(datagram, secrets_.to_try());
   auto* const envelope = std::get_if<Envelope>(&outcome);
   if (const auto* const unopened = std::get_if<joining::Unopened>(&outcome)) {
     ++context_.counters.bad_datagrams;
@@ -50,24 +54,29 @@ void Directory::receive(ByteView datagram, const Address& from) {
     if (bounced->question == asked_) on(*bounced);
   }
   if (envelope == nullptr) return;
-  std::visit(Overloaded{
-                 [&](joining::Application& application) { on(*envelope, application); },
-                 [&](joining::Poll& asked) { on(*envelope, asked); },
-                 [&](joining::Missed& missed) { on(*envelope, missed); },
-                 [&](joining::ListingCheck& check) { on(*envelope, check); },
-                 [&](joining::Unlisted& unlisted) { removal_.on(envelope->question, unlisted); },
-                 [&](joining::Introduction& introduction) {
-                   if (takes_members_from(*envelope)) members_.hear_of(introduction.member, context_.now);
-                 },
-                 [&](joining::Farewell& farewell) {
-                   if (farewell.relay != context_.self) members_.note(farewell);
-                 },
-                 [](joining::NumberTaken&) {},
-                 [&](auto& answered) {
-                   if (takes_answer_to(envelope->question)) on(std::move(answered));
-                 },
-             },
-             envelope->message);
+  if (!context_.mesh->accepts(envelope->secret) &&
+      !std::holds_alternative<joining::SignedTerms>(envelope->message))
+    return;
+  std::visit(
+      Overloaded{
+          [&](joining::Application& application) { on(*envelope, application); },
+          [&](joining::Poll& asked) { on(*envelope, asked); },
+          [&](joining::Missed& missed) { on(*envelope, missed); },
+          [&](joining::ListingCheck& check) { on(*envelope, check); },
+          [&](joining::Unlisted& unlisted) { removal_.on(envelope->question, unlisted); },
+          [&](joining::Introduction& introduction) { members_.hear_of(introduction.member, context_.now); },
+          [&](joining::SecretLack& lack) {
+            if (members_.find(lack.from) != nullptr) rotation_.note(lack, context_.now);
+          },
+          [&](joining::Farewell& farewell) {
+            if (farewell.relay != context_.self) members_.note(farewell);
+          },
+          [](joining::NumberTaken&) {},
+          [&](auto& answered) {
+            if (takes_answer_to(envelope->question)) on(std::move(answered));
+          },
+      },
+      envelope->message);
 }
 
 void Directory::on(const Envelope& asked, const joining::Application& application) {
@@ -75,7 +84,7 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
   if (context_.listing_in_doubt) return;
   const Relay& relay = application.member.relay;
   const Mesh& mesh = *context_.mesh;
-  std::optional<std::string> objection = application.member.objection_in(Terms::of(mesh).mesh);
+  std::optional<std::string> objection = application.member.objection_in(joining::listed_part_of(mesh));
   if (members_.is_full())
     objection = fmt::format("the mesh has {} joined relays already", joining::Members::kMax);
   if (!rotation_.is_newest(asked.secret)) objection = kSecretIsOld;
@@ -84,7 +93,23 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
   if (objection) return answer(asked, relay.trunk_address, joining::Refused{*std::move(objection)});
   if (mesh.find(mesh.id_for(number_of(relay.id))) != nullptr)
     return answer(asked, relay.trunk_address, joining::NumberTaken{});
-  answer(asked, relay.trunk_address, Terms::of(mesh));
+  joining::SignedTerms told = signed_terms(mesh.signing_key, asked.question);
+  told.old_secret = asked.secret == mesh.secret ? mesh.other_secret : mesh.secret;
+  answer(asked, relay.trunk_address, std::move(told));
+}
+
+joining::SignedTerms Directory::signed_terms(const Secret& signing_key, std::uint64_t challenge) const {
+  joining::SignedTerms told{Terms::of(*context_.mesh)};
+  told.signature = sign(signing_key, told.terms.statement(challenge));
+  return told;
+}
+
+std::uint64_t Directory::challenge_for(Question question) const {
+  return Random(derive(challenge_seed_, "challenge", question))();
+}
+
+void Directory::take_secret(const Secret& secret) {
+  if (secrets_.read(secret)) terms_digest_ = 0;
 }
 
 void Directory::on(const Envelope& asked, const joining::Poll& poll) {
@@ -94,15 +119,11 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
       member != nullptr ? &member->relay : view.mesh->find(std::get<RelayId>(poll.from));
   if (asker == nullptr) return;
   if (member != nullptr) {
-    if (!takes_members_from(asked)) return;
     members_.hear_of(*member, context_.now);
     if (context_.removed) return answer(asked, asker->trunk_address, joining::Removed{});
-    if (!is_joined(context_.self) && !context_.listing_in_doubt && poll.terms != terms_digest()) {
-      if (!rotation_.is_newest(asked.secret) && !rotation_.is_proof(poll.proof) &&
-          !members_.had_joined_by(*member, rotation_.began_at()))
-        return answer(asked, asker->trunk_address, joining::Refused{kSecretIsOld});
-      answer(asked, asker->trunk_address, Terms::of(*context_.mesh));
-    }
+    if (!is_joined(context_.self) && !context_.listing_in_doubt && poll.terms != terms_digest())
+      answer(asked, asker->trunk_address,
+             signed_terms(rotation_.signing_key_for(poll.trusted), poll.challenge));
   }
   // A listed relay would take the few that we know of yet for all.
   if (poll.pages == offered_ || (member == nullptr && context_.mesh_is_partial)) return;
@@ -155,13 +176,21 @@ bool Directory::takes_answer_to(Question question) {
   return true;
 }
 
-void Directory::on(Terms terms) {
+void Directory::on(joining::SignedTerms told) {
+  Terms& terms = told.terms;
   if (!is_joined(context_.self) || terms.digest() == terms_digest()) return;
+  if (!is_signed(context_.mesh->public_key(), terms.statement(challenge_for(answered_)), told.signature)) {
+    if (dismissal_.empty() && heeds_objection_of(*context_.mesh))
+      dismissal_ = "the listed relays have restarted with another signing key";
+    return;
+  }
   refusal_.clear();
   if (std::optional<std::string> objection = context_.as_member().objection_in(terms.mesh)) {
     if (dismissal_.empty() && !heeds_objection_of(terms.mesh)) return;
     dismissal_ = *std::move(objection);
   }
+  if (!secrets_.fill_in(terms)) return;
+  retired_ = false;
   terms_digest_ = terms.digest();
   next_mesh_ = std::make_shared<const Mesh>(std::move(terms.mesh));
 }
@@ -217,10 +246,6 @@ bool Directory::is_told(RelayId id) const {
   return std::ranges::count(told_[Page::number_for(id)], id) != 0;
 }
 
-bool Directory::takes_members_from(const Envelope& envelope) const {
-  return rotation_.is_newest(envelope.secret) || context_.custody.has_had_joined();
-}
-
 void Directory::on(const joining::Refused& refused) {
   if (!is_joined(context_.self)) return;
   dismissal_ = refused.why;
@@ -228,6 +253,7 @@ void Directory::on(const joining::Refused& refused) {
 
 /// Anybody could have sent it, so it counts only once the listed relays must have forgotten us.
 void Directory::on(const joining::Bounce& bounced) {
+  if (is_joined(context_.self)) secrets_.note_refused();
   if (context_.now > followed_at_ + kJoinedForgottenAfter) on(joining::Refused{bounced.why});
   retired_ = bounced.retirement &&
              secrets_equal(*bounced.retirement, joining::proof_of_retirement(context_.mesh->secret));
@@ -312,7 +338,8 @@ void Directory::poll(const Relay* source) {
   if (is_joined(context_.self)) {
     asking.from = context_.as_member();
     asking.terms = terms_digest();
-    asking.proof = joining::proof_of_both_secrets(*context_.mesh);
+    asking.trusted = context_.mesh->public_key();
+    asking.challenge = challenge_for(asked_ + 1);
   }
   std::optional<Address> to = source != nullptr ? std::optional(source->trunk_address) : std::nullopt;
   // The listed relays may have moved, or send with a secret that we have yet to be told.
@@ -323,7 +350,7 @@ void Directory::poll(const Relay* source) {
     to = places[context_.random() % places.size()];
   }
   if (!to) return;
-  context_.post(*to, std::move(asking), ++asked_);
+  joining::post({++asked_, secrets_.to_try(), std::move(asking)}, *to, context_.random, context_.host);
   polled_[asked_ % polled_.size()] =
       source != nullptr && source->trunk_address == *to ? source->id : kNoRelay;
 }
@@ -369,6 +396,8 @@ void Directory::review_fellows() {
 void Directory::beat() {
   context_.listing_in_doubt &= !watch_.has_tried_everyone();
   if (context_.now < polled_at_ + kDirectoryPeriod) return;
+  if (secrets_.review() && dismissal_.empty())
+    dismissal_ = "its new secret has not come to the --secret-file";
   // At the first beat nobody has been probed yet.
   if (!is_joined(context_.self) && polled_at_ != kLongAgo) removal_.ask();
   if (is_joined(context_.self) || context_.custody.has_had_joined()) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "control/joining/members.h"
+#include "control/joining/own_secrets.h"
 #include "control/joining/removal.h"
 #include "control/joining/rotation.h"
 #include "control/peers/watch.h"
@@ -24,7 +25,11 @@ class Directory {
   void beat();
   /// Where to ask while no listed relay answers, since they may all have moved.
   void set_join_addresses(std::vector<Address> addresses) { join_addresses_ = std::move(addresses); }
+  /// What a joined relay's file has come to say.
+  void take_secret(const Secret& secret);
   void say_farewell(bool well);
+
+  [[nodiscard]] const joining::Rotation& rotation() const { return rotation_; }
 
   /// The context's mesh has the joined relays that came before us.
   [[nodiscard]] bool is_complete() const;
@@ -44,13 +49,13 @@ class Directory {
   void on(const joining::Envelope& asked, const joining::Poll& poll);
   void on(const joining::Envelope& asked, const joining::Missed& missed);
   void on(const joining::Envelope& asked, const joining::ListingCheck& check);
-  void on(joining::Terms terms);
+  void on(joining::SignedTerms told);
   void on(const joining::Removed& removed);
   void on(const joining::Page& page);
   void on(const joining::Refused& refused);
   void on(const joining::Bounce& bounced);
-  /// A mesh with no joined relays gets none amid a rotation, but by the new secret.
-  [[nodiscard]] bool takes_members_from(const joining::Envelope& envelope) const;
+  [[nodiscard]] joining::SignedTerms signed_terms(const Secret& signing_key, std::uint64_t challenge) const;
+  [[nodiscard]] std::uint64_t challenge_for(Question question) const;
   void answer(const joining::Envelope& asked, const Address& to, joining::Message message);
   /// Whether it answers a poll of ours, and no later one has been answered.
   bool takes_answer_to(Question question);
@@ -77,6 +82,8 @@ class Directory {
   Removal removal_{context_, watch_};
   std::map<PortIndex, std::set<RelayId>> fellows_;  ///< See report::Load.
   joining::Rotation rotation_{*context_.mesh, context_.now};
+  OwnSecrets secrets_{context_};
+  Secret challenge_seed_{};
   Instant had_members_at_;
   Instant started_at_ = context_.now;
   Instant composed_at_ = kLongAgo;

@@ -40,12 +40,6 @@ const Member* Members::find(RelayId id) const {
   return found != known_.end() ? &found->second.member : nullptr;
 }
 
-bool Members::had_joined_by(const Member& member, Instant time) const {
-  const auto found = known_.find(member.relay.id);
-  return found != known_.end() && found->second.first_heard_at < time &&
-         found->second.member.relay.trunk_address == member.relay.trunk_address;
-}
-
 void Members::expire(Instant now) {
   std::erase_if(known_, [&](const auto& entry) {
     const bool due = now >= entry.second.heard_at + kJoinedForgottenAfter;
@@ -95,7 +89,7 @@ std::shared_ptr<const Mesh> Members::add_to(std::shared_ptr<const Mesh> mesh) {
     owner = std::max(owner, {known.member.relay.started_ms, id});
   }
 
-  Mesh whole = Terms::of(*mesh).mesh;
+  Mesh whole = listed_part_of(*mesh);
   for (const auto& [id, known] : known_) {
     if (known.left) continue;
     if (!whole.find_site(known.member.site))

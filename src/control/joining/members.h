@@ -28,8 +28,6 @@ class Members {
 
   /// As it calls itself, whatever name the mesh gives it. Null if it is forgotten.
   [[nodiscard]] const Member* find(RelayId id) const;
-  /// At this very address.
-  [[nodiscard]] bool had_joined_by(const Member& member, Instant time) const;
   /// Those that left well, until they are forgotten.
   [[nodiscard]] std::vector<RelayId> departed() const;
   [[nodiscard]] bool is_full() const { return known_.size() >= kMax; }

@@ -32,11 +32,41 @@ RelayId draw_id(Random& random) {
   return joined_id(number, random());
 }
 
+Mesh listed_part_of(Mesh whole) {
+  whole.relays.resize(whole.listed().size());
+  std::erase_if(whole.sites, [](const Site& site) { return !site.in_file; });
+  return whole;
+}
+
 Terms Terms::of(const Mesh& whole) {
-  Terms terms{whole};
-  terms.mesh.relays.resize(whole.listed().size());
-  std::erase_if(terms.mesh.sites, [](const Site& site) { return !site.in_file; });
+  Terms terms{listed_part_of(whole), name_of_secret(whole.secret)};
+  if (whole.other_secret) terms.other_secret_name = name_of_secret(*whole.other_secret);
+  terms.mesh.told_public_key = whole.public_key();
+  terms.mesh.signing_key = terms.mesh.secret = {};
+  terms.mesh.other_secret.reset();
   return terms;
+}
+
+Secret Terms::statement(std::uint64_t challenge) const {
+  return derive({}, "terms", challenge, *this);
+}
+
+bool Terms::names(const Secret& secret) const {
+  const Secret name = name_of_secret(secret);
+  return name == secret_name || name == other_secret_name;
+}
+
+bool Terms::fill_in(std::span<const Secret> held) {
+  const auto find = [&](const std::optional<Secret>& name) {
+    const auto found =
+        std::ranges::find_if(held, [&](const Secret& each) { return name_of_secret(each) == name; });
+    return found != held.end() ? std::optional(*found) : std::nullopt;
+  };
+  const std::optional<Secret> first = find(secret_name);
+  const std::optional<Secret> other = find(other_secret_name);
+  mesh.secret = first ? *first : other.value();
+  mesh.other_secret = first ? other : std::nullopt;
+  return first && (other || !other_secret_name);
 }
 
 std::uint64_t Terms::digest() const {

@@ -31,7 +31,7 @@ RelayId draw_id(Random& random);
 inline constexpr std::size_t kPages = 64;
 using PageDigests = std::array<std::uint32_t, kPages>;
 
-/// To a listed relay, before a start. The answer is Terms, a Refused or a NumberTaken.
+/// To a listed relay, before a start. The answer is SignedTerms, a Refused or a NumberTaken.
 struct Application {
   Member member;
 
@@ -57,28 +57,64 @@ struct Poll {
   std::variant<RelayId, Member> from;  ///< A listed relay gets no Terms.
   std::uint64_t terms = 0;
   PageDigests pages{};
-  Secret proof{};  ///< proof_of_both_secrets().
+  PublicKey trusted{};          ///< Terms count only with this key's signature.
+  std::uint64_t challenge = 0;  ///< Which must cover this too, so that older Terms cannot be replayed.
 
-  void fields(auto& io) { io(from, Fixed<8>(terms), pages, proof); }
+  void fields(auto& io) {
+    io(from, Fixed<8>(terms), pages, trusted);
+    if (std::holds_alternative<Member>(from)) io(Fixed<8>(challenge));
+  }
 };
 
-/// What a listed relay's mesh file says, without any joined relays.
+/// Without the joined relays, and the sites that only they have.
+Mesh listed_part_of(Mesh whole);
+
+/// Tells a secret from others, and gives nothing of it away.
+inline Secret name_of_secret(const Secret& secret) {
+  return derive(secret, "name of secret");
+}
+
+/// What a listed relay's mesh file says. The secrets are only named.
 struct Terms {
   Mesh mesh;
+  Secret secret_name{};
+  std::optional<Secret> other_secret_name{};
 
   static Terms of(const Mesh& whole);
   [[nodiscard]] std::uint64_t digest() const;
+  [[nodiscard]] Secret statement(std::uint64_t challenge) const;
+  /// Gives `mesh` those of its secrets that are among `held`, which must have one. Returns whether it has
+  /// all.
+  bool fill_in(std::span<const Secret> held);
+  [[nodiscard]] bool names(const Secret& secret) const;
 
   void fields(auto& io) {
-    io(mesh.secret, mesh.other_secret, mesh.seats, mesh.sites, mesh.relays, mesh.retention_s,
-       mesh.expired_through_s, mesh.games, mesh.api_settings);
+    io(secret_name, other_secret_name, mesh.told_public_key, mesh.seats, mesh.sites, mesh.relays,
+       mesh.retention_s, mesh.expired_through_s, mesh.games, mesh.api_settings);
     marked_flag(io, 1, mesh.limits_tokens);
     RelayId last = kNoRelay;
     for (const Relay& relay : mesh.relays)
       io.require(std::exchange(last, relay.id) < relay.id && !is_joined(relay.id) &&
                  relay.site < mesh.sites.size());
-    io.require(!std::ranges::all_of(mesh.relays, &Relay::entry));
+    io.require(mesh.told_public_key && !std::ranges::all_of(mesh.relays, &Relay::entry));
   }
+};
+
+struct SignedTerms {
+  Terms terms;
+  Signature signature{};  ///< An Application's challenge is its question.
+  /// For an applicant amid a rotation, which has shown that it holds the new one.
+  std::optional<Secret> old_secret{};
+
+  void fields(auto& io) { io(signature, old_secret, terms); }
+};
+
+/// From a joined relay to all listed ones, every second while it lacks a secret, and once when it has got it.
+struct SecretLack {
+  RelayId from{};
+  bool lacks = true;
+
+  void fields(auto& io) { io(from, lacks); }
 };
 
 /// Only those that answer the sender's own probes, so that hearsay keeps no dead relay in the mesh.
@@ -144,7 +180,7 @@ struct Removed {
   void fields(auto& /*io*/) {}
 };
 
-using Message = std::variant<Application, Introduction, Farewell, Poll, Terms, Page, Refused, NumberTaken,
-                             Missed, ListingCheck, Unlisted, Removed>;
+using Message = std::variant<Application, Introduction, Farewell, Poll, SignedTerms, Page, Refused,
+                             NumberTaken, Missed, ListingCheck, Unlisted, Removed, SecretLack>;
 
 }  // namespace tw::joining

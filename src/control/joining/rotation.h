@@ -1,17 +1,18 @@
-// Who may be told both secrets of a rotation. Whoever has only the old one must not learn the new, unless it
-// is a relay that had joined before the rotation began.
+// What a listed relay remembers as its secrets and its signing key change.
+//
+// A new secret is never sent, since nothing tells a joined relay from anybody else who has the old one. Each
+// reads it from its own file.
 #pragma once
 
-#include "mesh/mesh.h"
+#include <deque>
+#include <map>
+
+#include "control/joining/messages.h"
 
 namespace tw::joining {
 
-/// The same whichever of the two is in use. All zeros outside a rotation.
-inline Secret proof_of_both_secrets(const Mesh& mesh) {
-  if (!mesh.other_secret) return {};
-  const auto [low, high] = std::minmax(mesh.secret, *mesh.other_secret);
-  return derive(low, "both secrets", high);
-}
+/// A joined relay waits this long for a new secret to reach its file, and then drains.
+inline constexpr Duration kSecretAwaitedFor = 2min;
 
 /// Only a relay that had the secret can tell this, and it does so only once it accepts the secret no more.
 inline Secret proof_of_retirement(const Secret& secret) {
@@ -20,32 +21,32 @@ inline Secret proof_of_retirement(const Secret& secret) {
 
 class Rotation {
  public:
-  /// A relay that starts amid a rotation has yet to hear of those that joined before it.
-  Rotation(const Mesh& mesh, Instant now)
-      : proof_(proof_of_both_secrets(mesh)), began_at_(now + kJoinedForgottenAfter) {
-    follow(mesh, now);
-  }
+  /// From a rotation's start. Whoever has the old secret must not be able to hold it up for good.
+  static constexpr Duration kSwapHeldUpMax = 5min;
 
-  void follow(const Mesh& mesh, Instant now) {
-    if (std::exchange(proof_, proof_of_both_secrets(mesh)) != proof_of_both_secrets(mesh)) began_at_ = now;
-    if (old_ && !mesh.accepts(*old_)) retirement_ = proof_of_retirement(*std::exchange(old_, std::nullopt));
-    if (!mesh.other_secret) old_ = mesh.secret;
-  }
+  Rotation(const Mesh& mesh, Instant now) { follow(mesh, now); }
+
+  void follow(const Mesh& mesh, Instant now);
+  void note(const SecretLack& lack, Instant now);
 
   /// Whether a holder of this secret, which the mesh accepts, has nothing to gain from the other.
-  [[nodiscard]] bool is_newest(const Secret& secret) const {
-    return proof_ == Secret{} || (old_ && secret != *old_);
-  }
-  [[nodiscard]] bool is_proof(const Secret& proof) const { return secrets_equal(proof, proof_); }
-  [[nodiscard]] Instant began_at() const { return began_at_; }
+  [[nodiscard]] bool is_newest(const Secret& secret) const;
   /// Of the last secret that we saw retired.
   [[nodiscard]] const std::optional<Secret>& retirement() const { return retirement_; }
+  [[nodiscard]] bool lacks_secret(RelayId joined, Instant now) const;
+  /// If `next` sends with a secret that joined relays lack, which would cut them off in mid-match.
+  [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, const Mesh& present,
+                                                        Instant now) const;
+  /// The key that a joined relay still trusts, if we have had it, and otherwise the present one.
+  [[nodiscard]] const Secret& signing_key_for(const PublicKey& trusted) const;
 
  private:
-  Secret proof_;
-  Instant began_at_;
+  std::vector<Secret> accepted_;
+  Instant began_at_{};
   std::optional<Secret> old_;  ///< If we saw the rotation begin.
   std::optional<Secret> retirement_;
+  std::map<RelayId, Instant> lacking_;                     ///< When each last said so.
+  std::deque<std::pair<PublicKey, Secret>> signing_keys_;  ///< The newest first.
 };
 
 }  // namespace tw::joining

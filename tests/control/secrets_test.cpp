@@ -1,0 +1,224 @@
+// What a holder of the mesh's secret cannot do, and how joined relays follow new secrets and signing keys.
+#include "control/joining/applicant.h"
+#include "control/joining/rotation.h"
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Secrets : public testing::Test, public Outlet {
+ protected:
+  static Plan plan() {
+    Plan sites = europe(3);
+    for (MockMesh::SitePlan& site : sites) site.joined = 1;
+    return sites;
+  }
+
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    return posted_.emplace_back(size);
+  }
+  void deliver(RelayId to) {
+    for (Bytes& datagram : std::exchange(posted_, {}))
+      plane(to).receive(datagram, world_.now(), world_.now());
+  }
+
+  ControlPlane& plane(RelayId id) { return *world_.machine(id).plane; }
+  Mesh mesh_of(RelayId id) { return *plane(id).view()->mesh; }
+
+  /// Offers `file_` to each listed relay, and returns the last refusal.
+  std::string reload() {
+    std::string why;
+    for (const Relay& relay : world_.mesh().listed()) {
+      const auto file = std::make_shared<Mesh>(file_);
+      if (const auto refusal = plane(relay.id).reload(file, world_.machine(relay.id).games, world_.now()))
+        why = refusal->why;
+    }
+    world_.run_for(2s);
+    return why;
+  }
+  void add_new_secret() {
+    file_.other_secret = new_;
+    ASSERT_EQ(reload(), "");
+  }
+  std::string swap_secrets() {
+    file_.secret = new_;
+    file_.other_secret = old_;
+    return reload();
+  }
+  void remove_old_secret() {
+    file_.other_secret.reset();
+    ASSERT_EQ(reload(), "");
+  }
+  void update_secret_files(RelayId except = kNoRelay) {
+    for (const Relay& relay : world_.mesh().joined()) {
+      if (relay.id != except) plane(relay.id).take_secret(new_);
+    }
+  }
+
+  /// Calls `read` with each message that the old secret opens.
+  void eavesdrop(const std::function<void(const joining::Envelope&)>& read) {
+    world_.on_send = [this, read](ByteView datagram) {
+      const auto outcome = reader_.read(datagram, old_);
+      if (const auto* const envelope = std::get_if<joining::Envelope>(&outcome)) read(*envelope);
+    };
+  }
+  /// Answers each poll of `joined_` before any listed relay can.
+  void answer_polls(const std::function<joining::SignedTerms(const joining::Poll&)>& forge) {
+    Random random({});
+    eavesdrop([&](const joining::Envelope& envelope) {
+      const auto* const poll = std::get_if<joining::Poll>(&envelope.message);
+      const auto* const member = poll != nullptr ? std::get_if<joining::Member>(&poll->from) : nullptr;
+      if (member != nullptr && member->relay.id == joined_)
+        joining::post({envelope.question, old_, forge(*poll)}, member->relay.trunk_address, random, *this);
+    });
+    for (int poll = 0; poll < 2; ++poll) {
+      ASSERT_TRUE(world_.run_until([&] { return !posted_.empty(); }, 1s));
+      deliver(joined_);
+      world_.run_for(100ms);
+      EXPECT_EQ(mesh_of(joined_).games, file_.games);
+    }
+    world_.on_send = nullptr;
+  }
+
+  World world_{plan()};
+  Mesh file_ = world_.mesh();
+  const Secret old_ = file_.secret;
+  const Secret new_ = derive({}, "new");
+  const RelayId listed_ = world_.relay_at("paris");
+  const RelayId joined_ = world_.relay_at("paris", 1);
+  joining::EnvelopeReader reader_;
+  std::vector<Bytes> posted_;
+};
+
+TEST_F(Secrets, NothingThatTheOldOneOpensHoldsTheNewOneOrTheSigningKey) {
+  int terms = 0;
+  eavesdrop([&](const joining::Envelope& envelope) {
+    const Bytes message = encode(envelope.message);
+    terms += std::holds_alternative<joining::SignedTerms>(envelope.message) ? 1 : 0;
+    for (const Secret& hidden : {new_, file_.signing_key})
+      EXPECT_EQ(text_of(message).find(text_of(hidden)), std::string_view::npos);
+  });
+  update_secret_files();
+  add_new_secret();
+  EXPECT_EQ(swap_secrets(), "");
+  remove_old_secret();
+  EXPECT_GE(terms, 6) << "three relays ask for the first two steps under the old secret";
+  EXPECT_FALSE(mesh_of(joined_).accepts(old_));
+  EXPECT_TRUE(world_.sees_up(listed_, joined_));
+}
+
+TEST_F(Secrets, TheSwapWaitsForAJoinedRelaysFile) {
+  update_secret_files(joined_);
+  add_new_secret();
+  EXPECT_FALSE(mesh_of(joined_).accepts(new_));
+  EXPECT_THAT(swap_secrets(), HasSubstr("1 of the joined relays, such as \"paris-1\""));
+  for (const Relay& relay : world_.mesh().listed()) EXPECT_EQ(mesh_of(relay.id).secret, old_);
+  update_secret_files();
+  world_.run_for(1s);
+  EXPECT_EQ(swap_secrets(), "");
+  world_.run_for(joining::kSecretAwaitedFor);
+  EXPECT_EQ(mesh_of(joined_).secret, new_);
+  EXPECT_FALSE(world_.status(joined_).draining);
+}
+
+TEST_F(Secrets, AJoinedRelayWhoseFileStaysOldDrainsWhileItIsStillHeard) {
+  update_secret_files(joined_);
+  add_new_secret();
+  ASSERT_TRUE(world_.run_until([&] { return plane(joined_).drained(); }, joining::kSecretAwaitedFor + 10s));
+  EXPECT_THAT(world_.status(joined_).dismissal, HasSubstr("--secret-file"));
+  world_.kill(joined_);
+  world_.run_for(1s);
+  EXPECT_EQ(swap_secrets(), "");
+}
+
+TEST_F(Secrets, OneThatWillNotLeaveIsShutOutAllTheSame) {
+  update_secret_files(joined_);
+  add_new_secret();
+  Random random({});
+  const auto insist = [&] {
+    for (const Relay& relay : world_.mesh().listed()) {
+      joining::post({0, old_, joining::SecretLack{world_.relay_at("london", 1)}}, relay.trunk_address, random,
+                    *this);
+      deliver(relay.id);
+    }
+  };
+  world_.run_for(joining::Rotation::kSwapHeldUpMax - 10s);
+  insist();
+  EXPECT_NE(swap_secrets(), "");
+  world_.run_for(10s);
+  insist();
+  EXPECT_EQ(swap_secrets(), "");
+  remove_old_secret();
+  EXPECT_FALSE(mesh_of(joined_).accepts(new_));
+}
+
+TEST_F(Secrets, AJoinedRelayThatWasCutOffThroughoutComesBackByItsFile) {
+  world_.machine(joined_).cut_off = true;
+  update_secret_files();
+  add_new_secret();
+  EXPECT_EQ(swap_secrets(), "");
+  remove_old_secret();
+  world_.machine(joined_).cut_off = false;
+  EXPECT_TRUE(world_.run_until([&] { return world_.sees_up(listed_, joined_); }, 10s));
+  EXPECT_FALSE(mesh_of(joined_).accepts(old_));
+}
+
+TEST_F(Secrets, AnOlderFileDoesNotMakeTheOldOneTheNewOne) {
+  joining::Rotation rotation(file_, world_.now());
+  const auto follow = [&](const Secret& secret, const std::optional<Secret>& other) {
+    rotation.follow({.secret = secret, .other_secret = other}, world_.now());
+  };
+  follow(old_, new_);
+  follow(new_, old_);
+  follow(new_, std::nullopt);
+  follow(new_, old_);
+  EXPECT_FALSE(rotation.is_newest(old_));
+  // One reload may end a rotation and begin the next.
+  follow(new_, derive({}, "third"));
+  EXPECT_TRUE(rotation.is_newest(derive({}, "third")));
+  EXPECT_FALSE(rotation.is_newest(new_));
+}
+
+TEST_F(Secrets, TermsWithAnotherKeysSignatureNameNoBuild) {
+  answer_polls([&](const joining::Poll& poll) {
+    Mesh forged = file_;
+    forged.signing_key = derive({}, "forger");
+    forged.games = {GameVersion{1}};
+    const joining::Terms terms = joining::Terms::of(forged);
+    return joining::SignedTerms{terms, sign(forged.signing_key, terms.statement(poll.challenge))};
+  });
+}
+
+TEST_F(Secrets, OlderTermsCannotBeReplayed) {
+  std::optional<joining::SignedTerms> recorded;
+  for (const Relay& relay : world_.mesh().joined()) {
+    if (relay.id != joined_) world_.kill(relay.id);
+  }
+  eavesdrop([&](const joining::Envelope& envelope) {
+    if (const auto* const told = std::get_if<joining::SignedTerms>(&envelope.message)) recorded = *told;
+  });
+  file_.games = {GameVersion{1}};
+  reload();
+  world_.on_send = nullptr;
+  file_.games.clear();
+  reload();
+  answer_polls([&](const joining::Poll& /*poll*/) { return recorded.value(); });
+}
+
+TEST_F(Secrets, JoinedRelaysFollowANewSigningKeyAtAReloadAndDrainIfNoRelayHasTheirs) {
+  file_.signing_key = derive({}, "next");
+  reload();
+  EXPECT_EQ(mesh_of(joined_).public_key(), file_.public_key());
+  for (const Relay& relay : world_.mesh().listed()) {
+    EXPECT_FALSE(world_.status(joined_).draining);
+    world_.kill(relay.id);
+    world_.start(relay.id);
+    world_.run_for(5s);
+  }
+  EXPECT_THAT(world_.status(joined_).dismissal, HasSubstr("another signing key"));
+}
+
+}  // namespace
+}  // namespace tw::test
