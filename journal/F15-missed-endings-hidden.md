@@ -15,3 +15,12 @@
 **Cost.** `missed` says "may have", so it is also true for a rewound reader who had read everything. That was already so on a keeper's first disk.
 
 **Test.** `Expiry.AReaderLearnsThatItMissedEndingsThoughEveryDiskWasReplacedSince`.
+
+## A new keeper before its first pull
+
+In a mesh that has or had a retention, a keeper now tells backends that its log is partial until it has stored a first page from every relay that holds results.
+Answering 503 until then was dropped on paper: one dead relay would stop the feed.
+
+**Cost.** A reader who is rewound by a keeper that has restarted while some relay is down is told `missed`, perhaps needlessly.
+
+**Test.** `Retention.F15...` failed without the fix.

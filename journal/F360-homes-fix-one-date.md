@@ -68,3 +68,15 @@ They ran on loopback, with a retention, on four cores of a busy machine and with
 A round has 256 rows and waits for the farthest home. So homes that are 100 ms apart should fix 2,000 a second, and take 8 minutes for a million. That is calculated, and was not run.
 A relay with 100 million would take 14 hours, in which any restart hides the old results that are still open. Several rounds at once would shorten that, and were not built.
 Nothing showed when the work was done, so there is now the metric `tidewater_results_dates_fixed`.
+
+## Case 1, tried again
+
+Three ways to keep such a result gone were weighed on paper, and each destroys young ones.
+
+| Option | What breaks it |
+|---|---|
+| An undated copy that comes without `layout` counts as expired | A mesh of 0.2 that is moved to new machines by its backups would lose every result at once. |
+| It counts from the backup file's own time | The same, a retention early, and copying the file changes that time. |
+| `expired_through` covers undated copies | The line says nothing of a result that had no date when it was written. |
+
+The restored disks are those of a first upgrade, after which the manual promises a whole retention. `Expiry.NoResultReturnsThoughEveryDiskIsRestored...` now shows the case, and is expected to fail.

@@ -65,3 +65,16 @@ And two disks restored from one such backup are, byte for byte, two that rightly
 So it reads as expired until they reach a home with its fixed date, and for good if it had none yet.
 
 **Tests.** `OldMarks.*`, `SqliteStore.ACopiedMark...`, and `mesh_scale churn --old-marks`.
+
+## One backup on two relays (F612)
+
+Two disks restored from one backup are like *each other*, byte for byte, and two that ran apart are not: release 0.5.0 wrote eight random bytes every 30 s, to probe its disk.
+The migration to version 6 keeps those, and an old mark's witness is a hash of them instead of its relay's id. So the two count as one, the result stays, and nothing has to be refused.
+
+Release 0.6.0 may have left copied marks that name a relay. An id and a hash may mean the same disk, so only witnesses of one kind add up. That errs towards keeping a result.
+
+Writing the relay's id into the file was dropped on paper. The backup that the manual asks for is from before the upgrade, and a relay may keep its disk under a new id.
+
+**Left, and no fix is possible.** If an earlier release ran on both disks after the restore, or they got backups of different days, their random bytes differ. Files of 0.4 have none. Their marks are then just those of two disks that rightly emptied the result.
+
+**Tests.** `OldMarks.NorWhenThatIsDoneBefore...` and `SqliteStore.F612...` failed without the fix. `OldMarks.NorWhenRelease050RanOnBoth...` is expected to fail.

@@ -14,3 +14,15 @@
 **Cost.** None outside a salvage.
 
 **Test.** `Results.F852...`. It found none of 300 endings without the fix. Its last check is expected to fail.
+
+## The rest
+
+In version 6, `unfinished` is an ordinary table whose rows have a checksum, so the salvage takes them like any other. The migration copies the rows, of which a home has at most 500,000.
+A row that fails its checksum at a start makes the file corrupt, so no loss is fed for a match that never was.
+
+A salvaged log begins with a [gap](F854-a-gap-in-a-keepers-log.md). A reader who is rewound into it passes that row, and is told `missed`. A new reader is not, since it is on its first page.
+Gaps are not pulled, so no other keeper is affected. `missed` means "may have": the salvage cannot tell whether the wreck's last endings were among those that it found.
+
+**Cost.** A birth writes one more page.
+
+**Tests.** Both `Results.F852...` failed without the fix.

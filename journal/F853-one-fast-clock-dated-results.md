@@ -12,3 +12,14 @@ Calling such a date not agreed was the other choice. But the fast relay would th
 **Cost.** None.
 
 **Test.** `Dates.F853...`. It failed without the fix.
+
+## A relay that starts during the outage
+
+While the sites do not agree closely, a relay that saw them do so says in its beacons how far that date is from its own calendar. One that has seen no such agreement takes it, within the same bounds as its own.
+Beacons are about 7 bytes longer during such an outage, and no longer otherwise.
+
+Keeping the calendar's last error in `layout` was dropped on paper. A reboot is just when a calendar is set wrongly, and a relay that trusted a slow one would date results early, and so expire them early.
+
+**Left, and no fix is possible.** If every relay that is up has started during the outage, there are two calendars and nothing else. The same readings would come from a right one and a slow one.
+
+**Test.** `Dates.F853AndForARelayThatStartsMeanwhile` failed without the fix. Its last check is expected to fail.

@@ -227,13 +227,15 @@ struct Tell {
   bool disputed = false;
   bool due = false;  ///< The copy has expired by its own date, and has not been emptied.
   std::optional<Whereabouts> lingering{};  ///< As they were at the save, while the seats may still be there.
-  bool sure = false;  ///< Whatever copy or date it lacks is with the match's other homes.
+  bool sure = false;            ///< Whatever copy or date it lacks is with the match's other homes.
+  GameTag game = kUnknownGame;  ///< Of a match with no result, if Mesh::limits_tokens.
 
   [[nodiscard]] bool has_read() const { return disk != Disk::kReading && disk != Disk::kFailed; }
 
   void fields(auto& io) {
     io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, due, lingering,
        sure);
+    marked_part(io, 1, game != kUnknownGame, game);
   }
 };
 

@@ -11,6 +11,7 @@
 #include "control/endings/endings.h"
 #include "control/keys/key_rows.h"
 #include "control/peers/inspection.h"
+#include "control/results/game_tag.h"
 #include "control/shortage.h"
 #include "exchange/exchange.h"
 #include "mesh/scaling.h"
@@ -164,6 +165,7 @@ struct Unavailable {
   Duration retry_after{};
   bool interrupted =
       false;  ///< The relay stopped while the request was under way, so it may have had its effect.
+  GameTag game = kUnknownGame;  ///< Of the match that was asked about.
 };
 
 struct Live {
@@ -185,12 +187,15 @@ struct Saved {
 /// No authority has been heard from for a while. If one was only cut off, the match can come back.
 struct PresumedLost {
   Duration silent_for{};
+  GameTag game = kUnknownGame;
 };
 
 struct NoSuchMatch {};
 
 /// The result was saved, and has outlived the mesh's retention. Any request about a match may get this.
-struct Expired {};
+struct Expired {
+  GameTag game = kUnknownGame;
+};
 
 /// The order is committed in the match's log, by this request or an earlier one.
 struct Applied {

@@ -61,20 +61,37 @@ void EndingsTables::add(const MatchEnding& ending, std::int64_t now_s) {
   const ByteView id(ending.match.bytes);
   const std::int64_t lost = ending.presumed_lost ? 1 : 0;
   if (database_.query("SELECT 1 FROM endings WHERE id = ? AND lost <= ?", id, lost).next()) return;
+  append(id, ending.presumed_lost, encode(ending), now_s);
+}
+
+void EndingsTables::append(ByteView id, bool lost, ByteView ending, std::int64_t now_s) {
   const LogMark last = newest();
-  const Bytes bytes = encode(ending);
   database_.run("INSERT INTO endings VALUES(?, ?, ?, ?, ?, ?)", stored(last.position + 1),
-                stored(chain_after(last.chain, bytes)), checked_date(now_s), id, lost, ByteView(bytes));
+                stored(chain_after(last.chain, ending)), checked_date(now_s), id, std::int64_t{lost ? 1 : 0},
+                ending);
+}
+
+/// Its id is unique, and too short for a match's.
+void EndingsTables::add_gap(std::int64_t now_s) {
+  append(encode(newest().position), false, {}, now_s);
+}
+
+void EndingsTables::begin_with_gap() {
+  if (newest().position == 0) add_gap(store::kUndated);
 }
 
 LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
   if (task.stretch) {
-    const auto& [after, end, partial] = *task.stretch;
-    if (partial) database_.run("INSERT OR IGNORE INTO pulled VALUES(?, 0, 0)", kPartial);
+    const auto& [after, end, partial, skips] = *task.stretch;
+    if (partial) database_.run("INSERT OR IGNORE INTO pulled VALUES(?, 0, 0, 0)", kPartial);
     if (const LogMark held = pulled_from(after.relay).value_or(LogMark{after.relay}); held != after)
       return held;
-    database_.run("REPLACE INTO pulled VALUES(?, ?, ?)", static_cast<std::int64_t>(after.relay),
-                  stored(end.position), stored(end.chain));
+    const auto source = static_cast<std::int64_t>(after.relay);
+    if (sqlite::Rows last = database_.query("SELECT pulled_at FROM pulled WHERE relay = ?", source);
+        last.next() && task.stretch->leaves_gap(date_in(last.integer(0)), now_s))
+      add_gap(now_s);
+    database_.run("REPLACE INTO pulled VALUES(?, ?, ?, ?)", source, stored(end.position), stored(end.chain),
+                  checked_date(now_s));
   }
   for (const MatchEnding& ending : task.endings) add(ending, now_s);
   return task.stretch ? task.stretch->end : LogMark{};
@@ -102,10 +119,12 @@ EndingsPage EndingsTables::read(const store::ReadEndings& task) {
     const ByteView encoded = rows.blob(2);
     page.end = {kNoRelay, page.end.position + 1, chain_after(page.end.chain, encoded)};
     std::optional<MatchEnding> ending = decode<MatchEnding>(encoded);
-    if (!ending || rows.integer(0) != stored(page.end.position) || rows.integer(1) != stored(page.end.chain))
+    if ((!ending && !encoded.empty()) || rows.integer(0) != stored(page.end.position) ||
+        rows.integer(1) != stored(page.end.chain))
       sqlite::fail_as_corrupt("the log of endings has a broken chain");
     bytes += encoded.size();
-    page.endings.push_back(*std::move(ending));
+    page.gap |= !ending;
+    if (ending) page.endings.push_back(*std::move(ending));
   }
   for (const RelayId other : task.others) {
     if (const std::optional<LogMark> mark = pulled_from(other)) page.covered.push_back(*mark);

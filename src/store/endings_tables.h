@@ -16,11 +16,15 @@ class EndingsTables {
   /// Unless it is known already.
   void add(const MatchEnding& ending, std::int64_t now_s);
   LogMark add(const store::LogEndings& task, std::int64_t now_s);
+  /// Before a salvage: the wreck may have had endings that it will not give up.
+  void begin_with_gap();
   EndingsPage read(const store::ReadEndings& task);
   /// Drops up to `limit` of those logged by then. Returns whether there may be more.
   bool trim(std::int64_t horizon_s, std::int64_t limit);
 
  private:
+  void append(ByteView id, bool lost, ByteView ending, std::int64_t now_s);
+  void add_gap(std::int64_t now_s);
   LogMark mark_from(sqlite::Rows rows);
   LogMark newest();
   LogMark oldest();

@@ -13,12 +13,12 @@ bool LooseEndings::add(const LooseRow& row, std::vector<MatchEnding>& intact) {
         chain_after(before->second, next.blob(kEnding)) != static_cast<std::uint64_t>(next.integer(kChain)))
       return false;
     chains_.erase(before);
-    intact.push_back(*decode<MatchEnding>(next.blob(kEnding)));
+    if (!next.blob(kEnding).empty()) intact.push_back(*decode<MatchEnding>(next.blob(kEnding)));
     return true;
   };
 
-  // The log's first row has no ending.
-  if (row.rowid > 0 && !decode<MatchEnding>(row.blob(kEnding))) return false;
+  // The log's first row has no ending, nor has a gap.
+  if (!row.blob(kEnding).empty() && !decode<MatchEnding>(row.blob(kEnding))) return false;
   const bool is_intact = prove(row);
   if (!is_intact) unproved_[row.rowid - 1] = row;
   chains_[row.rowid] = static_cast<std::uint64_t>(row.integer(kChain));

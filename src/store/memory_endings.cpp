@@ -5,18 +5,25 @@ namespace tw {
 void MemoryEndings::add(const MatchEnding& ending, std::int64_t now_s) {
   if (known_.contains({ending.match, false}) || !known_.emplace(ending.match, ending.presumed_lost).second)
     return;
+  append(ending, now_s);
+}
+
+void MemoryEndings::append(const std::optional<MatchEnding>& ending, std::int64_t now_s) {
   const LogMark last = rows_.back().mark;
-  rows_.push_back({{kNoRelay, last.position + 1, chain_after(last.chain, encode(ending))}, now_s, ending});
+  const std::uint64_t chain = chain_after(last.chain, ending ? encode(*ending) : Bytes());
+  rows_.push_back({{kNoRelay, last.position + 1, chain}, now_s, ending});
 }
 
 LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
   if (task.stretch) {
-    const auto& [after, end, partial] = *task.stretch;
+    const auto& [after, end, partial, skips] = *task.stretch;
     partial_ |= partial;
     const auto found = pulled_.find(after.relay);
-    if (const LogMark held = found != pulled_.end() ? found->second : LogMark{after.relay}; held != after)
+    if (const LogMark held = found != pulled_.end() ? found->second.mark : LogMark{after.relay};
+        held != after)
       return held;
-    pulled_[after.relay] = end;
+    if (found != pulled_.end() && task.stretch->leaves_gap(found->second.at_s, now_s)) append({}, now_s);
+    pulled_[after.relay] = {end, now_s};
   }
   for (const MatchEnding& ending : task.endings) add(ending, now_s);
   return task.stretch ? task.stretch->end : LogMark{};
@@ -32,14 +39,15 @@ EndingsPage MemoryEndings::read(const store::ReadEndings& task) const {
     page.end = first;
     at = 0;
   }
-  for (std::size_t bytes = 0; ++at < rows_.size(); bytes += encode(rows_[at].ending).size()) {
+  for (std::size_t bytes = 0; ++at < rows_.size();) {
     page.more = page.endings.size() >= task.limit || bytes >= EndingsPage::kBytesMax;
     if (page.more) return page;
     page.end = rows_[at].mark;
-    page.endings.push_back(rows_[at].ending);
+    page.gap |= !rows_[at].ending;
+    if (rows_[at].ending) bytes += encode(page.endings.emplace_back(*rows_[at].ending)).size();
   }
   for (const RelayId other : task.others) {
-    if (pulled_.contains(other)) page.covered.push_back(pulled_.at(other));
+    if (pulled_.contains(other)) page.covered.push_back(pulled_.at(other).mark);
   }
   return page;
 }
@@ -49,8 +57,9 @@ void MemoryEndings::trim(std::int64_t horizon_s) {
   for (std::size_t at = 1; at < rows_.size() && rows_[at].logged_at_s <= horizon_s; ++at) {
     if (rows_[at].logged_at_s != store::kUndated) due = at;
   }
-  for (; due > 0; --due, rows_.pop_front())
-    known_.erase({rows_.front().ending.match, rows_.front().ending.presumed_lost});
+  for (; due > 0; --due, rows_.pop_front()) {
+    if (const auto& ending = rows_.front().ending) known_.erase({ending->match, ending->presumed_lost});
+  }
 }
 
 }  // namespace tw

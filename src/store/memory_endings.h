@@ -20,12 +20,19 @@ class MemoryEndings {
   struct Row {
     LogMark mark;
     std::int64_t logged_at_s = 0;
-    MatchEnding ending;
+    std::optional<MatchEnding> ending;  ///< None in the first row, or a gap.
   };
+
+  struct Pulled {
+    LogMark mark;
+    std::int64_t at_s = store::kUndated;
+  };
+
+  void append(const std::optional<MatchEnding>& ending, std::int64_t now_s);
 
   std::deque<Row> rows_{Row{}};  ///< The first stands for all that was trimmed.
   std::set<std::pair<MatchId, bool>> known_;
-  std::map<RelayId, LogMark> pulled_;
+  std::map<RelayId, Pulled> pulled_;
   bool partial_ = false;
 };
 

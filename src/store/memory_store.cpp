@@ -79,7 +79,8 @@ store::Answer MemoryStore::perform(const store::Get& get) {
   store::Copies found;
   for (const MatchId& match : get.matches) {
     check(match);
-    if (const auto held = copies_.find(match); held != copies_.end()) found.copies.push_back(held->second);
+    if (const auto held = copies_.find(match); held != copies_.end())
+      found.copies.push_back(store::as_read_from(witness, held->second));
   }
   return found;
 }
@@ -89,6 +90,9 @@ store::Answer MemoryStore::perform(const store::Summarize& /*summarize*/) {
                          .space = space_,
                          .may_have_open = !by_age_.empty() && by_age_.begin()->first == store::kUndated,
                          .salvaging = salvaging_};
+  summary.may_have_old_marks =
+      std::any_of(by_age_.begin(), by_age_.lower_bound({store::kUndated + 1, {}}),
+                  [&](const auto& open) { return copies_.at(open.second).expired(); });
   for (const auto& [slot, digest] : digests_) summary.slots.push_back(digest);
   return summary;
 }
@@ -148,7 +152,7 @@ store::Answer MemoryStore::perform(const store::ReadEndings& read) {
 store::Answer MemoryStore::perform(const store::Expire& expire) {
   const auto held = copies_.find(expire.match);
   if (held != copies_.end() && by_age_.contains(age_of(held->second)))
-    hold({expire.match, {}, true, store::kUndated, expire.date_fixed});
+    hold(store::mark_of(held->second, expire.date_fixed));
   return store::Done{};
 }
 
@@ -168,7 +172,7 @@ store::Answer MemoryStore::perform(const store::Tidy& tidy) {
   if (now_s_ == store::kUndated) return store::Tidied{};
   store::Tidied tidied;
   for (const auto& [stored_at_s, match] : by_age_) {
-    if (stored_at_s > store::horizon_of(now_s_, tidy.retention_s)) break;
+    if (stored_at_s > std::max(store::horizon_of(now_s_, tidy.retention_s), tidy.expired_through_s)) break;
     tidied.due.push_back(match);
   }
   if (tidy.retention_s != 0) endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS));

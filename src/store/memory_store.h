@@ -38,7 +38,8 @@ class MemoryStore : public Store {
   [[nodiscard]] const std::map<MatchId, std::string>& unfinished() const { return unfinished_; }
   [[nodiscard]] const std::map<recording::Label, Bytes>& tails() const { return tails_; }
 
-  Lineage lineage;  ///< As a file beside the results would be.
+  store::Witness witness = 0;  ///< If it has one.
+  Lineage lineage;             ///< As a file beside the results would be.
 
  private:
   store::Answer keep(const store::Put& put, std::int64_t now_s);

@@ -20,10 +20,16 @@ bool is_refused(const store::Task& task, const ResultsFile::Refusal& refusal) {
 
 }  // namespace
 
-ResultsFile::ResultsFile(const std::filesystem::path& file)
+ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_commits)
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {
   bring_up_to_date(database_);
   read_tallies();
+  if (sqlite::Rows row = database_.query("SELECT commits, noise FROM file"); row.next()) {
+    commits_ = std::max(row.integer(0), noted_commits);
+    if (!row.blob(1).empty()) witness_ = store::witness_from(text_of(row.blob(1)));
+  } else {
+    fail_as_corrupt("the count of commits is missing");
+  }
   database_.watch_log();
   // A crash can leave a commit in the log, readable but never synced. This syncs it.
   checkpoint();
@@ -42,6 +48,7 @@ std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& 
                                                  const std::optional<Refusal>& refusal) {
   std::vector<store::Outcome> outcomes;
   outcomes.reserve(jobs.size());
+  const std::int64_t changes = database_.changes();
   database_.run("BEGIN");
   for (const store::Job& job : jobs) {
     now_s_ = job.now_s;
@@ -52,7 +59,10 @@ std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& 
   }
   note_tallies();
   note_blocks();
+  const std::int64_t commits = commits_ + (database_.changes() != changes ? 1 : 0);
+  if (commits != commits_) database_.run("UPDATE file SET commits = ?", commits);
   database_.run("COMMIT");
+  commits_ = commits;
   return outcomes;
 }
 
@@ -60,6 +70,7 @@ void ResultsFile::roll_back() {
   if (database_.in_transaction()) database_.run("ROLLBACK");
   tallies_changed_.clear();
   blocks_written_.clear();
+  first_marked_block_ = 0;
   read_tallies();
 }
 
@@ -123,8 +134,10 @@ void ResultsFile::note_tallies() {
 void ResultsFile::insert(store::Copy copy, std::int64_t stored_at_s) {
   copy.stored_at_s = stored_at_s;
   database_.run("INSERT INTO results VALUES(?, ?, ?, ?, ?)", ByteView(copy.match.bytes), flags_of(copy),
-                checksum_of(copy), ByteView(copy.result), stored_at_s);
+                checksum_of(copy), ByteView(copy.result), date_column_of(copy));
   if (copy.expired() && !store::is_open(copy)) return;
+  if (copy.expired())
+    first_marked_block_ = std::min(first_marked_block_, database_.last_rowid() / kRowsPerBlock);
   const std::int64_t date_s = store::is_open(copy) ? store::kUndated : stored_at_s;
   std::int64_t& oldest =
       blocks_written_.try_emplace(database_.last_rowid() / kRowsPerBlock, date_s).first->second;
@@ -139,7 +152,7 @@ void ResultsFile::replace(const store::Copy& copy) {
 
 void ResultsFile::rewrite(const store::Copy& copy) {
   database_.run("UPDATE results SET settled = ?, checksum = ?, stored_at = ? WHERE id = ?", flags_of(copy),
-                checksum_of(copy), copy.stored_at_s, ByteView(copy.match.bytes));
+                checksum_of(copy), date_column_of(copy), ByteView(copy.match.bytes));
 }
 
 void ResultsFile::keep(const store::Copy& copy, std::int64_t now_s) {
@@ -179,7 +192,8 @@ store::Answer ResultsFile::perform(const store::Settle& settle) {
 store::Answer ResultsFile::perform(const store::Get& get) {
   store::Copies found;
   for (const MatchId& match : get.matches) {
-    if (std::optional<store::Copy> copy = read(match)) found.copies.push_back(std::move(*copy));
+    if (std::optional<store::Copy> copy = read(match))
+      found.copies.push_back(store::as_read_from(witness_, std::move(*copy)));
   }
   return found;
 }
@@ -187,6 +201,7 @@ store::Answer ResultsFile::perform(const store::Get& get) {
 store::Answer ResultsFile::perform(const store::Summarize& /*summarize*/) {
   store::Summary summary;
   summary.may_have_open = may_have_open();
+  summary.may_have_old_marks = summary.may_have_open && may_have_old_marks();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (tallies_[slot].count == 0) continue;
     const auto count = static_cast<std::uint64_t>(tallies_[slot].count);
@@ -235,9 +250,9 @@ store::Answer ResultsFile::perform(const store::Drop& drop) {
 store::Answer ResultsFile::perform(const store::MarkUnfinished& mark) {
   if (mark.unfinished) {
     database_.run(
-        "INSERT INTO unfinished SELECT ?1, ?2 WHERE NOT EXISTS (SELECT 1 FROM results WHERE id = ?1) "
-        "ON CONFLICT DO UPDATE SET game = ?2 WHERE length(?2) > 0",
-        ByteView(mark.match.bytes), bytes_of(mark.game_name));
+        "INSERT INTO unfinished SELECT ?1, ?2, ?3 WHERE NOT EXISTS (SELECT 1 FROM results WHERE id = ?1) "
+        "ON CONFLICT DO UPDATE SET game = ?2, checksum = ?3 WHERE length(?2) > 0",
+        ByteView(mark.match.bytes), bytes_of(mark.game_name), checksum_of(mark));
   } else {
     database_.run("DELETE FROM unfinished WHERE id = ?", ByteView(mark.match.bytes));
   }
@@ -246,9 +261,10 @@ store::Answer ResultsFile::perform(const store::MarkUnfinished& mark) {
 
 store::Answer ResultsFile::perform(const store::ListUnfinished& /*list*/) {
   store::Unfinished unfinished{.tails = tails_.list()};
-  for (sqlite::Rows rows = database_.query("SELECT id, game FROM unfinished ORDER BY id"); rows.next();) {
-    if (const std::optional<MatchId> id = id_in(rows, 0))
-      unfinished.games.emplace(*id, text_of(rows.blob(1)));
+  for (sqlite::Rows rows = database_.query("SELECT * FROM unfinished"); rows.next();) {
+    std::optional<store::MarkUnfinished> note = note_in(rows);
+    if (!note) fail_as_corrupt("the note of an unfinished match is damaged");
+    unfinished.games.emplace(note->match, std::move(note->game_name));
   }
   return unfinished;
 }

@@ -16,7 +16,8 @@ namespace tw {
 class ResultsFile : public Refuge {
  public:
   /// Makes the file if there is none, and brings one of an earlier format up to date. May throw TooNew.
-  explicit ResultsFile(const std::filesystem::path& file);
+  /// It counts its commits on from `noted_commits`, if it has fewer.
+  explicit ResultsFile(const std::filesystem::path& file, std::int64_t noted_commits = 0);
 
   /// For filling it in bulk, out of order.
   void enlarge_cache() { database_.run("PRAGMA cache_size = -3000000"); }
@@ -38,6 +39,8 @@ class ResultsFile : public Refuge {
 
   std::vector<bool> take_in(std::span<const LooseRow> rows) override;
 
+  /// Those that changed anything. See store/commit_count.h.
+  [[nodiscard]] std::int64_t commits() const { return commits_; }
   [[nodiscard]] bool has_moved() const { return database_.has_moved() || database_.has_lost_log(); }
 
  private:
@@ -67,6 +70,8 @@ class ResultsFile : public Refuge {
 
   bool log_older_results();
   bool may_have_open();
+  bool may_have_old_marks();
+  void list_through_line(std::int64_t horizon_s, std::int64_t line_s, std::vector<MatchId>& due);
   std::vector<MatchId> old_marks_in(const IdRange& range);
   std::vector<MatchId> open_among(const std::vector<MatchId>& ids);
   bool tidy_open_blocks(std::uint32_t retention_s, std::int64_t changed, std::vector<MatchId>& due);
@@ -93,6 +98,10 @@ class ResultsFile : public Refuge {
   std::set<Slot> tallies_changed_;
   std::map<std::int64_t, std::int64_t> blocks_written_;
   std::int64_t next_open_block_ = 0;
+  std::int64_t first_marked_block_ = 0;                   ///< No earlier one has an old mark.
+  std::pair<std::int64_t, std::int64_t> listed_by_line_;  ///< The last such block's `oldest` and number.
+  std::int64_t commits_ = 0;
+  store::Witness witness_ = 0;
   bool damaged_ = false;  ///< By the job in hand.
 };
 

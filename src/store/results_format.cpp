@@ -9,7 +9,7 @@ namespace tw::results_format {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
-constexpr std::int64_t kFormatVersion = 5;
+constexpr std::int64_t kFormatVersion = 6;
 
 /// Rows are appended in the order that they come, and only the small index is in the random order of ids.
 /// `slots` holds what repair compares, so that a start reads no results.
@@ -48,6 +48,26 @@ constexpr const char* kFrom3Or4To5 = R"(
   ALTER TABLE unfinished ADD COLUMN game BLOB;
 )";
 
+/// In version 6 a salvage can find and check the rows of `unfinished`, marks name their games, and the log of
+/// endings can have gaps. For `file`, see store/commit_count.h and control/results/witnesses.h.
+constexpr const char* kFrom5To6 = R"(
+  ALTER TABLE unfinished RENAME TO unchecked;
+  CREATE TABLE unfinished(id BLOB NOT NULL UNIQUE, game BLOB NOT NULL, checksum INTEGER NOT NULL);
+  ALTER TABLE pulled ADD COLUMN pulled_at INTEGER NOT NULL DEFAULT 0;
+  CREATE TABLE file(commits INTEGER NOT NULL, noise BLOB);
+  INSERT INTO file VALUES(0, (SELECT noise FROM probe));
+)";
+
+void add_checksums_to_unfinished(sqlite::Database& database) {
+  for (sqlite::Rows rows = database.query("SELECT id, game FROM unchecked"); rows.next();) {
+    const std::optional<MatchId> id = id_in(rows, 0);
+    if (!id) continue;
+    database.run("INSERT OR IGNORE INTO unfinished VALUES(?, ?, ?)", rows.blob(0), rows.blob(1),
+                 checksum_of(store::MarkUnfinished{*id, true, std::string(text_of(rows.blob(1)))}));
+  }
+  database.run_script("DROP TABLE unchecked");
+}
+
 /// All that versions 1 and 2 had.
 std::uint64_t checksum_without_date(const store::Copy& copy) {
   const std::uint64_t seed = scatter(digest_of(copy.match), static_cast<std::uint64_t>(flags_of(copy)));
@@ -61,11 +81,20 @@ std::optional<store::Copy> checked_copy(const auto& row) {
   const std::int64_t flags = row.integer(1);
   store::Copy copy{*match, Bytes(result.begin(), result.end()), (flags & kSettledFlag) != 0, row.integer(4),
                    (flags & kDateFixedFlag) != 0};
+  if (copy.expired() && copy.date_fixed)
+    copy.game = static_cast<GameTag>(std::exchange(copy.stored_at_s, store::kUndated));
   const std::int64_t checksum = row.integer(kChecksumColumn);
   if (checksum == checksum_of(copy)) return copy;
   if (checksum != static_cast<std::int64_t>(checksum_without_date(copy))) return std::nullopt;
   if (!is_plausible(copy.stored_at_s)) copy.stored_at_s = store::kUndated;
   return copy;
+}
+
+std::optional<store::MarkUnfinished> checked_note(const auto& row) {
+  const std::optional<MatchId> match = decode<MatchId>(row.blob(0));
+  if (!match) return std::nullopt;
+  const store::MarkUnfinished note{*match, true, std::string(text_of(row.blob(1)))};
+  return checksum_of(note) == row.integer(2) ? std::optional(note) : std::nullopt;
 }
 
 }  // namespace
@@ -90,21 +119,31 @@ void bring_up_to_date(sqlite::Database& database) {
   std::string steps = empty ? kSchemaOf1 : "";
   if (empty || version < 2) steps += std::string(kFrom1To2) + EndingsTables::kSchema;
   if (empty || version < 3) steps += kFrom2To3;
-  steps += fmt::format(kFrom3Or4To5, kRowsPerBlock);
+  if (empty || version < 5) steps += fmt::format(kFrom3Or4To5, kRowsPerBlock);
+  steps += kFrom5To6;
   // Expiry overwrites what it deletes. A dropped index is not worth the room that this takes in the log.
+  database.run_script("PRAGMA secure_delete = OFF; BEGIN; " + steps);
+  add_checksums_to_unfinished(database);
   database.run_script(
-      fmt::format("PRAGMA secure_delete = OFF; BEGIN; {} PRAGMA application_id = {}; "
-                  "PRAGMA user_version = {}; COMMIT; PRAGMA secure_delete = ON",
-                  steps, kApplicationId, kFormatVersion));
+      fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT; PRAGMA secure_delete = ON",
+                  kApplicationId, kFormatVersion));
 }
 
 std::int64_t flags_of(const store::Copy& copy) {
   return (copy.settled ? kSettledFlag : 0) | (copy.date_fixed ? kDateFixedFlag : 0);
 }
 
+std::int64_t date_column_of(const store::Copy& copy) {
+  return copy.expired() && copy.date_fixed ? copy.game : copy.stored_at_s;
+}
+
+std::int64_t checksum_of(const store::MarkUnfinished& note) {
+  return static_cast<std::int64_t>(scatter(digest_of(note.match), scatter_text(note.game_name)));
+}
+
 std::int64_t checksum_of(const store::Copy& copy) {
   return static_cast<std::int64_t>(
-      scatter(checksum_without_date(copy), static_cast<std::uint64_t>(copy.stored_at_s)));
+      scatter(checksum_without_date(copy), static_cast<std::uint64_t>(date_column_of(copy))));
 }
 
 bool is_plausible(std::int64_t date_s) {
@@ -122,6 +161,14 @@ std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
 
 std::optional<store::Copy> copy_in(const LooseRow& row) {
   return checked_copy(row);
+}
+
+std::optional<store::MarkUnfinished> note_in(const sqlite::Rows& rows) {
+  return checked_note(rows);
+}
+
+std::optional<store::MarkUnfinished> note_in(const LooseRow& row) {
+  return checked_note(row);
 }
 
 }  // namespace tw::results_format

@@ -26,13 +26,19 @@ void bring_up_to_date(sqlite::Database& database);
 
 /// For the column `settled`.
 std::int64_t flags_of(const store::Copy& copy);
+/// For the column `stored_at`. A copy that was emptied by a fixed date has its game there.
+std::int64_t date_column_of(const store::Copy& copy);
 /// SQLite checks its own structure, but not the bytes in a row.
 std::int64_t checksum_of(const store::Copy& copy);
+std::int64_t checksum_of(const store::MarkUnfinished& note);
 /// Of a date that an earlier format kept with no checksum: whether Tidewater existed then.
 bool is_plausible(std::int64_t date_s);
 std::optional<MatchId> id_in(const sqlite::Rows& rows, int column);
 /// From the columns id, settled, checksum, result and stored_at. Nothing if the row is damaged.
 std::optional<store::Copy> copy_in(const sqlite::Rows& rows);
 std::optional<store::Copy> copy_in(const LooseRow& row);
+/// Likewise, from a row of `unfinished`.
+std::optional<store::MarkUnfinished> note_in(const sqlite::Rows& rows);
+std::optional<store::MarkUnfinished> note_in(const LooseRow& row);
 
 }  // namespace tw::results_format

@@ -12,8 +12,10 @@ std::vector<bool> ResultsFile::take_in(std::span<const LooseRow> rows) {
   for (const LooseRow& row : rows) {
     const std::optional<store::Copy> copy = results_format::copy_in(row);
     const std::optional<recording::Piece> piece = TailsTable::piece_in(row.blob(2), row.integer(1));
-    taken.push_back(copy || piece || loose_endings_.add(row, log.endings));
+    const std::optional<store::MarkUnfinished> note = results_format::note_in(row);
+    taken.push_back(copy || piece || note || loose_endings_.add(row, log.endings));
     if (piece) tails.tail.push_back(*piece);
+    if (note) jobs.push_back({0, *note});
     if (!copy) continue;
     jobs.push_back({0, store::Put{*copy}});
     // A page that was freed may still hold the result as it was before.
@@ -22,6 +24,7 @@ std::vector<bool> ResultsFile::take_in(std::span<const LooseRow> rows) {
   }
   jobs.push_back({0, std::move(log)});
   jobs.push_back({0, std::move(tails)});
+  endings_.begin_with_gap();
   execute(jobs, std::nullopt);
   checkpoint();
   return taken;

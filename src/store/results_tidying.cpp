@@ -45,6 +45,7 @@ store::Answer ResultsFile::perform(const store::Tidy& tidy) {
     if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s, rest_s, due);
   }
   more |= tidy_open_blocks(tidy.retention_s, changed, due);
+  if (tidy.expired_through_s > horizon_s) list_through_line(horizon_s, tidy.expired_through_s, due);
   if (tidy.retention_s != 0)
     more |= endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS), kTidiedPerJob);
   return store::Tidied{more, std::move(due)};
@@ -70,6 +71,48 @@ bool ResultsFile::tidy_open_blocks(std::uint32_t retention_s, std::int64_t chang
     next_open_block_ = blocks[nth] + 1;
   }
   return false;
+}
+
+/// One block in turn. Its date stays true, since the line may be taken back.
+void ResultsFile::list_through_line(std::int64_t horizon_s, std::int64_t line_s, std::vector<MatchId>& due) {
+  const auto [after_s, after_block] = std::max(std::exchange(listed_by_line_, {}), {horizon_s + 1, -1});
+  if (sqlite::Rows next = database_.query(
+          "SELECT oldest, number FROM blocks WHERE (oldest, number) > (?, ?) AND oldest <= ? ORDER BY 1, 2",
+          after_s, after_block, line_s);
+      next.next()) {
+    listed_by_line_ = {next.integer(0), next.integer(1)};
+  } else {
+    return;
+  }
+  const std::int64_t block = listed_by_line_.second;
+  std::int64_t oldest = line_s + 1;
+  for (sqlite::Rows rows =
+           database_.query("SELECT * FROM results WHERE rowid BETWEEN ? AND ? AND length(result) > 0",
+                           block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
+       rows.next();) {
+    const std::optional<store::Copy> copy = copy_in(rows);
+    if (!copy || !copy->is_due(line_s)) continue;
+    due.push_back(copy->match);
+    oldest = std::min(oldest, copy->stored_at_s);
+  }
+  database_.run("UPDATE blocks SET oldest = ?1 WHERE number = ?2 AND oldest < ?1", oldest, block);
+}
+
+/// It reads a few blocks each time, and says yes until it has read all that are open.
+bool ResultsFile::may_have_old_marks() {
+  constexpr int kBlocksPerLook = 16;
+  for (int looked = 0; looked < kBlocksPerLook; ++looked, ++first_marked_block_) {
+    sqlite::Rows open = database_.query(
+        "SELECT number FROM blocks WHERE oldest = 0 AND number >= ? ORDER BY number", first_marked_block_);
+    if (!open.next()) return false;
+    first_marked_block_ = open.integer(0);
+    const std::int64_t first = first_marked_block_ * kRowsPerBlock;
+    sqlite::Rows marks = database_.query(
+        "SELECT 1 FROM results WHERE rowid BETWEEN ? AND ? AND length(result) = 0 AND settled & ? = 0", first,
+        first + kRowsPerBlock - 1, kDateFixedFlag);
+    if (marks.next()) break;
+  }
+  return true;
 }
 
 bool ResultsFile::may_have_open() {
@@ -161,9 +204,8 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
 
 store::Answer ResultsFile::perform(const store::Expire& expire) {
   const std::optional<store::Copy> copy = read(expire.match);
-  const store::Copy mark{expire.match, {}, true, store::kUndated, expire.date_fixed};
-  if (copy && !copy->expired()) replace(mark);
-  if (copy && copy->expired() && store::is_open(*copy)) rewrite(mark);
+  if (copy && !copy->expired()) replace(store::mark_of(*copy, expire.date_fixed));
+  if (copy && copy->expired() && store::is_open(*copy)) rewrite(store::mark_of(*copy, expire.date_fixed));
   return store::Done{};
 }
 

@@ -87,6 +87,8 @@ class Database {
   std::int64_t integer(std::string_view sql);
 
   [[nodiscard]] std::int64_t last_rowid() const { return sqlite3_last_insert_rowid(handle_.get()); }
+  /// Of rows, since it was opened.
+  [[nodiscard]] std::int64_t changes() const { return sqlite3_total_changes64(handle_.get()); }
   [[nodiscard]] bool in_transaction() const { return sqlite3_get_autocommit(handle_.get()) == 0; }
 
   /// Drops the pages that SQLite and the kernel hold in memory, so that the next reads show what the disk

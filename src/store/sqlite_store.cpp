@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstring>
 
+#include "store/commit_count.h"
 #include "store/directory.h"
 #include "store/results_file.h"
 #include "store/results_format.h"
@@ -41,6 +42,7 @@ class SqliteStore : public Store {
 
  private:
   void open();
+  void open_file();
   store::Space space();
   std::vector<store::Outcome> attempt(const std::vector<store::Job>& jobs,
                                       std::optional<ResultsFile::Refusal> refusal);
@@ -52,14 +54,14 @@ class SqliteStore : public Store {
   MeasureDisk measure_;
   Salvager salvager_;
   std::optional<ResultsFile> file_;
+  std::int64_t noted_commits_ = 0;
   bool damaged_ = false;  ///< For the next outcome to say.
 };
 
 std::optional<std::string> SqliteStore::start() {
   if (std::optional<std::string> why = folder_.claim()) return why;
   try {
-    damaged_ = salvager_.set_aside_if_damaged();
-    file_.emplace(path_);
+    open_file();
   } catch (const results_format::TooNew& error) {
     return fmt::format("{}: {}", path_.string(), error.what());
   } catch (const std::runtime_error&) {
@@ -71,6 +73,20 @@ std::optional<std::string> SqliteStore::start() {
   return std::nullopt;
 }
 
+void SqliteStore::open_file() {
+  damaged_ |= salvager_.set_aside_if_damaged();
+  noted_commits_ = noted_commits(path_);
+  if (noted_commits_ > 0 && commits_in(path_) < noted_commits_) {
+    damaged_ = true;
+    // SQLite has taken them for the log's torn end, and would write over them.
+    if (fs::exists(log_of(path_)) && !fs::is_empty(log_of(path_))) {
+      salvager_.note({SQLITE_CORRUPT, "the log has lost its end"});
+      salvager_.set_aside_if_damaged();
+    }
+  }
+  file_.emplace(path_, noted_commits_);
+}
+
 void SqliteStore::open() {
   if (file_ && file_->has_moved()) {
     file_.reset();
@@ -80,8 +96,7 @@ void SqliteStore::open() {
   if (!file_) {
     create_private_directory(path_.parent_path());
     if (const std::optional<std::string> why = folder_.claim()) throw std::runtime_error(*why);
-    damaged_ |= salvager_.set_aside_if_damaged();
-    file_.emplace(path_);
+    open_file();
   }
   if (salvager_.has_work()) damaged_ |= salvager_.salvage_into(*file_);
 }
@@ -105,6 +120,8 @@ std::vector<store::Outcome> SqliteStore::attempt(const std::vector<store::Job>& 
   if (room.low && !(refusal && refusal->all_writes)) file_->checkpoint();
   std::vector<store::Outcome> outcomes = file_->execute(jobs, refusal);
   if (file_->has_moved()) throw std::runtime_error("the file or its log was deleted");
+  if (std::exchange(noted_commits_, file_->commits()) != file_->commits())
+    note_commits(path_, noted_commits_);
   for (store::Outcome& outcome : outcomes) {
     if (auto* const summary = std::get_if<store::Summary>(&outcome.answer)) {
       summary->space = room;

@@ -99,10 +99,10 @@ Checksum checksum_at(ByteView bytes, std::size_t offset) {
   return {number_at(bytes, offset, 4), number_at(bytes, offset + 4, 4)};
 }
 
-/// A frame's checksum goes on from the one before it, over words in the byte order of the machine that wrote
+/// A log's checksum goes on from the one before it, over words in the byte order of the machine that wrote
 /// it.
-Checksum checksum_of(ByteView frame, Checksum sum) {
-  for (const ByteView part : {frame.first(8), frame.subspan(kFrameHeaderBytes)}) {
+Checksum checksum_over(std::initializer_list<ByteView> parts, Checksum sum) {
+  for (const ByteView part : parts) {
     std::array<std::uint32_t, 2> words{};
     for (std::size_t at = 0; at < part.size(); at += sizeof words) {
       std::memcpy(words.data(), &part[at], sizeof words);
@@ -111,6 +111,10 @@ Checksum checksum_of(ByteView frame, Checksum sum) {
     }
   }
   return sum;
+}
+
+Checksum checksum_of(ByteView frame, Checksum before) {
+  return checksum_over({frame.first(8), frame.subspan(kFrameHeaderBytes)}, before);
 }
 
 }  // namespace
@@ -147,15 +151,30 @@ WreckPages::WreckPages(const fs::path& file)
   index_log();
 }
 
+/// None if there is no such frame.
+Bytes WreckPages::salts_of_first_sound_frame() const {
+  const std::uint64_t frame_bytes = kFrameHeaderBytes + page_bytes_;
+  Checksum before;
+  for (std::uint64_t at = kLogHeaderBytes; at + frame_bytes <= log_->bytes; at += frame_bytes) {
+    const std::optional<Bytes> frame = log_->read(at, frame_bytes);
+    if (!frame || number_at(*frame, 0, 4) == 0) continue;
+    const Checksum own = checksum_at(*frame, 16);
+    if (checksum_of(*frame, std::exchange(before, own)) == own)
+      return {frame->begin() + 8, frame->begin() + 16};
+  }
+  return {};
+}
+
 void WreckPages::index_log() {
   const std::optional<Bytes> header = log_->read(0, kLogHeaderBytes);
   log_unreadable_ = !header;
   if (!header) return;
-  const ByteView salts = ByteView(*header).subspan(16, 8);
   const std::uint64_t frame_bytes = kFrameHeaderBytes + page_bytes_;
   std::map<std::uint32_t, std::uint64_t> uncommitted;
   Checksum sum = checksum_at(*header, 24);
-  bool damaged = false;
+  bool damaged = number_at(*header, 0, 4) == 0 || checksum_over({ByteView(*header).first(24)}, {}) != sum;
+  const Bytes salts =
+      damaged ? salts_of_first_sound_frame() : Bytes(header->begin() + 16, header->begin() + 24);
   for (std::uint64_t at = kLogHeaderBytes; at + frame_bytes <= log_->bytes; at += frame_bytes) {
     const std::optional<Bytes> frame = log_->read(at, frame_bytes);
     log_unreadable_ |= !frame;

@@ -80,6 +80,7 @@ class WreckPages {
     std::uint64_t offset = 0;
   };
 
+  [[nodiscard]] Bytes salts_of_first_sound_frame() const;
   void index_log();
   [[nodiscard]] Place place_of(std::uint32_t number) const;
   [[nodiscard]] std::optional<Bytes> bytes_of(std::uint32_t number) const;

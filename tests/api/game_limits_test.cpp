@@ -139,7 +139,18 @@ TEST_F(GameLimits, TheFeedHasOnlyItsOwnEndings) {
 }
 
 TEST_F(GameLimits, ShowNothingOfAnotherGamesLostOrExpiredMatches) {
-  // The mesh has none of this token's games.
+  const GameTag tag = game_tag_of(game);
+  for (const Reply& reply : {Reply(reply::PresumedLost{.game = tag}), Reply(reply::Expired{tag}),
+                             Reply(reply::Unavailable{.game = tag})}) {
+    for (const std::string& path : {match, match + "/result"}) {
+      EXPECT_EQ(send("GET", path, "theirs-token", reply).body,
+                send("GET", path, "theirs-token", reply::NoSuchMatch{}).body);
+      EXPECT_EQ(send("GET", path, "ours-token", reply).body, send("GET", path, kOperator, reply).body);
+    }
+  }
+}
+
+TEST_F(GameLimits, NorOfThoseWhoseGameNoDiskNames) {
   for (const Reply& reply : {Reply(reply::PresumedLost{}), Reply(reply::Expired{})}) {
     const HttpResponse response = send("GET", match + "/result", "theirs-token", reply);
     KNOWN_BUG("F331") EXPECT_EQ(response.status, 404);

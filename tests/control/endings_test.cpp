@@ -1,6 +1,5 @@
 // The feed of endings and the retention of results, on a mock mesh.
 #include "control/endings/endings_feed.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -337,7 +336,47 @@ TEST(Retention, AReaderLearnsThatItMissedEndingsThoughItsKeeperWasAwayAsLong) {
   world.run_for(3s);
   reader.follow_for(10s);
   ASSERT_TRUE(reader.ended.contains(numbered_match(39)));
-  KNOWN_BUG("F854") EXPECT_TRUE(reader.missed || reader.ended.size() == 40) << reader.ended.size();
+  EXPECT_TRUE(reader.missed || reader.ended.size() == 40) << reader.ended.size();
+  reader.missed = false;
+  reader.follow_for(5s);
+  EXPECT_FALSE(reader.missed);
+}
+
+TEST(Retention, F15SoDoesOneWhoAsksANewKeeperBeforeItsFirstPull) {
+  World world;
+  set_retention(world, 1min);
+  Follower reader{world};
+  finish_some(world, 0, 5);
+  reader.follow_for(2s);
+  finish_some(world, 5, 5);
+  world.run_for(5s);
+  age(world, 24h * 8);
+  world.run_for(10s);
+  for (const Relay& relay : world.mesh().relays) world.machine(relay.id).disk_delay = 5s;
+  for (const RelayId keeper : keepers(world)) {
+    world.machine(keeper).disk_delay = 2ms;
+    world.restart(keeper, {});
+  }
+  world.run_for(1s);
+  reader.read();
+  ASSERT_TRUE(reader.rewound);
+  EXPECT_TRUE(reader.missed);
+}
+
+TEST(Retention, AReaderWhoKeepsUpMissesNothingAsEveryDiskIsReplaced) {
+  World world;
+  set_retention(world, 1min);
+  Follower reader{world};
+  for (std::uint64_t round = 0; round < 10; ++round) {
+    finish_some(world, 5 * round, 5);
+    reader.follow_for(5s);
+    age(world, 48h);
+    reader.follow_for(5s);
+    world.restart(world.mesh().relays[round % 5].id, {});
+    reader.follow_for(5s);
+  }
+  EXPECT_EQ(reader.ended.size(), 50U);
+  EXPECT_FALSE(reader.missed);
 }
 
 TEST(Retention, AHomeThatWasAwayUntilItWasLiftedEmptiesWhatHadExpired) {
@@ -360,7 +399,26 @@ TEST(Retention, AHomeThatWasAwayUntilItWasLiftedEmptiesWhatHadExpired) {
   ASSERT_TRUE(is<reply::Expired>(world.ask(absent, request::ReadResult{match})));
   ASSERT_TRUE(world.machine(others[0]).disk.copies().at(match).expired());
   const bool emptied = world.machine(absent).disk.copies().at(match).expired();
-  KNOWN_BUG("F773") EXPECT_TRUE(emptied);
+  EXPECT_TRUE(emptied);
+}
+
+TEST(Retention, F773WhatWaitedForASilentHomeWhenItWasLiftedIsEmptiedToo) {
+  World world;
+  set_retention(world, 20s);
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  const std::vector others(homes.begin() + 1, homes.end());
+  world.kill(homes[0]);
+  world.run_for(30s);
+  world.rewrite_retention(0);
+  world.add_expired_through(others);
+  for (const RelayId id : others) {
+    world.reload(id);
+    ASSERT_FALSE(world.machine(id).disk.copies().at(match).expired());
+  }
+  world.start(homes[0]);
+  world.run_for(20s);
+  for (const RelayId id : homes) EXPECT_TRUE(world.machine(id).disk.copies().at(match).expired());
 }
 
 }  // namespace

@@ -434,6 +434,68 @@ TEST(Dates, F853AFastCalendarThatWasOutvotedStaysSoWhileASiteIsAway) {
   EXPECT_EQ(calendar.wall_clock(now + 10s).date_at(now), (MatchDate{kTodayMs / 1000, true}));
 }
 
+TEST(Dates, F853AndForARelayThatStartsMeanwhile) {
+  World world(europe(3));
+  const std::vector<Relay>& relays = world.mesh().relays;
+  constexpr std::int64_t kTodayMs = 1'800'000'000'000;
+  const Instant now = world.now();
+  control::Calendar fast;
+  fast.set_own(kTodayMs + 3'000'000, now);
+  const control::Calendar::Reading after_its_restart = fast.own(now + 10s);
+  for (const RelayId right : {relays[0].id, relays[2].id}) fast.hear(right, {kTodayMs}, now);
+  fast.review(*world.machine(relays[1].id).plane->view(), now);
+  world.kill(relays[2].id);
+  world.run_for(10s);
+  fast.review(*world.machine(relays[1].id).plane->view(), now + 10s);
+  const auto date_on_hearing = [&](const control::Calendar::Reading& reading) {
+    control::Calendar started;
+    started.set_own(kTodayMs + 10'000, now + 10s);
+    started.hear(relays[1].id, decode<control::Calendar::Reading>(encode(reading)).value(), now + 10s);
+    started.review(*world.machine(relays[0].id).plane->view(), now + 10s);
+    return started.wall_clock(now + 10s).date_at(now).date_s;
+  };
+  EXPECT_EQ(date_on_hearing(fast.own(now + 10s)), kTodayMs / 1000);
+  const std::int64_t if_both_start = date_on_hearing(after_its_restart);
+  KNOWN_BUG("F853") EXPECT_EQ(if_both_start, kTodayMs / 1000);
+}
+
+TEST(Expiry, F331TheGameOfALostOrExpiredMatchIsKnownThoughEveryDiskWasReplaced) {
+  Aging world;
+  world.limit_a_token();
+  world.set_retention(1min);
+  const GameTag game = game_tag_of("chess");
+  const MatchId expired = numbered_match(1);
+  const MatchId lost = numbered_match(2);
+  const RelayId authority = world.running().back();
+  world.report(authority, 1, report::Finished{{.match = expired, .game_name = "chess"}});
+  world.report(authority, 1,
+               report::Leading{.whereabouts = {lost, Epoch{1}, 0, {authority}}, .game_name = "chess"});
+  world.run_for(500ms);
+  world.kill(authority);
+  EXPECT_EQ(std::get<reply::Unavailable>(world.ask(world.any(), request::LookUp{lost})).game, game);
+  world.start(authority);
+  world.run_for(70s);
+  world.replace_every_disk();
+  world.run_for(20s);
+  EXPECT_EQ(std::get<reply::Expired>(world.ask(world.any(), request::LookUp{expired})).game, game);
+  EXPECT_EQ(std::get<reply::PresumedLost>(world.ask(world.any(), request::LookUp{lost})).game, game);
+}
+
+TEST(Expiry, NoResultReturnsThoughEveryDiskIsRestoredFromBeforeItHadADate) {
+  Aging world;
+  const MatchId match = world.play_as_in_0_5();
+  MemoryStore backup;
+  backup.execute({{0, store::Put{{match, world.machine(world.any()).disk.copies().at(match).result, true}}}});
+  world.run_for(5s);
+  world.age(24h);
+  world.set_retention(1h);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  for (const RelayId id : world.running()) world.restart(id, backup);
+  world.run_for(10s);
+  const std::size_t giving = world.relays_that_give(match);
+  KNOWN_BUG("F360") EXPECT_EQ(giving, 0U);
+}
+
 TEST(Expiry, TheLineEmptiesNothingAndInOneFileHidesNothing) {
   Aging world;
   const MatchId match = world.play();
@@ -880,6 +942,7 @@ class Marked : public Aging {
     for (const RelayId id : running()) {
       MemoryStore disk;
       disk.lineage = machine(id).disk.lineage;
+      disk.witness = store::witness_from(site_of(id));
       for (const auto& [match, copy] : machine(id).disk.copies()) {
         disk.execute({{0, store::Put{{match, copy.result, true, copy.stored_at_s}}}});
         if (marked.contains(id)) disk.execute({{0, store::Expire{match, false}}});
@@ -949,8 +1012,9 @@ TEST(OldMarks, SoDoesAHomeThatWasCaughtUp) {
   ASSERT_TRUE(world.all_catch_up());
   MemoryStore disk;
   disk.lineage = world.machine(kSecond).disk.lineage;
+  const store::Witness witness = world.machine(kFirst).disk.witness;
   for (const auto& [match, mark] : world.machine(kFirst).disk.copies())
-    disk.execute({{0, store::Put{store::as_fetched_from(kFirst, mark)}}});
+    disk.execute({{0, store::Put{store::as_fetched_from(kFirst, store::as_read_from(witness, mark))}}});
   world.restart(kSecond, disk);
   world.run_for(20s);
   EXPECT_EQ(world.copies_that_are(store::Dating::kFixed), 3 * Marked::kResults);
@@ -1026,6 +1090,15 @@ TEST(OldMarks, NorWhenItsBackupIsRestoredOnTwoRelays) {
 TEST(OldMarks, NorWhenThatIsDoneBeforeTheDatesAreFixed) {
   Marked world({kFirst});
   world.restart(kSecond, world.back_up(kFirst));
+  world.run_for(30s);
+  EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, NorWhenRelease050RanOnBothAfterwards) {
+  Marked world({kFirst});
+  MemoryStore twin = world.back_up(kFirst);
+  twin.witness = store::witness_from("what it wrote since");
+  world.restart(kSecond, twin);
   world.run_for(30s);
   const std::ptrdiff_t expired = world.answered<reply::Expired>();
   KNOWN_BUG("F612") EXPECT_EQ(expired, 0);

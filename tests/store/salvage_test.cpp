@@ -8,7 +8,6 @@
 #include "store/recording_store.h"
 #include "store/sqlite_store.h"
 #include "store/wrecks.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/store/faulty_reads.h"
 
@@ -221,9 +220,12 @@ TEST_F(Results, F855AFlippedBitInTheLogHidesNoLaterTransaction) {
   for (const bool is_in_the_last : {false, true}) {
     open();
     const std::uint64_t first = kCount + (is_in_the_last ? 30 : 0);
-    for (std::uint64_t number = first; number < first + 30; ++number) put(number, number + 1);
+    for (std::uint64_t number = first; number < first + 29; ++number) put(number, number + 1);
+    // The crash comes before the last transaction is confirmed.
     const ScratchFolder crashed;
-    fs::copy(scratch.path, crashed.path);
+    fs::copy(scratch.path / "results.commits", crashed.path);
+    put(first + 29, first + 30);
+    fs::copy(scratch.path, crashed.path, fs::copy_options::recursive | fs::copy_options::skip_existing);
     std::string log = contents(crashed.path / "results.db-wal");
     log.at(is_in_the_last ? log.size() - 2 * kPage : 1000) ^= 1;
     std::ofstream(crashed.path / "results.db-wal", std::ios::binary) << log;
@@ -234,7 +236,40 @@ TEST_F(Results, F855AFlippedBitInTheLogHidesNoLaterTransaction) {
   }
 }
 
-TEST_F(Results, F852ASalvageKeepsEndingsAndTails) {
+TEST_F(Results, F855DamageToTheLogsHeaderOrLastTransactionIsNoticedAndCostsNoIntactRow) {
+  open();
+  put(kCount, kCount + 1);
+  const std::string sound = contents(log_of(file));
+  // Its magic, a salt, its checksum, and a page after those with the result.
+  for (const std::size_t at : std::initializer_list<std::size_t>{0, 17, 25, sound.size() - kPage / 2}) {
+    SCOPED_TRACE(at);
+    const ScratchFolder crashed;
+    fs::copy(scratch.path, crashed.path);
+    std::string log = sound;
+    log.at(at) ^= 1;
+    std::ofstream(crashed.path / "results.db-wal", std::ios::binary) << log;
+    const store::Outcome outcome = std::get<std::unique_ptr<Store>>(open_sqlite_store(crashed.path))
+                                       ->execute({{0, store::Get{{id_of(0), id_of(kCount)}}}})[0];
+    EXPECT_TRUE(outcome.damaged);
+    EXPECT_EQ(std::get<store::Copies>(outcome.answer).copies.size(), 2U);
+  }
+}
+
+TEST_F(Results, F852ALogThatLostEndingsInASalvageBeginsWithAGap) {
+  open();
+  run(store::LogEndings{{{.match = id_of(kCount), .reference = std::string(40, 'r')}}});
+  const auto before = std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100}));
+  EXPECT_FALSE(before.gap);
+  store.reset();
+  zero_page(page_with(bytes_of(std::string(40, 'r'))));
+  open();
+  const auto after = std::get<EndingsPage>(run(store::ReadEndings{before.end, 100}));
+  ASSERT_TRUE(after.rewound && after.endings.empty());
+  EXPECT_TRUE(after.gap);
+  EXPECT_FALSE(std::get<EndingsPage>(run(store::ReadEndings{after.end, 100})).gap);
+}
+
+TEST_F(Results, F852ASalvageKeepsEndingsTailsAndNotesOfRunningMatches) {
   open();
   store::LogEndings log;
   for (std::uint64_t number = 0; number < 300; ++number)
@@ -242,7 +277,7 @@ TEST_F(Results, F852ASalvageKeepsEndingsAndTails) {
   run(log);
   const recording::Piece tail{{id_of(1), {0, 2}, true}, noise(1, 100)};
   run(store::PutAll{{}, {tail}});
-  run(store::MarkUnfinished{id_of(2 * kCount)});
+  run(store::MarkUnfinished{id_of(2 * kCount), true, "chess"});
   store.reset();
   zero_page(1);
   open();
@@ -259,7 +294,7 @@ TEST_F(Results, F852ASalvageKeepsEndingsAndTails) {
       300);
   const auto left = std::get<store::Unfinished>(run(store::ListUnfinished{}));
   EXPECT_EQ(left.tails.size(), 1U);
-  KNOWN_BUG("F852") EXPECT_EQ(left.games.size(), 1U);
+  EXPECT_THAT(left.games, ElementsAre(testing::Pair(id_of(2 * kCount), "chess")));
 }
 
 TEST_F(Results, ASalvageNeedsNoRoomForTwoFiles) {

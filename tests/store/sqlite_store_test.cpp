@@ -39,7 +39,9 @@ Bytes flatten(const store::Answer& answer) {
                    for (const store::Copy& copy : found.copies) Writer{bytes}(copy);
                    return bytes;
                  },
-                 [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
+                 [](const store::Summary& summary) {
+                   return encode(3, summary.count, summary.slots, summary.may_have_old_marks);
+                 },
                  [](const store::Ids& held) { return encode(4, held.ids, held.open, held.old_marks); },
                  [](const store::Unfinished& found) {
                    Bytes bytes = encode(8, found.tails);
@@ -94,6 +96,7 @@ class SqliteStore : public testing::Test {
   std::vector<store::Copy> restore(const char* dump, const char* then = "") {
     store.reset();
     fs::remove(file);
+    fs::remove(directory / "results.commits");
     std::vector<store::Copy> copies;
     {
       sqlite::Database old(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
@@ -280,7 +283,9 @@ TEST_F(SqliteStore, ListsEveryCopyOfTheThirdFormatInTurnThoughAllStayOpen) {
   store::PutAll put;
   while (put.copies.size() < 1500) put.copies.emplace_back(real_copy(put.copies.size())).stored_at_s = now_s;
   run(put);
-  alter("UPDATE blocks SET oldest = 1800000000; ALTER TABLE unfinished DROP game; PRAGMA user_version = 3");
+  alter(
+      "UPDATE blocks SET oldest = 1800000000; ALTER TABLE unfinished DROP game; DROP TABLE file;"
+      "ALTER TABLE pulled DROP pulled_at; PRAGMA user_version = 3");
   std::set<MatchId> listed;
   for (int turn = 0; turn < 6; ++turn) {
     const auto tidied = std::get<store::Tidied>(run(store::Tidy{}));
@@ -323,9 +328,9 @@ TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
       case 1:
         return store::ListUnfinished{};
       case 2:
-        return store::LogEndings{
-            {{copy.match, random() % 2 == 0}},
-            {{random() % 4 == 0 ? some_mark(RelayId{1}) : pulled, some_mark(RelayId{1})}}};
+        return store::LogEndings{{{copy.match, random() % 2 == 0}},
+                                 {{random() % 4 == 0 ? some_mark(RelayId{1}) : pulled, some_mark(RelayId{1}),
+                                   false, copy.match.bytes[1] % 2 == 0}}};
       case 3:
         return store::ReadEndings{random() % 5 == 0 ? std::nullopt : std::optional(some_mark()),
                                   static_cast<std::uint16_t>(random() % 50),
@@ -482,6 +487,84 @@ TEST_F(SqliteStore, OpensTheFileOfRelease060WholeAndThatOfVersion4) {
   EXPECT_FALSE(damaged);
 }
 
+TEST_F(SqliteStore, F612CopiesOfOneReleasedFileAreOneWitnessToItsOldMarks) {
+  const auto witness_at = [&](RelayId relay, const char* then) {
+    const store::Copy mark = held(restore("released_results_3.sql", then).at(0).match);
+    EXPECT_EQ(dating_of(mark), store::Dating::kOldMark);
+    return store::as_fetched_from(relay, mark).stored_at_s;
+  };
+  const store::Witness first = witness_at(RelayId{1}, "");
+  EXPECT_EQ(store::count_apart({first, witness_at(RelayId{2}, "")}), 1U);
+  EXPECT_EQ(store::count_apart({first, witness_at(RelayId{2}, "UPDATE probe SET noise = x'01'")}), 2U);
+  EXPECT_EQ(store::count_apart({first, 1}), 1U) << "Release 0.6.0 named its copies of them by the relay";
+}
+
+TEST_F(SqliteStore, F611SaysWhetherAnyOldMarkIsLeft) {
+  const auto has_any = [&] { return std::get<store::Summary>(run(store::Summarize{})).may_have_old_marks; };
+  const std::vector<store::Copy> before = restore("released_results_3.sql");
+  EXPECT_TRUE(has_any());
+  for (const store::Copy& copy : before) {
+    if (copy.expired()) run(store::Expire{copy.match});
+  }
+  EXPECT_FALSE(has_any());
+  run(store::PutAll{{store::as_fetched_from(RelayId{1}, {copy_number(1).match, {}, true})}});
+  EXPECT_TRUE(has_any());
+}
+
+TEST_F(SqliteStore, F103KnowsABackupThatTookItsFilesPlace) {
+  fill(1);
+  store.reset();
+  const std::string backup = contents(file);
+  reopen();
+  fill(2);
+  EXPECT_FALSE(damaged);
+  tamper([&](std::string& bytes) { bytes = backup; });
+  EXPECT_EQ(readable(2), 1U);
+  EXPECT_TRUE(std::exchange(damaged, false));
+  fill(2);
+  reopen();
+  EXPECT_EQ(readable(2), 2U);
+  EXPECT_FALSE(damaged);
+  EXPECT_FALSE(fs::exists(directory / "results-corrupt-1.db"));
+}
+
+TEST_F(SqliteStore, F331AMarkKeepsItsResultsGame) {
+  const MatchId match = restore("released_results_5.sql").at(1).match;
+  run(store::Expire{match});
+  reopen();
+  const store::Copy mark = decode<store::Copy>(encode(held(match))).value();
+  EXPECT_TRUE(mark.expired());
+  restore("released_results_3.sql");
+  run(store::PutAll{{mark}});
+  EXPECT_EQ(held(match).game, game_tag_of("lantern"));
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F773ListsEveryCopyUpToTheLineInTurnUntilItIsEmptied) {
+  fill(600);
+  const std::int64_t line_s = now_s++;
+  fill(900);
+  const auto listed = [&] {
+    std::set<MatchId> ids;
+    for (int turn = 0; turn < 10; ++turn) {
+      const auto tidied = std::get<store::Tidied>(run(store::Tidy{.expired_through_s = line_s}));
+      ids.insert(tidied.due.begin(), tidied.due.end());
+    }
+    return ids;
+  };
+  EXPECT_EQ(listed().size(), 600U);
+  const std::set<MatchId> again = listed();
+  EXPECT_EQ(again.size(), 600U);
+  std::vector<store::Job> jobs;
+  jobs.reserve(again.size());
+  for (const MatchId& match : again) jobs.push_back({0, store::Expire{match}, now_s});
+  store->execute(jobs);
+  EXPECT_THAT(listed(), testing::IsEmpty());
+  now_s += 10;
+  tidy(10);
+  EXPECT_TRUE(held(copy_number(600).match).expired());
+}
+
 TEST_F(SqliteStore, EmptiesEachCopyInTheSecondThatItIsDue) {
   constexpr std::uint32_t kRetentionS = 86'400;
   const std::int64_t first_s = now_s;
@@ -577,6 +660,7 @@ TEST_F(SqliteStore, TheDocumentedBackupEndsWhileResultsArriveAndRestores) {
         .run_script(fmt::format("VACUUM INTO '{}'", (directory / "backup").string()));
   }
   store.reset();
+  fs::remove(directory / "results.commits");  // The manual empties the folder.
   fs::rename(directory / "backup", file);
   reopen();
   EXPECT_EQ(held(copy_number(2999).match).result, copy_number(2999).result);
@@ -647,7 +731,7 @@ TEST_F(SqliteStore, OnlySoManyWrecksAreKeptAndTheNewestAlways) {
   EXPECT_EQ(set_aside(file), wreck(kWrecksMax + 3));
   EXPECT_THAT(std::vector<fs::path>(fs::directory_iterator(directory), {}),
               testing::UnorderedElementsAre(wreck(kWrecksMax + 3), directory / "results-corrupt-1.db.mine",
-                                            directory / "results.reserve"));
+                                            directory / "results.reserve", directory / "results.commits"));
 }
 
 TEST_F(SqliteStore, AStatementThatFailsInASoundFileLeavesItInPlace) {
@@ -751,8 +835,8 @@ TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
   EXPECT_THAT(std::get<std::string>(open_sqlite_store(file / "inside")),
               HasSubstr("cannot keep results there"));
   store.reset();
-  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 6");
-  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 6"));
+  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 7");
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 7"));
 }
 
 TEST_F(SqliteStore, ATailOutlivesARestartUntilItIsDropped) {

@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "protocol/terms.h"
+#include "spec/marked_parts.h"
 #include "spec/match_date.h"
 
 namespace tw {
@@ -64,8 +65,13 @@ struct EndingsPage {
   bool partial = false;  ///< It was filled from logs that older endings had left.
   /// Unless there is more: how far this log covers some others. Whoever has read it all has read those too.
   std::vector<LogMark> covered;
+  /// The page passes a row that holds no ending, and stands for any that this log has lost or never got.
+  bool gap = false;
 
-  void fields(auto& io) { io(endings, end, more, rewound, trimmed, partial, covered); }
+  void fields(auto& io) {
+    io(endings, end, more, rewound, trimmed, partial, covered);
+    marked_flag(io, 1, gap);
+  }
 };
 
 /// A reader's place in the feed: a mark in each keeper's log, first in the one that it last read.

@@ -75,6 +75,14 @@ bool EndingsFeed::is_whole() const {
          });
 }
 
+bool EndingsFeed::may_prove_partial() const {
+  const Mesh& mesh = *context_.mesh;
+  return (mesh.retention_s != 0 || mesh.expired_through_s != 0) &&
+         std::ranges::any_of(mesh.listed(), [&](const Relay& relay) {
+           return relay.id != context_.self && !relay.entry && !sampled_.contains(relay.id);
+         });
+}
+
 bool EndingsFeed::is_caught_up() const {
   // A large mesh's log can take days to copy, and two keepers that have it are enough.
   const auto stands_in = [&](RelayId keeper) { return !watch_.is_lost(keeper); };
@@ -88,10 +96,12 @@ void EndingsFeed::on(RelayId from, const ReadLog& read) {
     const std::span<const RelayId> keepers = keepers_of(context_.homes);
     task.others.assign(keepers.begin(), keepers.end());
   }
-  context_.on_disk(std::move(task), [this, from, question = read.question](store::Answer answer) {
+  const bool unsure = read.for_backend && may_prove_partial();
+  context_.on_disk(std::move(task), [this, from, unsure, question = read.question](store::Answer answer) {
     auto* const page = std::get_if<EndingsPage>(&answer);
     if (page == nullptr) return;
     page->end.relay = context_.self;
+    page->partial |= unsure;
     context_.send(from, LogRead{question, std::move(*page), is_keeper(from) && is_whole()});
   });
 }
@@ -119,19 +129,22 @@ void EndingsFeed::on(RelayId from, LogRead read) {
   whole_keepers_.erase(from);
   if (read.whole) whole_keepers_.insert(from);
   if (page.end == after && (partial_ || !partial)) {
+    sampled_.insert(from);
     reached_end(from, read.question);
     return void(pulls_.erase(entry));
   }
 
   entry->second.give_up_at = kNever;
+  const bool skips = page.trimmed || (page.rewound && page.partial);
   context_.on_disk(
-      store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end, partial}},
+      store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end, partial, skips}},
       [this, from, partial, question = read.question, again = page.more,
        end = page.end](const store::Answer& answer) {
         pulls_.erase(from);
         const auto* const mark = std::get_if<LogMark>(&answer);
         if (mark == nullptr) return;
         marks_[from] = *mark;
+        sampled_.insert(from);
         partial_ |= partial;
         if (!again && *mark == end) {
           reached_end(from, question);

@@ -29,6 +29,7 @@ class EndingsFeed {
   /// The disk may no longer hold what we pulled.
   void start_over() {
     marks_.clear();
+    sampled_.clear();
     partial_ = false;
     homes_changed();
   }
@@ -63,6 +64,8 @@ class EndingsFeed {
   }
   /// We are a keeper, and have been to the end of the log of every relay that is up.
   [[nodiscard]] bool is_whole() const;
+  /// Some relay may know of endings that have outlived the retention, and has yet to tell us.
+  [[nodiscard]] bool may_prove_partial() const;
   /// Repair is then logging endings in the order of their ids, at a small part of what pulling them would
   /// write.
   [[nodiscard]] bool is_refilling() const {
@@ -76,6 +79,7 @@ class EndingsFeed {
   std::map<RelayId, Question> taking_;  ///< Only a pull with a later question will do.
   std::set<RelayId> read_through_;      ///< Since the homes last changed.
   std::set<RelayId> whole_keepers_;     ///< As each last said.
+  std::set<RelayId> sampled_;           ///< Our disk knows whether their logs lack older endings.
   bool partial_ = false;                ///< Our disk has been told so.
   std::size_t turn_ = 0;                ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;

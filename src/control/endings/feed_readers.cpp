@@ -86,11 +86,12 @@ void FeedReaders::finish(Open::iterator entry, EndingsPage page) {
   const bool unplaced = page.rewound || (last != nullptr && may_have_missed_the_start(*last, date_s));
   if (page.partial && page.end.position == 0 && !page.more)
     page.end.chain = static_cast<std::uint64_t>(date_s - date_s % kDateGrainS);
-  reply::Endings endings{.endings = std::move(page.endings),
-                         .next = {{page.end}},
-                         .more = page.more,
-                         .rewound = page.rewound,
-                         .missed = (page.trimmed || (unplaced && page.partial)) && !before.marks.empty()};
+  reply::Endings endings{
+      .endings = std::move(page.endings),
+      .next = {{page.end}},
+      .more = page.more,
+      .rewound = page.rewound,
+      .missed = (page.trimmed || page.gap || (unplaced && page.partial)) && !before.marks.empty()};
   // A mark stays true once it is, so an old one serves until there is a newer.
   for (const RelayId keeper : keepers_of(context_.homes)) {
     const auto covered = std::ranges::find(page.covered, keeper, &LogMark::relay);

@@ -26,8 +26,9 @@ std::int64_t clock_ms(Instant instant) {
 }
 
 bool is_readable(const Calendar::Reading& reading) {
-  return reading.calendar_ms > 0 && reading.calendar_ms < kCalendarMaxMs &&
-         reading.passed_s < kCalendarMaxMs / 1000;
+  const std::int64_t lead_ms = reading.dating_lead_ms.value_or(0);
+  return lead_ms > -kCalendarMaxMs && lead_ms < kCalendarMaxMs && reading.calendar_ms > 0 &&
+         reading.calendar_ms < kCalendarMaxMs && reading.passed_s < kCalendarMaxMs / 1000;
 }
 
 std::int64_t length_of(std::uint32_t retention_s) {
@@ -69,8 +70,11 @@ void Calendar::set_own(std::int64_t calendar_ms, Instant now) {
 
 Calendar::Reading Calendar::own(Instant now) const {
   if (!own_) return {};
-  return {own_->offset_ms + clock_ms(now), own_->terms,
-          kept_time_ && terms_.retention_s != 0 ? passed_s(now) : store::kUndated};
+  Reading reading{own_->offset_ms + clock_ms(now), own_->terms,
+                  kept_time_ && terms_.retention_s != 0 ? passed_s(now) : store::kUndated};
+  if (dating_was_agreed_ && (!agreed_ || agreed_->spread_ms >= kCloseMs))
+    reading.dating_lead_ms = *dating_offset_ms_ - own_->offset_ms;
+  return reading;
 }
 
 void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
@@ -80,6 +84,10 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
     kept_time_ = true;
   }
   const Vote vote = vote_of(reading, arrival);
+  if (reading.dating_lead_ms && !std::exchange(dating_was_agreed_, true)) {
+    dating_offset_ms_ = vote.offset_ms + *reading.dating_lead_ms;
+    review_at_ = kLongAgo;
+  }
   const auto [known, fresh] = votes_.try_emplace(from, vote);
   if (fresh ? !agreed_ || !agreed_->is_like(vote) : !known->second.is_like(vote)) review_at_ = kLongAgo;
   known->second = vote;
@@ -94,6 +102,7 @@ bool Calendar::review(const MeshView& view, Instant now) {
       const std::int64_t late = agreed_->offset_ms;
       const std::int64_t early = agreed_->spread_ms < kCloseMs ? late : late - agreed_->spread_ms;
       dating_offset_ms_ = std::clamp(dating_offset_ms_.value_or(late), early, late);
+      dating_was_agreed_ |= early == late;
       last_agreed_ = {date_s(now), now};
       kept_time_ = true;
     }

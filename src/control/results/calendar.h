@@ -7,6 +7,7 @@
 #include "control/peers/relay_table.h"
 #include "control/results/store.h"
 #include "mesh/mesh.h"
+#include "spec/marked_parts.h"
 #include "spec/match_date.h"
 
 namespace tw::control {
@@ -30,8 +31,13 @@ class Calendar {
     std::int64_t calendar_ms = 0;  ///< Since 1970. 0 if it has yet to read one.
     Terms terms{};
     std::int64_t passed_s = store::kUndated;  ///< With a retention, if it has kept time since an agreement.
+    /// How far ahead of that calendar the sites last agreed closely, if they do so no longer.
+    std::optional<std::int64_t> dating_lead_ms{};
 
-    void fields(auto& io) { io(calendar_ms, terms, passed_s); }
+    void fields(auto& io) {
+      io(calendar_ms, terms, passed_s);
+      marked_part(io, 9, dating_lead_ms.has_value(), dating_lead_ms);
+    }
   };
 
   /// If ours has jumped, the others' may have too, so there is no agreement until they are heard again.
@@ -58,6 +64,10 @@ class Calendar {
   /// Copies up to this date are to be emptied.
   [[nodiscard]] std::int64_t horizon_s(Instant now) const {
     return store::horizon_of(date_s(now), retention_s());
+  }
+  /// By most sites' word.
+  [[nodiscard]] std::int64_t expired_through_s() const {
+    return agreed_ ? agreed_->terms.expired_through_s : store::kUndated;
   }
   /// Under this retention, or by most sites' word under an earlier one.
   [[nodiscard]] bool has_expired(const store::Copy& copy, Instant now) const {
@@ -114,6 +124,7 @@ class Calendar {
   /// For matches' dates. While the calendars that could be in the middle are far apart, it stays where it
   /// was.
   std::optional<std::int64_t> dating_offset_ms_;
+  bool dating_was_agreed_ = false;  ///< Closely, in our sight or that of a peer who told us.
   Moment last_agreed_;
   bool kept_time_ = false;  ///< Since that agreement, by our monotonic clock or that of a peer who told us.
   Instant review_at_ = kLongAgo;

@@ -40,6 +40,7 @@ void Evidence::add(RelayId from, Tell tell) {
   if (tell.disk == Tell::Disk::kReading) {
     known.whereabouts = std::move(tell.whereabouts);
     known.silent_ms = tell.silent_ms;
+    known.game = tell.game;
   } else {
     known = std::move(tell);
   }
@@ -65,6 +66,14 @@ std::optional<Whereabouts> Evidence::lingering() const {
   return newest;
 }
 
+GameTag Evidence::game() const {
+  for (const auto& [relay, tell] : told_) {
+    const GameTag game = tell.disk == Tell::Disk::kHeld ? store::game_of(tell.copy) : tell.game;
+    if (game != kUnknownGame) return game;
+  }
+  return kUnknownGame;
+}
+
 Evidence::Summary Evidence::weigh() const {
   Summary summary;
   for (const auto& [relay, tell] : told_) {
@@ -88,7 +97,7 @@ Evidence::Summary Evidence::weigh() const {
 
 void Evidence::weigh_copies(Summary& summary) const {
   std::map<std::uint64_t, std::size_t> on_homes;  // By Custody::party_of().
-  std::set<RelayId> witnesses;
+  std::set<store::Witness> witnesses;
   for (const auto& [relay, tell] : told_) {
     if (tell.disk != Tell::Disk::kHeld) continue;
     const bool is_home = context_.homes.includes(slot_, relay);
@@ -110,7 +119,7 @@ void Evidence::weigh_copies(Summary& summary) const {
     summary.saved |= tell.copy.settled || (is_home && ++on_homes[context_.custody.party_of(tell.layout)] >=
                                                           context_.homes.copies_needed());
   }
-  summary.emptied = witnesses.size();
+  summary.emptied = store::count_apart(witnesses);
   summary.saved |= summary.copy != nullptr && summary.aged;
 }
 

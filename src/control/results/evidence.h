@@ -43,6 +43,7 @@ class Evidence {
   [[nodiscard]] bool proves_expiry(const Summary& summary) const;
   /// For a saved result: the homes that have not answered may have called it expired.
   [[nodiscard]] bool leaves_expiry_open(const Summary& summary) const;
+  [[nodiscard]] GameTag game() const;
   /// The newest Tell::lingering.
   [[nodiscard]] std::optional<Whereabouts> lingering() const;
   /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.

@@ -146,6 +146,8 @@ Tell Home::recall(const Ask& ask) const {
             .leading = leads_.whereabouts_of(ask.match) != nullptr,
             .disputed = is_disputed(ask.match)};
   const auto entry = entries_.find(ask.match);
+  if (entry != entries_.end() && context_.mesh->limits_tokens)
+    tell.game = game_tag_of(entry->second.game_name);
   // Of a match that is only from the disk we know nothing, until it has stayed silent.
   if (entry != entries_.end() && (!entry->second.whereabouts.seats.empty() || is_overdue(entry->second))) {
     tell.whereabouts = entry->second.whereabouts;

@@ -11,6 +11,8 @@
 #include "base/time.h"
 #include "control/endings/endings.h"
 #include "control/repair/id_range.h"
+#include "control/results/game_tag.h"
+#include "control/results/witnesses.h"
 #include "recording/terms.h"
 
 namespace tw::store {
@@ -30,6 +32,7 @@ struct Copy {
   bool settled = false;                 ///< It is known to have been durable on two sites.
   std::int64_t stored_at_s = kUndated;  ///< When its match ended, if that is agreed. Or when it was stored.
   bool date_fixed = false;              ///< By the homes, for a result that has no agreed date of its own.
+  GameTag game = kUnknownGame;          ///< Only if it is Dating::kEmptied.
 
   [[nodiscard]] bool expired() const { return result.empty(); }
   /// It has outlived the retention, and the store has yet to empty it.
@@ -40,6 +43,7 @@ struct Copy {
   void fields(auto& io) {
     io(match, result, settled, stored_at_s);
     if (settled || !expired()) io(date_fixed);  // Otherwise it stands for no copy, as in most Tells.
+    if (expired() && date_fixed) io(game);
   }
 };
 
@@ -48,13 +52,10 @@ enum class Dating : std::uint8_t {
   kOpen,        ///< Other copies may have other dates, or be emptied.
   kFixed,       ///< Every copy has this date, or will take it.
   kEmptied,     ///< By such a date.
-  kOldMark,     ///< Emptied by 0.5 or earlier, on the word of one disk's date.
-  kCopiedMark,  ///< Another disk's old mark. In place of a date it has the id of that disk's relay.
+  kOldMark,     ///< Emptied by 0.5 or earlier, on one disk's date. A Get may give minus its Witness as that.
+  kCopiedMark,  ///< Another disk's old mark. In place of a date it has that disk's Witness.
   kLast = kCopiedMark
 };
-
-/// The highest id of a relay with a disk. No date is as small.
-inline constexpr std::int64_t kWitnessMax = UINT16_MAX;
 
 /// Rows that are no results need not expire together, so any date will do for them.
 inline Dating dating_of(const Copy& copy) {
@@ -70,14 +71,29 @@ inline bool is_open(const Copy& copy) {
   return dating != Dating::kFixed && dating != Dating::kEmptied;
 }
 
-/// On whose word a mark stands. An old one may be wrong, so its copies must not count as more.
-inline RelayId witness_of(Dating dating, std::int64_t stored_at_s, RelayId holder) {
-  return dating == Dating::kCopiedMark ? static_cast<RelayId>(stored_at_s) : holder;
+inline Witness witness_of(Dating dating, std::int64_t stored_at_s, RelayId holder) {
+  if (dating == Dating::kCopiedMark) return stored_at_s;
+  return stored_at_s < 0 && stored_at_s >= -kWitnessMax ? -stored_at_s : static_cast<Witness>(holder);
+}
+
+inline GameTag game_of(const Copy& copy) {
+  return copy.expired() ? copy.game : game_tag_of(ending_of(copy.result).value_or(MatchEnding{}).game_name);
+}
+
+/// What is left of a copy once it has expired.
+inline Copy mark_of(const Copy& copy, bool date_fixed = true) {
+  return {copy.match, {}, true, kUndated, date_fixed, date_fixed ? game_of(copy) : kUnknownGame};
+}
+
+/// As a Get gives it. `witness` is the store's own, or 0.
+inline Copy as_read_from(Witness witness, Copy copy) {
+  if (witness != 0 && copy.expired() && dating_of(copy) == Dating::kOldMark) copy.stored_at_s = -witness;
+  return copy;
 }
 
 inline Copy as_fetched_from(RelayId holder, Copy copy) {
   if (copy.expired() && dating_of(copy) == Dating::kOldMark)
-    copy.stored_at_s = static_cast<std::int64_t>(holder);
+    copy.stored_at_s = witness_of(Dating::kOldMark, copy.stored_at_s, holder);
   return copy;
 }
 
@@ -157,6 +173,12 @@ struct LogEndings {
     LogMark after;
     LogMark end;
     bool partial = false;  ///< That log lacks older endings, so ours may too.
+    bool skips = false;    ///< And those may have come after `after`.
+
+    /// Whether we may now lack them for good: we last took from that log before they could have gone.
+    [[nodiscard]] bool leaves_gap(std::int64_t pulled_at_s, std::int64_t now_s) const {
+      return skips && (now_s == kUndated || pulled_at_s <= now_s - kEndingsKeptMinS / 2);
+    }
   };
 
   std::vector<MatchEnding> endings;
@@ -190,9 +212,9 @@ inline std::optional<Copy> learned_from(const Copy& other, const Copy& held) {
   const Dating dating = dating_of(other);
   const std::int64_t date_s = date_for(other, kUndated);
   const bool own_mark = held.expired() && dating_of(held) == Dating::kOldMark;  // The other may be its copy.
-  const bool two_witnesses =
-      held.expired() && !own_mark && dating == Dating::kCopiedMark && date_s != held.stored_at_s;
-  if (dating == Dating::kEmptied || two_witnesses) return Copy{held.match, {}, true, kUndated, true};
+  const bool two_witnesses = held.expired() && !own_mark && dating == Dating::kCopiedMark &&
+                             count_apart({date_s, held.stored_at_s}) == 2;
+  if (dating == Dating::kEmptied || two_witnesses) return mark_of(held.expired() ? other : held);
   if (own_mark && dating != Dating::kFixed) return std::nullopt;  // It has a vote in fixing the date.
   // One old mark outweighs only a copy with no date.
   const bool yields = other.expired() ? held.stored_at_s == kUndated
@@ -205,8 +227,9 @@ inline std::optional<Copy> learned_from(const Copy& other, const Copy& held) {
 /// Tidied. Does a little of the work that can wait: lists the copies that are older than the period, and in
 /// turn those that are open, trims the log, and logs the endings of results from before there was one.
 struct Tidy {
-  std::uint32_t retention_s = 0;  ///< 0 is for ever.
-  bool probe = false;             ///< Write something in any case, to show whether the disk can.
+  std::uint32_t retention_s = 0;              ///< 0 is for ever.
+  bool probe = false;                         ///< Write something in any case, to show whether the disk can.
+  std::int64_t expired_through_s = kUndated;  ///< Copies up to this date are listed too, in turn.
 };
 
 struct Tidied {
@@ -243,7 +266,8 @@ struct Summary {
   std::vector<SlotDigest> slots;  ///< Those that are not empty, in rising order.
   Space space;
   bool may_have_open = false;
-  bool salvaging = false;  ///< A damaged file has pages that could not be read yet.
+  bool salvaging = false;           ///< A damaged file has pages that could not be read yet.
+  bool may_have_old_marks = false;  ///< Its own or copied ones.
 };
 
 struct Ids {

@@ -16,12 +16,12 @@ std::size_t Tidying::Due::count(Dating dating) const {
 }
 
 std::size_t Tidying::Due::marks() const {
-  std::set<RelayId> witnesses;
+  std::set<store::Witness> witnesses;
   for (const auto& [holder, its] : copies) {
     if (its.dating != Dating::kOpen && its.dating != Dating::kFixed)
       witnesses.insert(store::witness_of(its.dating, its.stored_at_s, holder));
   }
-  return witnesses.size();
+  return store::count_apart(witnesses);
 }
 
 void Tidying::beat() {
@@ -43,12 +43,13 @@ void Tidying::tidy() {
   const Calendar& calendar = context_.calendar;
   const std::uint32_t retention_s = waits ? calendar.longest_retention_s() : calendar.retention_s();
   horizon_s_ = store::horizon_of(calendar.date_s(context_.now), retention_s);
-  context_.on_disk(store::Tidy{retention_s, probe}, [this](const store::Answer& answer) {
-    const auto* const tidied = std::get_if<store::Tidied>(&answer);
-    tidy_at_ = context_.now + kTidyPeriod;
-    more_ = tidied != nullptr && tidied->more;
-    if (tidied != nullptr) begin_round(tidied->due);
-  });
+  context_.on_disk(store::Tidy{retention_s, probe, calendar.expired_through_s()},
+                   [this](const store::Answer& answer) {
+                     const auto* const tidied = std::get_if<store::Tidied>(&answer);
+                     tidy_at_ = context_.now + kTidyPeriod;
+                     more_ = tidied != nullptr && tidied->more;
+                     if (tidied != nullptr) begin_round(tidied->due);
+                   });
 }
 
 bool Tidying::is_silent(RelayId relay) const {
@@ -132,7 +133,11 @@ bool Tidying::may_empty(const Dates::Held& ours, const Due& due) const {
   if (context_.calendar.horizon_s(context_.now) < horizon_s_) return false;
   if (due.marks() >= context_.homes.copies_needed()) return true;
   if (ours.dating == Dating::kOpen) return due.count(Dating::kEmptied) > 0;
-  if (ours.stored_at_s > horizon_s_) return false;
+  // The line may be mistyped. So by that alone we empty only what a home has, or what we had found due.
+  const bool by_line = ours.stored_at_s <= context_.calendar.expired_through_s();
+  if (by_line && due.count(Dating::kEmptied) > 0) return true;
+  const bool was_due = by_line && ours.stored_at_s <= context_.custody.expiry().through_s;
+  if (ours.stored_at_s > horizon_s_ && !was_due) return false;
   const std::span<const RelayId> homes = context_.homes.of(ours.match);
   const auto has_date = [&](RelayId home) {
     return due.copies.contains(home) && due.copies.at(home).dating != Dating::kOpen;
@@ -211,8 +216,9 @@ void Tidying::end_round() {
     std::optional<store::Task> change = decide(ours->second, due);
     if (!change) continue;
     context_.on_disk(*std::move(change), [](const store::Answer&) {});
-    // Open copies are gone through at full speed only while that gets somewhere.
-    if (ours->second.dating != Dating::kFixed && context_.store_trouble().empty()) tidy_at_ = context_.now;
+    // Copies that take turns are gone through at full speed only while that gets somewhere.
+    const bool in_turn = ours->second.dating != Dating::kFixed || ours->second.stored_at_s > horizon_s_;
+    if (in_turn && context_.store_trouble().empty()) tidy_at_ = context_.now;
   }
 }
 
