@@ -45,6 +45,6 @@ Four runs say little of a fault that showed in one of five; the stories are the 
 | Way | Fix |
 |---|---|
 | The closing acknowledgement was cut down to the inputs that had come, and taken as the next verdict to send. When the rest came late, frames skipped verdicts. | It moves nothing, and only marks the player as owed no verdict. |
-| The account refused an input that no relay had heard. The player then joined again, and stamped another under that number in the 10 ms before its first frame. | A finished match's `Standing` gives no tick to stamp. That works for 0.5.0's clients too. A game that submits without being given a tick, or sends a command, can still reuse a number. |
+| The account refused an input that no relay had heard. The player then joined again, and stamped another under that number in the 10 ms before its first frame. | A finished match's `Standing` gives no tick to stamp. That works for 0.5.0's clients too. A game could still submit without being given a tick, or send a command, so a client with that `Standing` now refuses both as not playing (`AClientThatJoinsAfterTheEnd.*`). |
 
 We did not make the client wait for its first frame before giving ticks, since that would delay every join. Nine seeds that had failed now pass, as do 4,000 from 70,000,000.

@@ -349,7 +349,7 @@ std::optional<Tick> Client::take_tick(Instant now) {
 }
 
 tw_submit_status Client::submit(const Input& input, Instant now, InputSeq& seq) {
-  if (phase_ != Phase::kPlaying || play_.is_over()) return TW_SUBMIT_NOT_PLAYING;
+  if (phase_ != Phase::kPlaying || !play_.takes_submissions()) return TW_SUBMIT_NOT_PLAYING;
   if (play_.inputs().is_full()) return TW_SUBMIT_FULL;
   seq = play_.inputs().add(input);
   uplink_.take_input(now);
@@ -358,7 +358,7 @@ tw_submit_status Client::submit(const Input& input, Instant now, InputSeq& seq) 
 }
 
 tw_submit_status Client::command(ByteView bytes, CommandNumber& number) {
-  if (phase_ != Phase::kPlaying || play_.is_over()) return TW_SUBMIT_NOT_PLAYING;
+  if (phase_ != Phase::kPlaying || !play_.takes_submissions()) return TW_SUBMIT_NOT_PLAYING;
   if (commands_.is_full()) return TW_SUBMIT_FULL;
   number = commands_.add(bytes);
   return TW_SUBMITTED;

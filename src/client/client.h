@@ -24,6 +24,7 @@ class Client {
   void receive(ByteSpan datagram, Instant arrived);
   [[nodiscard]] Instant next_call() const;
   void leave();
+  void set_interface_count(std::uint32_t count) { paths_.set_interface_count(count); }
   [[nodiscard]] bool is_lost() const { return paths_.is_searching(); }
   [[nodiscard]] bool is_closed() const { return phase_ == Phase::kClosed; }
 

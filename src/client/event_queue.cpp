@@ -3,6 +3,9 @@
 namespace tw::client {
 namespace {
 
+/// An empty queue keeps no more memory than this.
+constexpr std::size_t kSpareBytesMax = 1 << 20;
+
 /// Of two ticks, where 0 is none.
 std::uint32_t earlier(std::uint32_t a, std::uint32_t b) {
   return a == 0 || b == 0 ? a + b : std::min(a, b);
@@ -11,8 +14,7 @@ std::uint32_t earlier(std::uint32_t a, std::uint32_t b) {
 }  // namespace
 
 EventQueue::EventQueue(tw_event_kind state) : state_(state) {
-  queue_.reserve(kUsualEvents);
-  bytes_.reserve(kUsualBytes);
+  release_memory();
 }
 
 tw_event& EventQueue::push(tw_event_kind kind, Instant arrived, ViewSerial view, ByteView bytes) {
@@ -49,12 +51,50 @@ void EventQueue::push_batch(const down::EventBatch& batch, EventNumber& next, In
 }
 
 void EventQueue::make_way_for(const down::FrameBody& body, Views& views) {
+  if (size_bytes() >= kept_bytes_ + kept_bytes_ / 4 + kGrowthBytes) compact(views);
   if (!last_confirmed_ || *last_confirmed_ < next_ ||
       !views.would_drop(queue_[*last_confirmed_].view, body) || !complete(*last_confirmed_, views))
     return;
   const auto* const view = static_cast<const std::uint8_t*>(queue_[*last_confirmed_].event.confirmed.view);
   if (view != saved_view_.data()) saved_view_.assign(view, view + views.view(views.newest()).size());
   saved_ = last_confirmed_;
+}
+
+void EventQueue::compact(const Views& views) {
+  const std::size_t states_from = std::exchange(states_from_, 0);
+  const std::optional<std::size_t> saved = std::exchange(saved_, std::nullopt);
+  last_confirmed_.reset();
+  std::size_t count = 0;
+  std::uint32_t bytes = 0;
+  bool has_state = false;
+  for (std::size_t index = std::exchange(next_, 0); index < queue_.size(); ++index) {
+    Waiting waiting = queue_[index];
+    const std::uint32_t kind = waiting.event.kind;
+    if (kind == state_ && index < states_from) continue;
+    // The first state stays even without its view, since poll() gives a later one in its place.
+    const bool is_first_state = kind == state_ && !std::exchange(has_state, true);
+    if (waiting.view != 0 && !views.holds(waiting.view) && index != saved && !is_first_state) {
+      if (kind == TW_EVENT_FRAME)
+        corrected_from_ = earlier(corrected_from_, waiting.event.frame.corrected_from);
+      continue;
+    }
+    if (index == saved) saved_ = count;
+    if (kind == TW_EVENT_CONFIRMED) last_confirmed_ = count;
+    std::memmove(bytes_.data() + bytes, bytes_.data() + waiting.offset, waiting.size);
+    waiting.offset = std::exchange(bytes, bytes + waiting.size);
+    queue_[count++] = waiting;
+  }
+  queue_.resize(count);
+  bytes_.resize(bytes);
+  kept_bytes_ = size_bytes();
+}
+
+void EventQueue::release_memory() {
+  queue_ = std::pmr::vector<Waiting>(&memory_);
+  bytes_ = std::pmr::vector<std::uint8_t>(&memory_);
+  memory_.release();
+  queue_.reserve(kUsualEvents);
+  bytes_.reserve(kUsualBytes);
 }
 
 bool EventQueue::poll(Views& views, tw_event& event) {
@@ -74,9 +114,10 @@ bool EventQueue::poll(Views& views, tw_event& event) {
   }
   if (next_ == queue_.size()) {
     queue_.clear();
-    next_ = states_from_ = 0;
+    next_ = states_from_ = kept_bytes_ = 0;
     last_confirmed_ = saved_ = std::nullopt;
     if (!found) bytes_.clear();
+    if (!found && queue_.capacity() * sizeof(Waiting) + bytes_.capacity() > kSpareBytesMax) release_memory();
   }
   return found;
 }

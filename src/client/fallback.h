@@ -1,12 +1,13 @@
 // The standard transport: UDP, or a tunnel while UDP does not get through.
 //
-// While the client has lost its match, this greets the relays that it writes to. If none answers, the fault
-// is UDP's, and a tunnel is opened. The greetings go on, and the tunnel is closed once they are answered
-// again.
+// While the client has lost its match, this greets the relays that it writes to. If none answers, or nothing
+// larger gets through, the fault is UDP's, and a tunnel is opened. The greetings go on, and the tunnel is
+// closed once UDP works again.
 #pragma once
 
 #include "client/network.h"
 #include "client/tunnel.h"
+#include "client/udp_check.h"
 
 namespace tw::client {
 
@@ -19,7 +20,8 @@ class Fallback {
   /// In its place, once the client has closed.
   void close();
 
-  [[nodiscard]] static std::uint32_t interface_count() { return 1; }
+  /// A player has one for each lane of the tunnel, and so turns at once from a gateway that is cut off.
+  [[nodiscard]] std::uint32_t interface_count() const { return tunnelling_ ? tunnel_.interface_count() : 1; }
   void send(std::uint32_t via, const Address& to, ByteView datagram);
   std::optional<Socket::Arrival> receive(ByteSpan buffer);
 
@@ -28,16 +30,18 @@ class Fallback {
 
  private:
   [[nodiscard]] bool is_blocked() const;
+  [[nodiscard]] bool is_too_narrow() const;
   void greet();
   void take_answer();
 
   Network udp_;
+  bool is_spectator_;
   Tunnel tunnel_;
-  Secret key_;
-  Hello hello_;
+  UdpCheck check_;
   std::vector<Address> relays_;  ///< Those last written to, the latest last.
   Instant updated_at_;
   Instant greeted_at_ = kLongAgo;
+  Instant blocked_at_ = kNever;
   unsigned unanswered_ = 0;  ///< Rounds of greetings since the last answer.
   unsigned answered_ = 0;    ///< Rounds that were answered with no long gap, while tunnelling.
   bool tunnelling_ = false;

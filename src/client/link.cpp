@@ -55,12 +55,14 @@ Instant Link::update(Instant now) {
     if (!is_open() && greetings_ == 1) return kFirstGreetingGap;
     return greetings_ < kQuickGreetings ? kGreetingGap : kSlowGreetingGap;
   };
-  if (now >= greeted_at_ + gap()) {
-    context_.network.send(via_, address_, write_hello(hello_, context_.key));
-    greeted_at_ = now;
-    ++greetings_;
-  }
+  if (now >= greeted_at_ + gap()) greet(now);
   return greeted_at_ + gap();
+}
+
+void Link::greet(Instant now) {
+  context_.network.send(via_, address_, write_hello(hello_, context_.key));
+  greeted_at_ = now;
+  ++greetings_;
 }
 
 void Link::send(ByteView payload, Instant now) {

@@ -42,6 +42,9 @@ class Link {
   /// relay may have forgotten it. Returns when to call again.
   Instant update(Instant now);
 
+  /// Greets it whether or not that is due.
+  void greet(Instant now);
+
   /// Dropped unless the link is open.
   void send(ByteView payload, Instant now);
   /// Notes that what was just sent should be answered by this relay itself.

@@ -14,9 +14,14 @@ class MatchEvents {
 
   /// No event before the batch can still come.
   void take(const down::EventBatch& batch, EventQueue& queue, Instant arrived) {
+    const auto give_held = [&] {
+      for (; !ahead_.empty() && ahead_.begin()->first <= std::max(next_, batch.begin);
+           ahead_.erase(ahead_.begin()))
+        queue.push_batch(ahead_.begin()->second, next_, arrived);
+    };
+    give_held();
     queue.push_batch(batch, next_, arrived);
-    for (; !ahead_.empty() && ahead_.begin()->first <= next_; ahead_.erase(ahead_.begin()))
-      queue.push_batch(ahead_.begin()->second, next_, arrived);
+    give_held();
   }
 
   void take(down::Events events, EventQueue& queue, Instant arrived) {

@@ -23,6 +23,7 @@ class Network {
   explicit Network(const tw_transport& transport) : transport_(transport) {}
 
   [[nodiscard]] std::uint32_t interface_count() const { return transport_.interface_count; }
+  void set_interface_count(std::uint32_t count) { transport_.interface_count = count; }
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   [[nodiscard]] std::uint64_t datagrams_sent() const { return datagrams_sent_; }
 

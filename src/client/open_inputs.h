@@ -63,7 +63,16 @@ class OpenInputs {
     return bytes;
   }
 
-  void set_heard_end(InputSeq seq) { heard_end_ = std::clamp(seq, first_, end_); }
+  /// Those before `end` are, and from there on those that have a bit in `also`.
+  void set_heard(InputSeq end, std::uint64_t also) {
+    heard_end_ = std::clamp(end, first_, end_);
+    also_from_ = end;
+    also_heard_ = also;
+  }
+  [[nodiscard]] bool is_heard(InputSeq seq) const {
+    const std::int64_t bit = seq - also_from_;
+    return seq < heard_end_ || (bit >= 0 && bit < kOpenInputsMax && (also_heard_ >> bit & 1) != 0);
+  }
 
   void close_first() {
     TW_CHECK(count() > 0);
@@ -80,6 +89,7 @@ class OpenInputs {
       write_input(writer, *previous, (*this)[from].input);
       previous = &(*this)[from].input;
     }
+    ask_for_also_heard(run);
     return from;
   }
 
@@ -94,6 +104,8 @@ class OpenInputs {
   InputSeq first_;  ///< first_ <= heard_end_ <= end_
   InputSeq heard_end_;
   InputSeq end_;
+  InputSeq also_from_;
+  std::uint64_t also_heard_ = 0;
   std::array<Entry, kOpenInputsMax> entries_{};
 };
 

@@ -20,6 +20,8 @@ class TransportOwner {
   void update(auto& client, Instant now) {
     if (!fallback_ || client.is_closed()) return client.update(now);
     fallback_->update(now, client.is_lost());
+    if constexpr (requires { client.set_interface_count(1); })
+      client.set_interface_count(fallback_->interface_count());
     client.update(now);
     if (client.is_closed()) fallback_->close();
   }

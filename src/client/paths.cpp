@@ -69,6 +69,15 @@ Path* Paths::find(std::uint8_t tag) const {
   return found == paths_.end() ? nullptr : found->get();
 }
 
+void Paths::set_interface_count(std::uint32_t count) {
+  if (count == interface_count()) return;
+  context_.network.set_interface_count(count);
+  if (primary_ != nullptr && primary_->link.via() >= count) primary_ = nullptr;
+  std::erase_if(paths_, [&](const auto& path) { return path->link.via() >= count; });
+  interfaces_ = {};
+  wake();
+}
+
 void Paths::set_searching(bool searching) {
   if (std::exchange(searching_, searching) != searching) wake();
 }
@@ -167,11 +176,7 @@ void Paths::review_size(Instant now) {
   if (size_limit_.review(now)) ask_everywhere();
   if (primary_ == nullptr || !primary_->link.is_open()) return;
   const std::uint16_t bytes = size_limit_.start_test(now);
-  if (bytes == 0) return;
-  up::Shrink test{size_limit_.bytes(), bytes};
-  const std::size_t unpadded = UpHeader::datagram_bytes(encode_into(scratch_, up::Message{test}).size());
-  test.padding = ByteView{down::kPadding}.first(bytes - unpadded);
-  send(*primary_, test, now);
+  if (bytes != 0) send(*primary_, up::size_test(size_limit_.bytes(), bytes), now);
 }
 
 void Paths::take_filler(std::size_t size) {

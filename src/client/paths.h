@@ -62,6 +62,8 @@ class Paths {
   [[nodiscard]] Path* secondary(Instant now) const;
 
   [[nodiscard]] std::uint32_t interface_count() const { return context_.network.interface_count(); }
+  /// The standard transport has more while it tunnels.
+  void set_interface_count(std::uint32_t count);
   [[nodiscard]] RelayId authority() const { return route_.authority; }
   /// Frames have come from a newer authority than the one that is known.
   [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }

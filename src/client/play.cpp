@@ -44,6 +44,7 @@ void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) 
   const Duration match_time = rate_.time_of(standing.due) + std::chrono::microseconds{standing.due_for_us};
   clock_.start(arrived - std::min(rtt, InputClock::kRoundTripMax) - match_time, standing.first_tick, arrived);
   inputs_ = OpenInputs(standing.next_seq);
+  joined_after_the_end_ = standing.first_tick == down::Standing::kNoMoreStamps;
   next_lead_ = standing.next_seq;
   frame_at_ = arrived + rtt + rate_.period();
   hearing_delay_ = Expectation(rtt + 2 * rate_.period());
@@ -66,14 +67,14 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   const bool first = views_.newest() == 0;
   const Views::Label last = views_.label(views_.newest());
   events_.make_way_for(body, views_);
-  const Views::Added added = events_.is_full() ? Views::Added::kNo : views_.add(body, arrived);
+  if (events_.is_full() && (!body.final || has_final_view_)) return {.decoded = true};
+  const Views::Added added = views_.add(body, arrived);
   if (added != Views::Added::kNo)
     note_played(
         body.confirmed + (body.head - body.confirmed > ticks_past_last_max(rate_.per_second()) ? 1 : 0),
         arrived);
   if (added == Views::Added::kOvertaken) take_confirmed(body, arrived);
-  if (added != Views::Added::kNewest)
-    return {.decoded = added == Views::Added::kOvertaken || events_.is_full()};
+  if (added != Views::Added::kNewest) return {.decoded = added == Views::Added::kOvertaken};
 
   ++frames_;
   stride_ = body.stride;
@@ -172,7 +173,7 @@ void Play::give_held(bool final, Instant arrived) {
 
 std::optional<Play::Hearing> Play::take_hearing(const down::FrameTail& tail, Instant arrived) {
   const InputSeq heard_end = tail.first_verdict + tail.heard_count;
-  inputs_.set_heard_end(heard_end);
+  inputs_.set_heard(heard_end, first_word(tail.also_heard));
   if (heard_end <= std::max(next_lead_, inputs_.first()) || heard_end > inputs_.end()) return std::nullopt;
 
   const InputSeq seq = heard_end - 1;
@@ -280,7 +281,7 @@ const void* Play::predict(void (*move)(void* view, const tw_input* input)) {
   for (InputSeq seq = inputs_.first(); move != nullptr && seq < inputs_.end(); ++seq) {
     const Input& input = inputs_[seq].input;
     // One that the authority has not heard will be rewound in, however old its stamp.
-    if (seq < inputs_.heard_end() && input.stamp <= head) continue;
+    if (inputs_.is_heard(seq) && input.stamp <= head) continue;
     tw_input step{.seq = seq.value, .player = player_, .size = input.bytes.size};
     std::ranges::copy(input.bytes.data, step.bytes);
     move(predicted_.data(), &step);

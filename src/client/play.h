@@ -54,7 +54,8 @@ class Play {
   [[nodiscard]] std::optional<Tick> confirmed() const { return confirmed_; }
   /// The final tick is confirmed.
   [[nodiscard]] bool is_over() const { return over_; }
-  /// And its view and every match event have come.
+  [[nodiscard]] bool takes_submissions() const { return !over_ && !joined_after_the_end_; }
+  /// The final view and every match event have come.
   [[nodiscard]] bool has_seen_all() const { return has_final_view_ && !events_pending_; }
   [[nodiscard]] bool has_open_inputs() const { return inputs_.count() > 0; }
 
@@ -111,6 +112,7 @@ class Play {
   std::uint8_t stride_ = 1;
   bool one_path_ = false;
   bool over_ = false;
+  bool joined_after_the_end_ = false;
   bool has_final_view_ = false;
   bool events_pending_ = false;
   std::optional<Tick> confirmed_;  ///< The newest given to the game.

@@ -5,8 +5,9 @@
 namespace tw::client {
 namespace {
 
-/// Longer than any round trip on Earth, since only answers to the last round count.
 constexpr Duration kScoutRoundGap = 500ms;
+/// Answers to so many of the last rounds count.
+constexpr std::size_t kRoundsRemembered = 8;
 constexpr unsigned kQuickRounds = 6;
 constexpr Duration kSlowRoundGap = 2s;
 /// When a relay dies its whole crowd finds out at once, and must not greet every other in one burst.
@@ -33,31 +34,36 @@ void Scout::update(Instant now) {
   std::vector<std::size_t> positions(std::min(relays_.size(), kRelaysMax));
   std::iota(positions.begin(), positions.end(), 0);
   // The relays that have not refused may be down or full, and one that did may have room by now.
-  if ((hello_ && !seats_only_) || std::ranges::none_of(positions, is_untried)) {
+  if ((!unanswered_.empty() && !seats_only_) || std::ranges::none_of(positions, is_untried)) {
     excused_until_ = now + kShunnedFor;
     tried_all_ = true;
   }
   seats_only_ = refusals_ >= kRefusalsBeforeSeats && rounds_ % 2 == 0 &&
                 std::ranges::any_of(positions, is_willing_seat);
   next_round_ = now + (rounds_ < kQuickRounds || !tried_all_ ? kScoutRoundGap : kSlowRoundGap);
-  hello_ = context_.hello;
-  hello_->player = kScoutPlayer;
-  context_.random.fill(hello_->nonce);
+  if (unanswered_.size() == kRoundsRemembered) unanswered_.erase(unanswered_.begin());
+  Hello& hello = unanswered_.emplace_back(Round{context_.hello, now}).hello;
+  hello.player = kScoutPlayer;
+  context_.random.fill(hello.nonce);
   for (int copy = 0; copy < kCopies; ++copy) {
     for (const std::size_t relay : positions) {
       if (!(seats_only_ ? is_willing_seat(relay) : is_untried(relay))) continue;
-      hello_->tag = static_cast<std::uint8_t>(relay);
-      context_.network.send(0, relays_[relay].address, write_hello(*hello_, context_.key));
+      hello.tag = static_cast<std::uint8_t>(relay);
+      context_.network.send(0, relays_[relay].address, write_hello(hello, context_.key));
     }
   }
 }
 
-std::optional<std::size_t> Scout::take_answer(ByteView datagram) {
-  if (!hello_ || datagram.size() < 2 || datagram[1] >= relays_.size()) return std::nullopt;
-  hello_->tag = datagram[1];
-  if (!read_welcome(datagram, *hello_, context_.key)) return std::nullopt;
-  hello_.reset();
-  return datagram[1];
+std::optional<Scout::Answer> Scout::take_answer(ByteView datagram) {
+  if (datagram.size() < 2 || datagram[1] >= relays_.size()) return std::nullopt;
+  for (Round& round : unanswered_) {
+    round.hello.tag = datagram[1];
+    if (!read_welcome(datagram, round.hello, context_.key)) continue;
+    const Answer answer{datagram[1], round.sent_at};
+    unanswered_.clear();
+    return answer;
+  }
+  return std::nullopt;
 }
 
 void Scout::shun(std::size_t relay, Instant now) {
@@ -66,7 +72,7 @@ void Scout::shun(std::size_t relay, Instant now) {
 }
 
 void Scout::rest() {
-  hello_.reset();
+  unanswered_.clear();
   rounds_ = refusals_ = 0;
   rested_ = true;
   tried_all_ = seats_only_ = false;

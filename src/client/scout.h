@@ -17,8 +17,12 @@ class Scout {
 
   /// Greets the relays, if it is time to. Call it for as long as a relay is wanted.
   void update(Instant now);
-  /// The position of the relay, if the datagram is its answer to the last round. That ends the round.
-  std::optional<std::size_t> take_answer(ByteView datagram);
+  struct Answer {
+    std::size_t relay = 0;  ///< Its position.
+    Instant asked_at;
+  };
+  /// Nothing, unless the datagram is the first answer to a recent round.
+  std::optional<Answer> take_answer(ByteView datagram);
   /// The ticket has a new one at that position.
   void take_relay(std::size_t relay) {
     shunned_until_.resize(relays_.size());
@@ -32,6 +36,11 @@ class Scout {
   [[nodiscard]] Instant next_round() const { return next_round_; }
 
  private:
+  struct Round {
+    Hello hello;  ///< Its tag is each relay's position.
+    Instant sent_at;
+  };
+
   LinkContext& context_;
   const std::vector<TicketRelay>& relays_;
   const std::vector<RelayId>& sources_;
@@ -39,8 +48,8 @@ class Scout {
   /// A search tries each relay once before any again. Those shunned for no longer than this are yet to be.
   Instant excused_until_ = kLongAgo;
   bool tried_all_ = false;
-  bool seats_only_ = false;     ///< The last round was.
-  std::optional<Hello> hello_;  ///< Its tag is each relay's position.
+  bool seats_only_ = false;  ///< The last round was.
+  std::vector<Round> unanswered_;
   unsigned rounds_ = 0;
   unsigned refusals_ = 0;
   bool rested_ = false;

@@ -9,7 +9,10 @@ using Status = down::Programme::Status;
 
 /// A relay answers every Watch unless scenes are coming, so this is several answers missed.
 constexpr Duration kSilenceMax = 600ms;
-/// A handshake and the first answer, from anywhere.
+/// For the handshake, the first Watch and the one that finds the relay live. Each takes as long as the
+/// scout's answer did, and losses take up to kOpeningMax more.
+constexpr int kOpeningRoundTrips = 3;
+constexpr Duration kOpeningRoundTripMax = 4s;
 constexpr Duration kOpeningMax = 1500ms;
 constexpr Duration kUselessMax = 2s;
 constexpr Duration kShowUnreachableAfter = 120s;
@@ -33,12 +36,11 @@ Spectator::Spectator(Ticket ticket, const tw_transport& transport, const Secret&
 
 void Spectator::update(Instant now) {
   if (phase_ == TW_SPECTATOR_CLOSED) return;
-  if (const Duration pause = now - std::exchange(updated_at_, now); pause > kSpectatorPause) {
+  if (const Duration pause = now - std::exchange(updated_at_, now) - kSpectatorPause; pause > Duration{}) {
     alive_at_ += pause;
-    useful_at_ += pause;
+    if (link_) useful_at_ += pause;
   }
   alive_at_ = std::min(alive_at_, now);
-  useful_at_ = std::min(useful_at_, now);
   context_.network.read(now, [this](ByteSpan datagram, Instant arrived) { receive(datagram, arrived); });
   if (phase_ == TW_SPECTATOR_CLOSED) return;
   if (now - alive_at_ > kShowUnreachableAfter) return close(TW_CLOSE_UNREACHABLE, now);
@@ -67,11 +69,12 @@ Instant Spectator::next_call() const {
   return std::max(next, updated_at_);
 }
 
-void Spectator::connect(std::size_t relay, Instant now) {
+void Spectator::connect(const Scout::Answer& answer, Instant now) {
+  const std::size_t relay = answer.relay;
   relay_changes_ += std::exchange(relay_, relay) != relay && links_made_ > 0 ? 1 : 0;
   link_.emplace(context_, static_cast<std::uint8_t>(links_made_++), 0, ticket_.relays[relay].address);
-  heard_at_ = now + kOpeningMax - kSilenceMax;
-  useful_at_ = now;
+  useful_at_ = now + kOpeningRoundTrips * std::min(now - answer.asked_at, kOpeningRoundTripMax);
+  heard_at_ = useful_at_ + kOpeningMax - kSilenceMax;
   watch_at_ = greet_at_ = kLongAgo;
   challenge_.reset();
 }
@@ -96,15 +99,15 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
   bytes_received_ += datagram.size();
   const std::optional<DownHeader> header = DownHeader::peek(datagram);
   if (!header) {
-    if (const std::optional<std::size_t> relay = scout_.take_answer(datagram))
-      return connect(*relay, arrived);
+    if (const std::optional<Scout::Answer> answer = scout_.take_answer(datagram))
+      return connect(*answer, std::max(arrived, updated_at_));
     if (link_ && link_->take_welcome(datagram, arrived) == Link::Welcomed::kOpened) watch_at_ = kLongAgo;
     return;
   }
 
   std::optional<down::Message> message = link_ ? link_->take(*header, datagram, arrived) : std::nullopt;
   if (!message) return;
-  heard_at_ = arrived;
+  heard_at_ = std::max(arrived, updated_at_);
   std::visit(Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
                         [&](down::Programme& programme) { take_programme(programme, arrived); },
                         [&](const down::Route& offer) { learn_relays(offer.seats); },
@@ -147,7 +150,7 @@ void Spectator::take_programme(down::Programme& programme, Instant arrived) {
            : programme.status == Status::kWaiting ? TW_SPECTATOR_WAITING
                                                   : TW_SPECTATOR_SEEKING;
   if (phase_ == TW_SPECTATOR_SEEKING) return;
-  alive_at_ = useful_at_ = arrived;
+  alive_at_ = useful_at_ = heard_at_;
   scout_.rest();
   if (phase_ != TW_SPECTATOR_WATCHING || live_) return;
   views_ = Views(TickRate(programme.tick_rate), programme.view_bytes);
@@ -159,20 +162,20 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
     watch_at_ = kLongAgo;  // The answer will say how to read it.
     return;
   }
-  alive_at_ = useful_at_ = arrived;
+  alive_at_ = useful_at_ = heard_at_;
   phase_ = TW_SPECTATOR_WATCHING;
   scout_.rest();
-  if (events_.is_full()) return;
+  if (events_.is_full() && (!scene.final || has_final_)) return;
 
   const std::uint32_t stride = watch::scene_stride(live_->tick_rate);
   const FrameNumber number = watch::scene_number(scene.tick, stride);
-  const Views::Added added = views_.add({.number = number,
-                                         .head = scene.tick,
-                                         .stride = static_cast<std::uint8_t>(stride),
-                                         .baseline_age = scene.baseline_age,
-                                         .head_delta = scene.delta},
-                                        arrived);
-  if (added == Views::Added::kNewest) {
+  const down::FrameBody body{.number = number,
+                             .head = scene.tick,
+                             .stride = static_cast<std::uint8_t>(stride),
+                             .baseline_age = scene.baseline_age,
+                             .head_delta = scene.delta};
+  events_.make_way_for(body, views_);
+  if (views_.add(body, arrived) == Views::Added::kNewest) {
     held_ = number;
     events_.push(TW_EVENT_CONFIRMED, arrived, views_.newest()).confirmed = {0, scene.tick.value,
                                                                             scene.final ? 1 : 0};

@@ -27,7 +27,7 @@ class Spectator {
   [[nodiscard]] tw_spectator_status status() const;
 
  private:
-  void connect(std::size_t relay, Instant now);
+  void connect(const Scout::Answer& answer, Instant now);
   void leave_relay(Instant now);
   [[nodiscard]] bool wants_relay(Instant now) const;
   void send_watch(Instant now);
@@ -49,9 +49,11 @@ class Spectator {
   std::optional<std::uint64_t> challenge_;
 
   Instant updated_at_ = kNever;
-  Instant heard_at_ = kLongAgo;  ///< On the link, or else when it was made.
-  Instant useful_at_ = kNever;   ///< When the link's relay last had a hold of the match, or was chosen.
-  Instant alive_at_ = kNever;    ///< When any relay had.
+  // These count from when a datagram was read, since in a slow loop nothing could be asked any sooner.
+  Instant heard_at_ = kLongAgo;  ///< On the link, or else when its first answer is due.
+  Instant useful_at_ =
+      kNever;  ///< When the link's relay last had a hold of the match, or could first have said so.
+  Instant alive_at_ = kNever;  ///< When any relay had.
   Instant watch_at_ = kLongAgo;
   Instant watched_at_ = kLongAgo;
   Instant greet_at_ = kLongAgo;

@@ -9,6 +9,11 @@ constexpr int kProbesBeforeDoubt = 3;
 /// Between dials of one way, for each of its failures up to a few.
 constexpr Duration kRedialGap = 1s;
 constexpr unsigned kRedialGapsMax = 4;
+/// A gateway gets this long to lead to the match, and each further one this much longer, up to a few.
+constexpr Duration kGatewayTrial = 1s;
+constexpr unsigned kGatewayTrialsMax = 8;
+/// The rest of a longer time between updates was the game's pause.
+constexpr Duration kUpdateGapCountedMax = 1s;
 constexpr std::size_t kGatewaysKnownMax = 8;
 /// Of messages that are no datagrams, so that a flood of them cannot hold up the game.
 constexpr unsigned kReadsPerChannelMax = 64;
@@ -28,8 +33,10 @@ std::vector<std::string> gateways_of(const Ticket& ticket) {
   return urls;
 }
 
-Tunnel::Tunnel(const std::vector<std::string>& urls, std::uint32_t lanes, Dialer dialer)
-    : lanes_(std::clamp(static_cast<std::uint32_t>(urls.size()), 1U, lanes)), dialer_(std::move(dialer)) {
+Tunnel::Tunnel(const std::vector<std::string>& urls, std::uint32_t lanes, Dialer dialer, bool one_interface)
+    : lanes_(std::clamp(static_cast<std::uint32_t>(urls.size()), 1U, lanes)),
+      one_interface_(one_interface),
+      dialer_(std::move(dialer)) {
   for (const std::string& url : urls) learn(url);
 }
 
@@ -48,31 +55,57 @@ void Tunnel::learn(const std::string& url) {
   }
 }
 
-void Tunnel::update(Instant now) {
-  clock_ += std::clamp(now - std::exchange(updated_at_, now), Duration{}, 2 * kChannelProbeGap);
+void Tunnel::update(Instant now, bool is_lost) {
+  const Duration gap = std::clamp(now - std::exchange(updated_at_, now), Duration{}, kUpdateGapCountedMax);
+  clock_ += std::min(gap, 2 * kChannelProbeGap);
+  unserved_for_ += gap;
   calls_.remove_if([this](Call& call) { return !tend(call); });
-  for (std::uint32_t lane = 0; lane < lanes_; ++lane) {
-    bool has_hope = false;
-    bool is_served = false;
-    calls_.remove_if([&](const Call& call) {
-      if (call.lane != lane) return false;
-      has_hope |= is_hopeful(call);
-      return std::exchange(is_served, is_served || (call.opened_in && is_hopeful(call)));
-    });
-    if (is_served) open_at_ = clock_;
-    if (!has_hope) dial(lane);
+  if (!is_lost) {
+    gateways_tried_ = 0;
+    for (Call& call : calls_) call.in_vain = false;
   }
+  lost_for_ = is_lost && way_of(0) != nullptr ? lost_for_ + gap : Duration{};
+  if (lost_for_ >= kGatewayTrial * std::min(gateways_tried_ + 1, kGatewayTrialsMax)) try_another_gateway();
+  for (std::uint32_t lane = 0; lane < lanes_; ++lane) tend_lane(lane);
+}
+
+void Tunnel::try_another_gateway() {
+  lost_for_ = {};
+  ++gateways_tried_;
+  for (Call& call : calls_) {
+    if (one_interface_) call.lane = lanes_ - 1 - call.lane;
+    call.in_vain = call.lane == lanes_ - 1 && call.opened_in;
+  }
+}
+
+void Tunnel::tend_lane(std::uint32_t lane) {
+  bool has_hope = false;
+  bool is_served = false;
+  bool was_in_vain = false;
+  calls_.remove_if([&](const Call& call) {
+    if (call.lane != lane) return false;
+    if (call.opened_in && is_hopeful(call)) unserved_for_ = {};
+    was_in_vain |= call.in_vain;
+    if (call.in_vain) return false;
+    has_hope |= is_hopeful(call);
+    return std::exchange(is_served, is_served || (call.opened_in && is_hopeful(call)));
+  });
+  if (is_served && was_in_vain) {
+    calls_.remove_if([&](const Call& call) { return call.lane == lane && call.in_vain; });
+    lost_for_ = {};
+  }
+  if (!has_hope) dial(lane, was_in_vain);
 }
 
 void Tunnel::hang_up() {
   calls_.clear();
   for (Way& way : ways_) way = {way.url, way.carrier};
-  open_at_ = clock_;
+  unserved_for_ = {};
 }
 
 bool Tunnel::tend(Call& call) {
   std::string cause = call.refusal.empty() ? call.channel->failure() : call.refusal;
-  if (cause.empty() && clock_ >= call.owes_since + tunnel::kOpeningMax) cause = "it does not answer";
+  if (cause.empty() && clock_ >= call.owes_since + tunnel::kOpeningMax) cause = kSilent;
   if (!cause.empty()) {
     call.way->cause = printable(std::move(cause));
     // A gateway also closes channels that are merely idle.
@@ -92,14 +125,21 @@ bool Tunnel::is_hopeful(const Call& call) const {
   return clock_ < call.owes_since + kProbesBeforeDoubt * kChannelProbeGap + slack;
 }
 
-void Tunnel::dial(std::uint32_t lane) {
+void Tunnel::dial(std::uint32_t lane, bool in_turn) {
+  const auto rank = [&](const Way& way) {
+    Instant turn = kLongAgo;
+    for (const Way& other : ways_) {
+      if (in_turn && other.url == way.url) turn = std::max(turn, other.dialed_at);
+    }
+    return std::pair{turn, way.failures};
+  };
   Way* best = nullptr;
   for (Way& way : ways_) {
     const auto rules_out = [&](const Call& call) {
-      return call.way == &way || (call.lane != lane && call.way->url == way.url);
+      return call.way == &way || ((call.lane != lane || call.in_vain) && call.way->url == way.url);
     };
     if (clock_ >= way.dialed_at + std::clamp(way.failures, 1U, kRedialGapsMax) * kRedialGap &&
-        std::ranges::none_of(calls_, rules_out) && (best == nullptr || way.failures < best->failures))
+        std::ranges::none_of(calls_, rules_out) && (best == nullptr || rank(way) < rank(*best)))
       best = &way;
   }
   if (best == nullptr) return;
@@ -164,7 +204,7 @@ std::string Tunnel::trouble() const {
   if (ways_.empty()) return "the ticket names no gateway that this client can use";
   if (way_of(0) != nullptr) return "";
   // By then the first to be dialed have had all their time.
-  const bool is_overdue = clock_ >= open_at_ + tunnel::kOpeningMax + kRedialGap;
+  const bool is_overdue = unserved_for_ >= tunnel::kOpeningMax + kRedialGap;
   if (!is_overdue && std::ranges::count(ways_, 0U, &Way::failures) != 0) return "";
   const auto tells = [](const Way& way) {
     return std::tuple{way.cause.starts_with("refused"), way.failures > 0, way.carrier};

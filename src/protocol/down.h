@@ -110,9 +110,13 @@ struct FrameTail {
   std::optional<std::int16_t> lead;
   /// Absent unless there are confirmed events that the client has not acknowledged.
   std::optional<EventBatch> events;
+  /// Empty unless the head lacks an input that was moved, but has later ones. Then a bit for each input from
+  /// `first_verdict + heard_count` on, set if it counts as heard too. Only for a client that has asked.
+  ByteView also_heard{};
 
   void fields(auto& io) {
-    io(first_verdict, verdict_count, exceptions, heard_count, lead, events);
+    io(first_verdict, verdict_count, exceptions, heard_count, lead, events, Rest{also_heard});
+    io.require(also_heard.size() <= kOpenInputsMax / 8);
     io.require(verdict_count <= heard_count && heard_count <= kOpenInputsMax);
   }
 };
@@ -149,6 +153,10 @@ struct Frame {
 /// connection that has been replaced or has left. The client is in if `connection` is its own and it has not
 /// left. Otherwise one that was never in tries again with `replaces = generation`, and one that was gives up.
 struct Standing {
+  /// As a `first_tick`: the match is over. Its result may have refused inputs and commands that no relay
+  /// heard, so their numbers must not be used again.
+  static constexpr Tick kNoMoreStamps{1U << 30};
+
   Epoch epoch;
   std::uint32_t generation = 0;
   ConnectionId connection{};

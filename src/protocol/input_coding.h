@@ -59,7 +59,18 @@ namespace input_opening {
 inline constexpr std::uint8_t kMoveIfLate = 0x80;
 inline constexpr std::uint8_t kInFull = 0x40;
 inline constexpr std::uint8_t kPrefixMask = 0x3f;
+/// In the first input of a client's run: it can read down::FrameTail::also_heard. A wish in a message of its
+/// own could be lost, or come after the input that needs it.
+inline constexpr std::uint8_t kWantsAlsoHeard = kInFull | 0x01;
 }  // namespace input_opening
+
+inline void ask_for_also_heard(ByteSpan run) {
+  if (!run.empty() && (run[0] & input_opening::kInFull) != 0) run[0] |= input_opening::kWantsAlsoHeard;
+}
+
+inline bool asks_for_also_heard(ByteView run) {
+  return !run.empty() && (run[0] & ~input_opening::kMoveIfLate) == input_opening::kWantsAlsoHeard;
+}
 
 /// The most bytes that write_input adds.
 inline constexpr std::size_t kCodedInputBytesMax = 1 + 5 + 1 + TW_INPUT_BYTES_MAX;

@@ -8,6 +8,7 @@
 
 #include "base/wire.h"
 #include "protocol/down.h"
+#include "protocol/input_coding.h"
 
 namespace tw::up {
 
@@ -44,6 +45,7 @@ struct Inputs {
   InputSeq first_open;       ///< It has every verdict before this.
   std::uint8_t skipped = 0;  ///< The run starts this far past `first_open`, when one datagram is too small.
   ByteView run;              ///< See input_coding.h.
+  bool wants_also_heard = false;  ///< Read from the run, and never written.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(skipped << 1 | (primary ? 1 : 0));
@@ -51,6 +53,7 @@ struct Inputs {
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       primary = (packed & 1) != 0;
       skipped = packed >> 1;
+      wants_also_heard = asks_for_also_heard(run);
     }
     io.require(skipped < kOpenInputsMax);
   }
@@ -159,5 +162,13 @@ struct EventsApart {
 
 using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
                              FewerConfirmed, EventsApart, CommandPart, World>;
+
+/// Its own datagram has `test_bytes` too.
+inline Shrink size_test(std::uint16_t bytes, std::uint16_t test_bytes) {
+  Shrink test{bytes, test_bytes};
+  test.padding =
+      ByteView{down::kPadding}.first(test_bytes - UpHeader::datagram_bytes(encode(Message{test}).size()));
+  return test;
+}
 
 }  // namespace tw::up

@@ -194,10 +194,16 @@ ByteView Sessions::encode_tail(PlayerIndex player, const VerdictLimits& limits, 
   const InputSeq told = run.tell(first, session.verdicts_sent, committed, scratch_.exceptions);
   session.verdicts_sent = std::max(session.verdicts_sent, told);
   const InputSeq heard = run.heard_end(told);
+  const std::uint64_t also_heard = session.wants_also_heard ? run.also_heard(heard) : 0;
+  const auto bitmap = std::bit_cast<std::array<std::uint8_t, sizeof also_heard>>(also_heard);
   const auto tail = [&] {
-    return down::FrameTail{first, static_cast<std::uint8_t>(told - first), scratch_.exceptions,
+    return down::FrameTail{first,
+                           static_cast<std::uint8_t>(told - first),
+                           scratch_.exceptions,
                            static_cast<std::uint8_t>(heard - first),
-                           session.leads[(heard - 1).value % kOpenInputsMax]};
+                           session.leads[(heard - 1).value % kOpenInputsMax],
+                           std::nullopt,
+                           ByteView{bitmap}.first((std::bit_width(also_heard) + 7) / 8)};
   };
   if (session.events.begin_frame(referee_.gate().committed().next_event, streams_.acknowledged(player), now))
       [[unlikely]]

@@ -5,8 +5,6 @@
 namespace tw {
 namespace {
 
-constexpr Tick kNoMoreStamps{1U << 30};
-
 using Presence = Ledger::Presence;
 
 /// Frames move to another path when the one that the client chose has been silent for this long.
@@ -245,6 +243,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   session.heard = std::max(session.heard, origin.arrival);
   const bool moves = origin.path != session.path && prefers(session, origin, message);
   if (message.primary) session.primary_heard = origin.arrival;
+  session.wants_also_heard |= message.wants_also_heard;
   if (moves) change_path(session, origin);
   if (origin.path.direct()) {
     session.meter.count_datagram(origin.lost);
@@ -446,8 +445,8 @@ void Sessions::answer_settled(Instant now) {
       .first_tick = who.last_stamp + 1,
       .due = due,
       .due_for_us = static_cast<std::uint32_t>(std::max<std::int64_t>(0, to_us(now - clock.due(due))))};
-  // The result may have refused inputs that never came here, and their numbers must not be used again.
-  if (referee_.ledger().outcome() && !sessions_[player].streaming) standing.first_tick = kNoMoreStamps;
+  if (referee_.ledger().outcome() && !sessions_[player].streaming)
+    standing.first_tick = down::Standing::kNoMoreStamps;
   standing.next_command = who.next_command;
   if (who.command_tick >= start.tick) standing.command_tick = who.command_tick;
   for (InputSeq seq = oldest; seq < standing.next_seq; ++seq)

@@ -115,6 +115,7 @@ class Sessions {
     bool has_its_account = false;  ///< It took its last verdicts from the result.
     bool may_close = false;        ///< To hear that the match is saved would hide nothing from its game.
     bool has_kept = true;          ///< Some of its inputs may be in `kept_`.
+    bool wants_also_heard = false;
     Path path;
     std::optional<Path> direct;  ///< The last of its links here that was heard.
     std::optional<Path> detour;  ///< For the next frame alone.

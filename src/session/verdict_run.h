@@ -46,18 +46,31 @@ class VerdictRun {
   [[nodiscard]] InputSeq heard_end(InputSeq seq) const {
     const InputSeq stepped = limits_.stepped[player_];
     for (; seq < streak_.from; ++seq) {
-      const auto [applied_at, verdict] = ledger_.ruling(player_, seq);
-      const Tick stamp =
-          verdict.fate == Fate::kMoved ? applied_at - std::int64_t{verdict.late_ticks} : applied_at;
-      if (is_accepted(verdict.fate) && stamp <= limits_.head && (seq >= stepped || applied_at > limits_.head))
-        return seq;
+      if (head_lacks(seq)) return seq;
     }
     const InputSeq unstepped = std::max(seq, stepped);
     return unstepped < next_seq_ && streak_.tick_of(unstepped) <= limits_.head ? unstepped
                                                                                : std::max(seq, next_seq_);
   }
 
+  /// A bit for each input from heard_end() on that counts as heard even so: it has overtaken one that was
+  /// moved.
+  [[nodiscard]] std::uint64_t also_heard(InputSeq heard_end) const {
+    std::uint64_t bits = 0;
+    for (InputSeq seq = heard_end; seq < limits_.stepped[player_]; ++seq)
+      bits |= std::uint64_t{head_lacks(seq) ? 0U : 1U} << (seq - heard_end);
+    return bits;
+  }
+
  private:
+  /// Though it was accepted, and is stamped no later than the head.
+  [[nodiscard]] bool head_lacks(InputSeq seq) const {
+    const auto [applied_at, verdict] = ledger_.ruling(player_, seq);
+    const Tick stamp =
+        verdict.fate == Fate::kMoved ? applied_at - std::int64_t{verdict.late_ticks} : applied_at;
+    return is_accepted(verdict.fate) && stamp <= limits_.head &&
+           (seq >= limits_.stepped[player_] || applied_at > limits_.head);
+  }
   /// The streak's first input for that tick or a later one, if it went on for ever.
   [[nodiscard]] InputSeq first_at(Tick tick) const {
     return streak_.from + std::max<std::int64_t>(0, tick - streak_.tick);

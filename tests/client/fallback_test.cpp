@@ -5,13 +5,13 @@
 #include <set>
 
 #include "client/transport_of.h"
-#include "tests/base/known_bug.h"
+#include "protocol/up.h"
 #include "tests/client/fake_gateways.h"
 
 namespace tw::client {
 namespace {
 
-/// A relay behind a firewall. It welcomes every Hello that reaches it.
+/// A relay behind a firewall. It welcomes every Hello that reaches it, and answers every test of size.
 struct FirewalledRelay {
   static std::uint32_t interface_count() { return 1; }
 
@@ -19,8 +19,14 @@ struct FirewalledRelay {
     if (datagram.size() > passes_bytes) return;
     const std::optional<Hello> hello = peek_hello(datagram);
     greetings += hello ? 1 : 0;
-    if (hello && passes_one_in != 0 && greetings % passes_one_in == 0)
-      answers.push_back(write_welcome({}, *hello, {}));
+    if (hello && passes_one_in != 0 && greetings % passes_one_in == 0) {
+      answers.push_back(write_welcome({hello->tag}, *hello, {}));
+      if (!sealer) sealer.emplace(down_key({}, *hello, {hello->tag}));
+    }
+    if (!UpHeader::peek(datagram)) return;
+    Bytes& filler = answers.emplace_back(datagram.size());
+    filler[DownHeader::kBytes] = encode(down::Message{down::Filler{}}).front();
+    DownHeader::seal(0, *sealer, filler);
   }
 
   std::optional<Socket::Arrival> receive(ByteSpan buffer) {
@@ -34,6 +40,7 @@ struct FirewalledRelay {
   std::size_t passes_bytes = sizeof(Datagram);
   int greetings = 0;
   std::vector<Bytes> answers;
+  std::optional<Sealer> sealer;
 };
 
 class FallbackTest : public ::testing::Test {
@@ -104,7 +111,7 @@ TEST_F(FallbackTest, ItSaysSoWithinTenSecondsInASlowLoopToo) {
   gateways.states = {{"wss://a", FakeGateways::State::kSilent}, {"wss://b", FakeGateways::State::kSilent}};
   relay.passes_one_in = 0;
   run(10s, true, 500ms);
-  KNOWN_BUG("F760") EXPECT_THAT(complaints, ::testing::SizeIs(1));
+  EXPECT_THAT(complaints, ::testing::SizeIs(1));
   run(30s, true, 500ms);
   EXPECT_THAT(complaints, ::testing::SizeIs(1));
 }
@@ -119,14 +126,26 @@ TEST_F(FallbackTest, ItTriesAnotherGatewayIfOneAnswersButTheMatchStaysLost) {
     for (std::uint32_t via = 0; via < fallback.interface_count(); ++via) fallback.send(via, {}, Bytes{1});
     tried.insert(gateways.carried_by.begin(), gateways.carried_by.end());
   }
-  KNOWN_BUG("F723") EXPECT_THAT(tried, ::testing::Contains("wss://b"));
+  EXPECT_THAT(tried, ::testing::Contains("wss://b"));
 }
 
 TEST_F(FallbackTest, ItTunnelsIfUdpPassesLittleMoreThanAGreeting) {
   relay.passes_bytes = 100;
   const std::string carrier = run(20s, true);
   ASSERT_GT(relay.greetings, 0);
-  KNOWN_BUG("F872") EXPECT_NE(carrier, "udp");
+  EXPECT_NE(carrier, "udp");
+  const int dials = gateways.dials;
+  EXPECT_NE(run(60s, false), "udp");
+  EXPECT_EQ(gateways.dials, dials);
+  relay.passes_bytes = 548;
+  EXPECT_EQ(run(3s, false), "udp");
+}
+
+TEST_F(FallbackTest, ItSaysSoIfUdpPassesLittleMoreThanAGreetingAndNoGatewayAnswers) {
+  gateways.states = {{"wss://a", FakeGateways::State::kDown}, {"wss://b", FakeGateways::State::kDown}};
+  relay.passes_bytes = 100;
+  run(9s, true);
+  EXPECT_THAT(complaints, ::testing::ElementsAre(::testing::StartsWith("only the smallest UDP datagrams")));
 }
 
 }  // namespace

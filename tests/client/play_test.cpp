@@ -32,5 +32,34 @@ TEST(LoneFinalState, F771IsFollowedByNoFrameThatItOvertook) {
   EXPECT_EQ(take(match.frame(now + 1s)), 2U) << "A final frame lacks nothing.";
 }
 
+TEST(MatchEvents, AGapCoversNoEventThatHasCome) {
+  EventQueue queue;
+  Views views(TickRate(60), 1);
+  MatchEvents events;
+  events.take(down::Events{false, {EventNumber{2}, EventNumber{3}, {{.number = EventNumber{2}}}}}, queue, {});
+  events.take(down::EventBatch{EventNumber{5}, EventNumber{5}}, queue, {});
+  std::vector<std::uint32_t> kinds;
+  for (tw_event event; queue.poll(views, event);) kinds.push_back(event.kind);
+  EXPECT_EQ(kinds, (std::vector<std::uint32_t>{TW_EVENT_GAP, TW_EVENT_MATCH, TW_EVENT_GAP}));
+}
+
+TEST(EventQueue, IsFullOnlyOfWhatPollWouldGive) {
+  EventQueue queue;
+  Views views(TickRate(60), 1);
+  const Bytes payload(TW_EVENT_BYTES_MAX);
+  std::size_t pushed = 0;
+  for (; !queue.is_full(); ++pushed) {
+    ASSERT_LT(pushed, EventQueue::kBytesMax / payload.size());
+    queue.make_way_for({}, views);
+    queue.push(TW_EVENT_FRAME, {}, 1);
+    queue.push(TW_EVENT_MATCH, {}, 0, payload);
+  }
+  EXPECT_GT(pushed, 250'000U);
+  std::size_t polled = 0;
+  for (tw_event event; queue.poll(views, event);) ++polled;
+  EXPECT_EQ(polled, pushed);
+  EXPECT_FALSE(queue.is_full());
+}
+
 }  // namespace
 }  // namespace tw::client::testing

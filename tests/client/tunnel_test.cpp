@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "tests/client/fake_gateways.h"
 
 namespace tw::client {
@@ -13,7 +15,7 @@ class TunnelTest : public ::testing::Test {
   std::string run(Duration length) {
     for (const Instant end = now + length; now < end; now += 10ms) {
       gateways.carried_by = {"none"};
-      tunnel.update(now);
+      tunnel.update(now, is_lost);
       Bytes buffer(kDatagramBytesMax);
       tunnel.receive(buffer);
       tunnel.send(0, {}, Bytes{1});
@@ -25,6 +27,7 @@ class TunnelTest : public ::testing::Test {
   Tunnel tunnel{
       {"wss://a", "wss://b", "wss://c"}, 2, gateways.dialer({Carrier::kWebTransport, Carrier::kWebSocket})};
   Instant now;
+  bool is_lost = false;
 };
 
 TEST_F(TunnelTest, EachLaneKeepsOneChannelToItsOwnGatewayThoughRelaysAreSilentAndTheGamePauses) {
@@ -76,6 +79,33 @@ TEST_F(TunnelTest, WithNoWayInItSaysWhyDialsSeldomAndRecovers) {
   gateways.states["wss://c"] = State::kWell;
   EXPECT_EQ(run(5s), "wss://c");
   EXPECT_EQ(tunnel.trouble(), "");
+}
+
+TEST_F(TunnelTest, F723WhileTheClientIsLostTheLastLaneGoesRoundTheGateways) {
+  gateways.offer.urls = {"wss://d", "wss://e"};
+  gateways.states["wss://d"] = State::kSilent;
+  is_lost = true;
+  std::set<std::string> tried;
+  for (int look = 0; look < 50; ++look) {
+    ASSERT_EQ(run(100ms), "wss://a");
+    tried.insert(tunnel.way_of(1)->url);
+  }
+  EXPECT_THAT(tried, ::testing::ElementsAre("wss://b", "wss://c", "wss://e"));
+  is_lost = false;
+  const int dials = gateways.dials;
+  run(30s);
+  EXPECT_EQ(gateways.dials, dials);
+  EXPECT_EQ(gateways.open, 2);
+}
+
+TEST_F(TunnelTest, F723AClientWithOneInterfaceTriesEveryGatewayAndIsNeverWithoutOne) {
+  is_lost = true;
+  for (const std::uint32_t lanes : {1, 2}) {
+    tunnel = Tunnel({"wss://a", "wss://b", "wss://c"}, lanes, gateways.dialer({Carrier::kWebSocket}), true);
+    std::set<std::string> tried;
+    for (int look = 0; look < 500; ++look) tried.insert(run(10ms));
+    EXPECT_THAT(tried, ::testing::ElementsAre("wss://a", "wss://b", "wss://c"));
+  }
 }
 
 }  // namespace

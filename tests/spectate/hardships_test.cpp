@@ -17,7 +17,7 @@ TEST(ASpectator, StartsThoughItsRoundTripIsOverASecond) {
   for (Onlookers* const crowd : {&near, &far}) crowd->add(crowd->ticket());
   story.run_for(15s);
   ASSERT_GT(near.all[0].states, 0U);
-  KNOWN_BUG("F760") EXPECT_GT(far.all[0].states, 0U);
+  EXPECT_GT(far.all[0].states, 0U);
 }
 
 TEST(ASpectator, IsNotFrozenByJitterOnTrunksThatHaveRoom) {

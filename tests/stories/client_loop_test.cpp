@@ -195,7 +195,7 @@ std::ptrdiff_t inputs_predicted_twice(std::uint64_t seed) {
 TEST(Predictions, HoldNoInputTwiceThoughAnEarlierOneWasMoved) {
   std::ptrdiff_t twice = 0;
   for (std::uint64_t seed = 1; seed <= 30 && twice == 0; ++seed) twice = inputs_predicted_twice(seed);
-  KNOWN_BUG("F870") EXPECT_EQ(twice, 0);
+  EXPECT_EQ(twice, 0);
 }
 
 TEST(AHiddenTab, ThatIsUpdatedButNotPolledForAMinuteLosesNoEvent) {
@@ -216,7 +216,68 @@ TEST(AHiddenTab, ThatIsUpdatedButNotPolledForAMinuteLosesNoEvent) {
   guest.polls = true;
   stage.run_for(2s);
   ASSERT_THAT(events, testing::AllOf(testing::Gt(0), testing::Lt(1000)));
-  KNOWN_BUG("F717") EXPECT_EQ(gaps, 0);
+  EXPECT_EQ(gaps, 0);
+}
+
+TEST(AHiddenTab, OfABusyGameHasEveryEventAndVerdictAfterItsStateAndThenTheEnd) {
+  constexpr std::uint32_t kPerTick = 4;
+  constexpr std::uint16_t kTicks = 3000;
+  Stage stage;
+  Viewer viewer(stage, stage.open(stage.lobby(1, {.over_at = kTicks, .events_per_tick = kPerTick})));
+  stage.run_for(1s);
+  Guest& guest = stage.guests[0];
+  std::map<const Visitor*, std::uint32_t> last_tick;
+  for (Visitor* const each : std::initializer_list<Visitor*>{&guest, &viewer}) {
+    each->on_event = [&, each, shown = 0U, next = 0U](const tw_event& event) mutable {
+      ASSERT_NE(event.kind, TW_EVENT_GAP);
+      if (event.kind == TW_EVENT_FRAME) shown = event.frame.head;
+      if (event.kind == TW_EVENT_CONFIRMED) {
+        ASSERT_EQ(static_cast<const Prop*>(event.confirmed.view)->tick, event.confirmed.tick);
+        shown = std::max(shown, event.confirmed.tick);
+      }
+      ASSERT_FALSE(event.kind == TW_EVENT_VERDICT &&
+                   std::min<std::uint32_t>(event.verdict.stamp, kTicks) > shown);
+      if (event.kind != TW_EVENT_MATCH) return;
+      ASSERT_LE(event.match.tick, shown);
+      ASSERT_THAT(std::exchange(next, event.match.number + 1), testing::AnyOf(0U, event.match.number));
+      last_tick[each] = event.match.tick;
+    };
+  }
+  for (const Duration hidden : {25s, 60s}) {
+    guest.polls = viewer.polls = false;
+    stage.run_for(hidden);
+    guest.polls = viewer.polls = true;
+    stage.run_for(100ms);
+  }
+  for (const Visitor* const each : std::initializer_list<const Visitor*>{&guest, &viewer}) {
+    EXPECT_GE(last_tick[each], kTicks);
+    EXPECT_TRUE(each->saw_final);
+    EXPECT_EQ(each->closed, TW_CLOSE_SAVED);
+  }
+}
+
+TEST(AClientThatJoinsAfterTheEnd, F310GivesNoNumberToAnInputOrACommand) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(1));
+  Guest& first = stage.guests.emplace_back(stage, created.tickets[0]);
+  stage.run_for(2s);
+  // The authority stays for a player who has not acknowledged the end.
+  first.runs = false;
+  for (const auto& machine : stage.machines) fault::fill_disk(stage, machine->node(), 2s);
+  stage.machines[0]->ask(request::End{created.match}, [](const Reply& /*reply*/) {});
+  stage.run_for(500ms);
+  Guest& second = stage.guests.emplace_back(stage, created.tickets[0]);
+  bool joined = false;
+  second.on_event = [&](const tw_event& event) {
+    if (event.kind != TW_EVENT_JOINED) return;
+    joined = true;
+    EXPECT_EQ(tw_client_submit(second.client(), event.arrived_ns, 1, "a", 1, TW_IF_LATE_MOVE, nullptr),
+              TW_SUBMIT_NOT_PLAYING);
+    EXPECT_EQ(tw_client_command(second.client(), "a", 1, nullptr), TW_SUBMIT_NOT_PLAYING);
+  };
+  stage.run_for(10s);
+  EXPECT_TRUE(joined);
+  EXPECT_TRUE(second.saw_final);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ class Viewer : public Session<Tunnel, Object, Open, Close> {
       this->transport_.hang_up();
       return false;
     }
-    this->transport_.update(now());
+    this->transport_.update(now(), is_lost());
     Update(this->object_, now_ns());
     return true;
   }
@@ -97,6 +97,8 @@ class Viewer : public Session<Tunnel, Object, Open, Close> {
  private:
   [[nodiscard]] virtual std::size_t view_bytes() const = 0;
   [[nodiscard]] virtual std::uint32_t lane() const { return 0; }
+  /// Asked once in each update.
+  virtual bool is_lost() = 0;
 };
 
 class Player final : public Viewer<tw_client, tw_client_open, tw_client_close, tw_client_update,
@@ -144,8 +146,13 @@ class Player final : public Viewer<tw_client, tw_client_open, tw_client_close, t
   }
   [[nodiscard]] std::size_t view_bytes() const override { return info_.view_bytes; }
   [[nodiscard]] std::uint32_t lane() const override { return figures().via_interface; }
+  bool is_lost() override {
+    const std::uint64_t frames = figures().frames;
+    return std::exchange(frames_, frames) == frames;
+  }
 
   tw_match_info info_{};
+  std::uint64_t frames_ = 0;
 };
 
 class Spectator final
@@ -163,6 +170,7 @@ class Spectator final
     return read;
   }
   [[nodiscard]] std::size_t view_bytes() const override { return figures().view_bytes; }
+  bool is_lost() override { return figures().phase == TW_SPECTATOR_SEEKING; }
 };
 
 class Ping : public Session<SiteTunnels, tw_ping, tw_ping_open, tw_ping_close> {

@@ -26,6 +26,7 @@ function numberOf(answer: number, limit: string): number | null {
 
 class Viewer<Name extends "Player" | "Spectator"> {
   #inTrouble = false;
+  #closed = false;
 
   protected constructor(protected readonly driver: Driver<Name>) {}
 
@@ -33,7 +34,8 @@ class Viewer<Name extends "Player" | "Spectator"> {
   update(): Event[] {
     this.driver.update();
     const events = this.driver.session.poll();
-    const message = this.driver.session.trouble();
+    this.#closed ||= events.at(-1)?.kind === "closed";
+    const message = this.#closed ? "" : this.driver.session.trouble();
     if (message !== "" && !this.#inTrouble)
       events.unshift({ kind: "no_way_in", message, arrivedMs: performance.now() });
     this.#inTrouble = message !== "";
