@@ -31,3 +31,23 @@ Refusing to create a match on two seats would stop a mesh of three sites at ever
 `OutlivesTheSilentDeathOfItsAuthority` is expected to fail. The Spin model has neither the step from two seats to three nor the bequest.
 
 **Since then:** [three seats on three relays](three-seats-on-three-relays.md).
+
+## What was lost needlessly
+
+Only one silent death must lose a pair. These did too, and now do not.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A crash during the pair's election | A vote ended the last authority's right to go on alone, and its bequest. The winner had neither until its first commit. | The right lasts until the seat follows another, as the model always allowed. The winner bequeaths from its first moment. |
+| The standby restarts, and no third relay comes | Only a third relay made the authority go on. | So does the restart, which proves that the seat is gone. It needs no resignation, and play resumes within a second of it. |
+| Any death in a mesh of two sites | It made no bequest, lest the heir play on with one copy. A lost match has none. | Every pair has both ways out. |
+| A death up to 1.7 s after the third seat's crash | A seat that was known to be dead waited 1.2 s for a replacement. | It goes when it is noticed, after 0.45 s. |
+| A death while three become two | [F824](F824-a-crash-while-three-seats-become-two.md) | |
+
+**Cost.** In a mesh of two sites a match may now acknowledge inputs that one relay holds, until the other is back. A match whose authority crashed is a pair, and is not handed off, 1.2 s sooner.
+
+**Left.** The silent death of the seat that last led, as argued above. Two deaths within half a second are the loss of a majority: the two may have committed records that the third lacks.
+A standby's crash has no notice, so it keeps its vote. Dropping it on silence would lose the match to a cut and a silent death, which three seats outlive.
+
+**Tests.** Those named `F201...` in `pairs_test.cpp`. Each failed without the fix, the fourth case with its second death at 200 ms, which the fix does not cover either. It now comes at 600 ms.
+`OutlivesTheSilentDeathOfItsAuthority` is expected to fail.

@@ -13,9 +13,14 @@ It is spare traffic, which a full link does not send.
 
 Linux forgets a quiet flow after 30 s or more, so rarer knocks would do. They would need a duration of their own, and one that was lost would leave a new match exposed for that long.
 
-**Left.** Nothing reports knocks that go unanswered. A match that is born while the table is full is called whole, and cannot fail over until it has room.
+**A match that was born while the table was full was still called whole.** A standby now tells its authority when five knocks in a row have brought nothing, or only a courier reaches its fellow, and it is left with too few to elect anybody.
+The match is then not whole, and `TidewaterSeatsLacking` fires. A courier does not count, since it may be the authority's own relay or site.
 
-**Test.** `NewTrunks.AreNotNeededForATakeover`.
+Neither standby is replaced: both complain, and nothing shows whose firewall it is, so the group might change seats every 5 s for good.
+
+The simulator's runs with a dead link waited for `whole` before they killed the authority. They now wait for a seat on every site, and ask the same of the takeover.
+
+**Tests.** `NewTrunks.AreNotNeededForATakeover`, and `NewTrunks.F252...`, which was expected to fail.
 
 ## The stories that it upset
 

@@ -170,7 +170,6 @@ inline vote(s, candidate) {
   to.sealed = from.sealed; to.input = from.input
 
 inline take_office(s) {
-  forfeit(s);
   wait_out_lease(s);
   one_authority_per_epoch = own_office(s).length == 0;
   assert(one_authority_per_epoch);

@@ -3,12 +3,30 @@
 #define is_pair(record) (record.former == 0 && size(record.members) == 2)
 #define seats_of(record) (record.members | record.former)
 
+/* A pair, or one in the making. */
+#define shrinks(record) (size(record.former) == 3 && (record.members & ~record.former) == 0)
+#define has_partner(s) \
+  (seats[s].length > 0 && size(last_record(s).members) == 2 && has(last_record(s).members, s) && \
+   (last_record(s).former == 0 || last_record(s).former == bit_of(s) || shrinks(last_record(s))))
+#define partners_bit(s) (last_record(s).members & ~bit_of(s))
+
 #if defined(THIRD_NEEDS_BOTH)
 #define takes_one_step(record, next) false
 #elif defined(GROW_AT_ONCE)
 #define takes_one_step(record, next) ((record.members & ~(next)) == 0)
 #else
 #define takes_one_step(record, next) (is_pair(record) && size(next) == 3 && (record.members & ~(next)) == 0)
+#endif
+
+/* Three seats become two only if the partner knows of the three, and so of no earlier pair. */
+#define is_behind(s, next, other) ((other) != (s) && has(next, other) && \
+   (seats[other].last_epoch != seats[s].epoch || seats[other].length < seats[s].length))
+#ifdef SHRINK_ON_TRUST
+#define may_shrink_to(s, next) true
+#else
+#define may_shrink_to(s, next) \
+  (!BEQUESTS || size(next) != 2 || size(last_record(s).members) != 3 || \
+   !(is_behind(s, next, 0) || is_behind(s, next, 1) || is_behind(s, next, SEATS - 1)))
 #endif
 
 /* Sites, grades and the turns of drains only choose `next`. It may have a seat that was in the group before and
@@ -19,7 +37,7 @@ inline change_to(s, next) {
   :: last_record(s).former != 0 && has(next, s) && (next == set || next == last_record(s).former) ->
     set = 0;
     log_seats(s, next, set)
-  :: last_record(s).former == 0 && next != set ->
+  :: last_record(s).former == 0 && next != set && may_shrink_to(s, next) ->
     set = (takes_one_step(last_record(s), next) -> 0 : set);
     log_seats(s, next, set);
     check(5, third_needs_no_standby,
@@ -33,7 +51,8 @@ inline log_seats(s, new_seats, former_seats) {
   changes_left--;
   append(s);
   last_record(s).members = new_seats;
-  last_record(s).former = former_seats
+  last_record(s).former = former_seats;
+  own_heirs = own_heirs & ~(has_partner(s) -> 0 : bit_of(s))
 }
 
 /* It takes no further step. What it has sent is still on the network. */
@@ -46,14 +65,26 @@ inline go(s) {
 
 /* Bequests. */
 
-#ifdef BEQUEST_OUTLIVES_PAIR
-#define bequeaths(s) is_pair(own_record(s, 1))
+/* No quorum can do without the authority. */
+#define holds_last_seats(s, other) \
+  ((other) != (s) && has(seats_of(last_record(s)), other) && own_office(s).acked[other] == seats[s].length)
+#ifdef NEEDED_AT_ONCE
+#define is_needed_by_all(s) (is_serving(s) && has_partner(s))
 #else
-#define bequeaths(s) (may_change_seats(s) && is_pair(last_record(s)))
+#define is_needed_by_all(s) \
+  (is_serving(s) && has_partner(s) && \
+   (!shrinks(last_record(s)) || holds_last_seats(s, 0) || holds_last_seats(s, 1) || holds_last_seats(s, SEATS - 1)))
+#endif
+
+#ifdef BEQUEST_OUTLIVES_PAIR
+#define bequeaths(s) (leads(s) && is_pair(own_record(s, 1)))
+#else
+#define bequeaths(s) ((leads(s) || has(own_heirs, s)) && has_partner(s) && last_record(s).former != bit_of(s))
 #endif
 
 inline bequeath(s) {
-  bequests = bequests | bit_of(seats[s].epoch);
+  for (i : 0 .. SEATS - 1) { bequests[i] = bequests[i] | (has(partners_bit(s), i) -> bit_of(s) : 0) }
+  bequeathed_in = max(bequeathed_in, seats[s].last_epoch);
 #ifdef BEQUEST_OF_THE_LIVING
   step_down(s)
 #else
@@ -61,12 +92,10 @@ inline bequeath(s) {
 #endif
 }
 
-#if defined(HEIR_OF_SILENCE)
-#define has_bequest(s) true
-#elif defined(BEQUEST_NAMES_NO_EPOCH)
-#define has_bequest(s) (bequests != 0)
+#ifdef HEIR_OF_SILENCE
+#define has_bequest(s) has_partner(s)
 #else
-#define has_bequest(s) has(bequests, seats[s].epoch)
+#define has_bequest(s) (has_partner(s) && (bequests[s] & partners_bit(s)) != 0 && seats[s].epoch >= bequeathed_in)
 #endif
 
 /* It needs no vote. */

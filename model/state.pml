@@ -119,13 +119,10 @@ unsigned gone : 5;     /* The seats that have died or left. */
 bool turned_away;      /* The seat that was dropped unheard has since been heard. */
 #endif
 unsigned spare : 5;    /* The one that a roll call has found to be of no use. */
-unsigned bequests : 5; /* The epochs whose authorities have made one. */
-#if OWN_HEIRS
-byte own_heirs;        /* The seats that have led a pair, and followed nobody since. */
+byte bequests[SEATS];  /* The seats that have left each one the match. */
+byte bequeathed_in;
+byte own_heirs;        /* The seats that every quorum needed when they led, and that have followed nobody since. */
 #define forfeit(s) own_heirs = own_heirs & ~bit_of(s)
-#else
-#define forfeit(s) skip
-#endif
 
 #define office(e) offices[(e) - 1]
 #define record(e, index) office(e).log[(index) - 1]

@@ -14,7 +14,7 @@
 #define HEIR_REWINDS (agreed_epoch == 2 && record(2, 2).head > 0 && record(2, 2).input == NONE && acknowledged == 1)
 #define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members | last_committed(3).former, 0))
 #define SMALLER_GROUP_SERVES (leads(1) && is_serving(1) && size(last_committed(1).members | last_committed(1).former) == 3)
-#define SOLE_HEIR_GROWS (bequests != 0 && leads(1) && is_serving(1) && last_committed(1).members == 6)
+#define SOLE_HEIR_GROWS (bequests[1] != 0 && leads(1) && is_serving(1) && last_committed(1).members == 6)
 
 /* Each option is one indivisible step. A seat that is dead, paused or cut off is one that is not chosen. */
 proctype seat(byte me) {
@@ -89,21 +89,26 @@ end:
 #endif
 
 #if BEQUESTS
-      :: leads(me) && bequeaths(me) ->
+      :: bequeaths(me) ->
         d_step { bequeath(me) }
 
-      :: !leads(me) && is_member(me) && is_pair(last_record(me)) && has_bequest(me) && has(CANDIDATES, me) &&
-         seats[me].epoch < EPOCHS && changes_left > 0 ->
+      :: !leads(me) && has_bequest(me) && has(CANDIDATES, me) && seats[me].epoch < EPOCHS && changes_left > 0 ->
         d_step { inherit(me) };
         play(me, a);
         d_step { log_seats(me, bit_of(me), 0) } /* Before anything of its own has committed. */
 #endif
 
 #if OWN_HEIRS
-      :: leads(me) && bequeaths(me) ->
-        d_step { own_heirs = own_heirs | bit_of(me); step_down(me) }
+      :: leads(me) && is_needed_by_all(me) ->
+        own_heirs = own_heirs | bit_of(me)
 
-      :: has(own_heirs, me) && seats[me].epoch < EPOCHS && changes_left > 0 ->
+      :: leads(me) && has(own_heirs, me) && has_partner(me) && changes_left > 0 ->
+        if
+        :: d_step { log_seats(me, bit_of(me), 0) }
+        :: shrinks(last_record(me)) -> d_step { a = last_record(me).former; log_seats(me, a, 0) }
+        fi
+
+      :: has(own_heirs, me) && has_partner(me) && seats[me].epoch < EPOCHS && changes_left > 0 ->
         d_step { inherit(me) };
         play(me, a);
         d_step { log_seats(me, bit_of(me), 0) }

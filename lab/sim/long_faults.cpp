@@ -118,9 +118,17 @@ class LongRun : public World {
     return seats;
   }
 
+  /// Behind a dead link a match is not called whole, but must fail over all the same.
+  [[nodiscard]] bool has_its_seats_apart(const Fixture& fixture) const {
+    std::set<SiteIndex> sites;
+    for (const RelayId seat : fixture.roll().newest().seats)
+      sites.insert(machines[node_of(seat)]->relay().site);
+    return has_dead_link_ && sites.size() == layout.seats;
+  }
+
   void await_whole() {
     const auto is_whole = [&](const auto& fixture) {
-      return fixture->is_created() && fixture->roll().newest().whole &&
+      return fixture->is_created() && (fixture->roll().newest().whole || has_its_seats_apart(*fixture)) &&
              fixture->roll().newest().seats.size() == layout.seats;
     };
     if (!run_until([&] { return std::ranges::all_of(fixtures, is_whole); }, 20s))
@@ -136,6 +144,7 @@ class LongRun : public World {
   }
 
   void cut_sites(SiteIndex first, SiteIndex second) {
+    has_dead_link_ = true;
     for (const Relay& one : mesh->relays) {
       for (const Relay& other : mesh->relays) {
         if (one.site == first && other.site == second)
@@ -153,6 +162,8 @@ class LongRun : public World {
     if (!run_until([&] { return std::ranges::all_of(fixtures, plays); }, Watchdog::kRecoveryMax))
       failures.add("lost", "a match stands still, though only one relay died");
   }
+
+  bool has_dead_link_ = false;
 };
 
 }  // namespace

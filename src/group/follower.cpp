@@ -30,7 +30,9 @@ Follower::Received Follower::receive(RelayId from, const seat::Message& message,
                  },
                  [&](const seat::Dismiss& dismiss) { hear(dismiss, arrival, now); },
                  [&](const seat::Resign& resign) { hear(resign, now); },
-                 [&](const seat::Bequest& bequest) { hear(bequest, now); },
+                 [&](const seat::Bequest& bequest) {
+                   hear({from, bequest.from}, bequest, now);
+                 },
                  [&](const seat::Doubt& doubt) { hear(sender, doubt, arrival, now); },
                  [&](const seat::VoteRequest& request) { hear(sender, request, now); },
                  [&](const seat::Vote& vote) { hear(sender, vote, now); },

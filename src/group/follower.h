@@ -20,6 +20,8 @@ class Follower {
 
   /// Names the next authority, and votes for it. Its log is known to agree with ours up to `held`.
   void hand_over(SeatId heir, LogIndex held, Instant now);
+  /// For a seat that Group::may_go_on_alone().
+  void stand_alone(Instant now);
 
   struct Received {
     std::optional<Snapshot> snapshot;  ///< The log now continues from it: adopt it as the state.
@@ -37,8 +39,10 @@ class Follower {
 
   /// It has won its epoch, as of the last poll: replace it with a Leader.
   [[nodiscard]] bool is_elected() const { return elected_; }
-  /// It stands by a Bequest, and so needs no vote.
-  [[nodiscard]] bool is_sole_heir() const { return is_candidate() && std::get<Candidate>(role_).sole_heir; }
+  /// It stands, and needs no vote.
+  [[nodiscard]] bool is_sole_heir() const {
+    return is_candidate() && (std::get<Candidate>(role_).alone || group_.has_bequest());
+  }
   /// The end of the shortest log that another seat is known to have.
   [[nodiscard]] LogIndex shortest_log() const;
   [[nodiscard]] bool is_candidate() const { return std::holds_alternative<Candidate>(role_); }
@@ -99,7 +103,7 @@ class Follower {
   struct Candidate {
     std::vector<Elector> voters{};
     Repeater repeater{};
-    bool sole_heir = false;
+    bool alone = false;
   };
 
   /// Beside any of those, while it wants another authority.
@@ -135,7 +139,7 @@ class Follower {
   [[nodiscard]] Trust trust(Instant heard_until) const;
   [[nodiscard]] Instant gives_up_at() const;
   void hear(const seat::Resign& resign, Instant now);
-  void hear(const seat::Bequest& bequest, Instant now);
+  void hear(SeatId from, const seat::Bequest& bequest, Instant now);
   void hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now);
   void hear(SeatId from, const seat::VoteRequest& request, Instant now);
   void hear(SeatId from, const seat::Vote& vote, Instant now);

@@ -23,6 +23,11 @@ bool Group::is_first_heir() const {
   return heir != seats.end() && *heir == self_;
 }
 
+bool Group::has_lost_partner() {
+  const std::optional<SeatId> other = partner();
+  return other && reach(*other).peer->restarted_at() > partner_answered_at_;
+}
+
 /// After that the seat is in a newer seating than any dismissal names, or it was not wanted after all.
 bool Group::is_wanted(Instant now) const {
   return now < wanted_at_ + timing::kSeatWaitMax;
@@ -32,7 +37,8 @@ bool Group::turns_away(RelayId from, const seat::Message& message, Instant now) 
   const seat::Standing* const standing = standing_of(message);
   if (standing == nullptr) return false;
   const SeatId sender{from, standing->from};
-  const Seating& settled = log_.seating_at(log_.committed());
+  // A pair's own seating cannot be undone, since every quorum before it had both seats too.
+  const Seating& settled = log_.seating().is_pair() ? log_.seating() : log_.seating_at(log_.committed());
   const bool may_be_needed =
       settled.has(sender) || log_.seating().has(sender) || settled.revision <= standing->revision;
   if (!log_.closed() && may_be_needed) return false;

@@ -59,7 +59,10 @@ class Group {
   };
   /// The last seat that was seen to lead, perhaps this one.
   [[nodiscard]] const Office& last_authority() const { return last_authority_; }
-  void note_authority(SeatId id) { last_authority_ = {id, epoch_}; }
+  void note_authority(SeatId id) {
+    last_authority_ = {id, epoch_};
+    needed_by_all_ &= id == self_;
+  }
   /// The newest known, our own included.
   [[nodiscard]] const seat::Release& release() const { return release_; }
   void note(const seat::Release& release) {
@@ -73,13 +76,24 @@ class Group {
   [[nodiscard]] bool leads() const {
     return last_authority_.id == self_ && release_.epoch < last_authority_.epoch;
   }
-  /// It has led a committed pair and resigned, and has had no part in any election since. So nobody else can
-  /// have been elected.
-  [[nodiscard]] bool has_just_led_a_pair() const {
-    return last_authority_.id == self_ && last_authority_.epoch == epoch_ && release_.epoch == epoch_ &&
-           log_.seating().is_pair() && log_.seating().revision <= log_.committed() &&
-           log_.epoch_at(log_.committed()) == epoch_;
+
+  [[nodiscard]] std::optional<SeatId> partner() const { return log_.seating().partner_of(self_); }
+  /// The partner, if it is sure to hold all that is committed once it knows of the pair.
+  [[nodiscard]] std::optional<SeatId> sole_heir() const {
+    const std::optional<SeatId> other = partner();
+    return other && log_.seating().partner_of(*other) ? other : std::nullopt;
   }
+  /// As authority it made sure that every quorum needs it, and it has followed nobody since. So nobody else
+  /// can have committed or published anything, and it may go on alone.
+  [[nodiscard]] bool may_go_on_alone() const { return needed_by_all_ && partner(); }
+  void note_needed_by_all(bool needed) { needed_by_all_ = needed; }
+  /// The partner's relay has restarted since the seat last answered us.
+  [[nodiscard]] bool has_lost_partner();
+  void note_partner_answered(Instant at) { partner_answered_at_ = std::max(partner_answered_at_, at); }
+  /// The partner is dead, and has left it the match.
+  [[nodiscard]] bool has_bequest() const { return partner() == bequeathed_by_; }
+  void note_bequest(SeatId from) { bequeathed_by_ = from; }
+
   /// It would succeed the present authority, if all were well.
   [[nodiscard]] bool is_first_heir() const;
 
@@ -117,12 +131,15 @@ class Group {
   SeatId self_;
   Transport& transport_;
   Epoch epoch_;
+  bool needed_by_all_ = false;
   Office last_authority_;
   seat::Release release_;
   Log log_;
   MatchId match_;
   Instant wanted_at_ = kLongAgo;
   SeatId dead_;
+  SeatId bequeathed_by_;
+  Instant partner_answered_at_ = kLongAgo;
   LogIndex unheard_dismissed_in_;  ///< A revision of the seating.
 };
 

@@ -70,6 +70,20 @@ void Leader::note_halves() {
   std::ranges::stable_sort(standbys_, {}, [&](const Standby& standby) { return seating.rank(standby.id); });
 }
 
+/// Two of three can elect without us until one of them holds the seating that makes the pair. A match that is
+/// still being born is not worth going on with.
+void Leader::review_pair() {
+  const std::optional<SeatId> partner = group_.partner();
+  if (!partner || !established()) return;
+  const Seating& seating = log_.seating();
+  const auto holds_it = [&](const Standby& other) {
+    return other.is_member() && other.held >= seating.revision;
+  };
+  const bool regrows = seating.former.size() == 1 && group_.epoch() > Epoch{1};
+  if (!joint_ || regrows || std::ranges::any_of(standbys_, holds_it)) group_.note_needed_by_all(true);
+  group_.note_partner_answered(find(*partner)->answered_at);
+}
+
 const Leader::Standby* Leader::find(SeatId id) const {
   const auto found = std::ranges::find(standbys_, id, &Standby::id);
   return found != standbys_.end() ? &*found : nullptr;
@@ -80,7 +94,11 @@ LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool u
   if (kind == Record::Kind::kSeats && before_seating_) before_seating_();
   const Record record{group_.epoch(), kind, payload, std::exchange(slipped_, false) || slipped, lag};
   TW_CHECK(log_.append(record, encoder_(record), now));
-  if (kind == Record::Kind::kSeats) note_halves();
+  if (kind == Record::Kind::kSeats) {
+    note_halves();
+    if (!group_.partner()) group_.note_needed_by_all(false);
+    review_pair();
+  }
   const bool routine = !urgent && kind == Record::Kind::kPlay && now - last_append_ < kTick + kTick / 4;
   last_append_ = now;
   advance_commit(now);
@@ -184,6 +202,8 @@ LogIndex Leader::start_for(const Standby& standby, Instant now) {
 }
 
 bool Leader::is_deposed_by(const seat::Message& message) const {
+  if (const auto* const bequest = std::get_if<seat::Bequest>(&message))
+    return group_.partner().value_or(SeatId{}).token == bequest->from;
   const auto epoch_of = Overloaded{
       [](const seat::Append& append) { return append.heading.epoch; },
       [](const seat::SnapshotPart& part) { return part.heading.epoch; },
@@ -211,6 +231,7 @@ Leader::Standby* Leader::answering(RelayId from, Epoch epoch, std::uint8_t tag) 
 void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
   Standby* const standby = answering(from, ack.epoch, ack.tag);
   if (standby == nullptr || ack.index > log_.last()) return;
+  standby->answered_at = now;
   if (ack.pledge) standby->pledge = *ack.pledge;
   // A seat that holds records has a state, so this answer was overtaken.
   if (!ack.condition.fit && !ack.condition.diverged && standby->held != LogIndex{}) return;
@@ -236,6 +257,7 @@ void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
   standby->sent = std::max(standby->sent, ack.index);
   if (standby->sent + 1 < log_.last()) replicate(*standby, now);
   advance_commit(now);
+  review_pair();
 }
 
 void Leader::take(RelayId from, const seat::PartAck& ack, Instant now) {
@@ -414,6 +436,22 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, const U
     return goes;
   });
   append(Record::Kind::kSeats, encode(next), now);
+}
+
+void Leader::outlive_partner(Instant now) {
+  if (!group_.may_go_on_alone()) return;
+  const Seating& seating = log_.seating();
+  const auto is_sound = [&](const Standby& standby) {
+    const bool is_gone = standby.id == group_.partner() && group_.has_lost_partner();
+    return standby.is_member() && standby.peer->state() != PeerHealth::State::kLost && !is_gone;
+  };
+  // The partner comes first.
+  const auto sound = std::ranges::find_if(standbys_, is_sound);
+  if (sound != standbys_.end() && sound->id != group_.partner() && is_surely_there(*sound)) {
+    append(Record::Kind::kSeats, encode(Seating{log_.last() + 1, seating.former}), now);
+  } else if (group_.has_lost_partner()) {
+    go_on_alone(now);
+  }
 }
 
 void Leader::go_on_alone(Instant now) {

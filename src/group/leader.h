@@ -30,8 +30,9 @@ class Leader {
     Term pledge;
     LogIndex held;  ///< Its log is known to agree with ours up to here.
     LogIndex sent;
-    LogIndex presumed;              ///< Its log probably agrees with ours up to here.
-    Instant asked = kNever;         ///< Since when it has owed an answer.
+    LogIndex presumed;       ///< Its log probably agrees with ours up to here.
+    Instant asked = kNever;  ///< Since when it has owed an answer.
+    Instant answered_at = kLongAgo;
     Instant may_rewind = kLongAgo;  ///< Several answers report one gap; only the first is acted on.
     LogIndex mended;                ///< The end of the last repair. A gap from here on is another.
     Instant seeded_at = kLongAgo;   ///< When it last had a whole snapshot from us.
@@ -55,7 +56,7 @@ class Leader {
   /// The match's clock has slipped. The next record says so, of whatever kind, since it may be the last.
   void note_slip() { slipped_ = true; }
 
-  /// The message shows that a later epoch has begun. Release the lease, and give the message to a Follower.
+  /// The message calls for a later epoch. Release the lease, and give the message to a Follower.
   [[nodiscard]] bool is_deposed_by(const seat::Message& message) const;
   /// Any other message.
   void receive(RelayId from, const seat::Message& message, Instant now);
@@ -119,12 +120,15 @@ class Leader {
   void change_seats(const std::vector<SeatId>& seats, Instant now, const Unseated& unseated = {});
   /// For a sole heir. It makes a group of one, which then grows as a new one does.
   void go_on_alone(Instant now);
+  /// Without a lease. If the partner has failed, it keeps the seat that was about to leave, or goes on alone.
+  void outlive_partner(Instant now);
   /// `call` runs before each seating is logged.
   void before_each_seating(std::function<void()> call) { before_seating_ = std::move(call); }
 
  private:
   Standby& add_standby(SeatId id, Instant now);
   void note_halves();
+  void review_pair();
   /// The seat existed then, by what it has acknowledged. For one that is not behind the log's base.
   [[nodiscard]] Instant confirmed_at(const Standby& standby) const;
   Standby* answering(RelayId from, Epoch epoch, std::uint8_t tag);

@@ -56,17 +56,19 @@ struct Condition {
   bool leaving = false;  ///< It wants to be replaced.
   std::uint8_t linked_players = 0;
   bool diverged = false;  ///< Its state differs from the log. Until its first snapshot it is neither.
-  bool has_lived_through = false;  ///< See CommittedState. It is rare, and takes one more byte.
+  // These are rare, and take more bytes.
+  bool has_lived_through = false;  ///< See CommittedState.
+  bool is_apart = false;           ///< Too few other standbys are in its reach to elect anybody.
+  bool lacks_sites = false;  ///< The group has three seats or more, and its mesh file has no three sites.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(linked_players * 3 + (fit ? 1 : diverged ? 2 : 0));
-    constexpr std::uint8_t kLived = 127;
-    std::uint8_t first = has_lived_through ? kLived : packed;
+    constexpr std::uint8_t kRare = 127;
+    std::uint8_t first = has_lived_through || is_apart || lacks_sites ? kRare : packed;
     with_flag(io, first, leaving);
-    if (first == kLived) io(packed);
+    if (first == kRare) io(packed, has_lived_through, is_apart, lacks_sites);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      has_lived_through = first == kLived;
-      if (!has_lived_through) packed = first;
+      if (first != kRare) packed = first;
       linked_players = packed / 3;
       fit = packed % 3 == 1;
       diverged = packed % 3 == 2;
@@ -160,13 +162,13 @@ struct Resign {
   void fields(auto& io) { io(release, heir); }
 };
 
-/// From the watcher of a pair's authority that has died, to the other seat alone. It had logged no seating
-/// since the pair's was committed. So the receiver holds all that was committed, and nobody else can be
-/// elected.
+/// From the watcher of a seat that has died, to Group::sole_heir(). Once the receiver's own seating has the
+/// dead seat as its partner, it holds all that was committed, and nobody else can be elected.
 struct Bequest {
-  Release release;
+  Release release;  ///< Of the last epoch that the dead seat led.
+  SeatToken from{};
 
-  void fields(auto& io) { io(release); }
+  void fields(auto& io) { io(release, Fixed<kSeatTokenBytes>(from)); }
 };
 
 /// Opens all that a seat says while there is no authority.

@@ -67,6 +67,7 @@ Duration PeerHealth::margin_max() const {
 }
 
 void PeerHealth::hear(Instant arrival) {
+  unanswered_knocks_ = 0;
   if (idle_) return;
   heard_at_ = std::max(heard_at_, arrival);
   // Without a recent echo it may be deaf, or this datagram may be an old one.

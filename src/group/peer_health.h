@@ -158,12 +158,16 @@ class PeerHealth {
   /// The pulse to send now, if one is due.
   [[nodiscard]] std::optional<Pulse> pulse(Instant now, Duration own_stall);
   [[nodiscard]] bool is_idle() const { return idle_; }
-  /// For a pair that is idle and may be needed at any moment. True now and then, however many seats ask.
+  /// For a pair that may be needed at any moment. True now and then, however many seats ask.
   [[nodiscard]] bool take_turn_to_knock(Instant now) {
-    if (!idle_ || now - knocked_at_ < timing::kPairIdleAfter) return false;
+    if (now - knocked_at_ < timing::kPairIdleAfter) return false;
+    if (now - knocked_at_ > kKnocksMax * timing::kPairIdleAfter) unanswered_knocks_ = 0;
     knocked_at_ = now;
     return true;
   }
+  /// Unless the pair is idle, its pulses stand for one.
+  void note_knock() { unanswered_knocks_ += ignores_knocks() ? 0 : 1; }
+  [[nodiscard]] bool ignores_knocks() const { return unanswered_knocks_ > kKnocksMax; }
 
  private:
   struct Grant {
@@ -177,6 +181,7 @@ class PeerHealth {
   /// A backbone that loses 5% in bursts stays below it.
   static constexpr double kLossBad = 0.2;
   static constexpr std::uint16_t kUsualSamplesMin = 64;
+  static constexpr int kKnocksMax = 4;
 
   void wake(Instant now);
   void count(std::uint8_t number);
@@ -211,6 +216,7 @@ class PeerHealth {
   std::array<Instant, 2> retired_until_{kLongAgo, kLongAgo};
   Instant firm_until_ = kLongAgo;   ///< The same, of what cannot be taken back.
   Instant forborne_at_ = kLongAgo;  ///< Our last pulse with forbearance, until it is taken back.
+  int unanswered_knocks_ = 0;
   std::uint32_t phase_ = 0;
   std::uint32_t peer_phase_ = 0;  ///< The newest, in the run that follows.
   std::uint32_t phase_run_ = 0;

@@ -42,6 +42,14 @@ struct Seating {
   [[nodiscard]] bool is_joint() const { return !former.empty(); }
   /// Both seats are in every quorum.
   [[nodiscard]] bool is_pair() const { return seats.size() == 2 && !is_joint(); }
+  /// The other seat of its pair. That may still be in the making, from three seats or from `seat` alone.
+  [[nodiscard]] std::optional<SeatId> partner_of(SeatId seat) const {
+    if (seats.size() != 2 || !is_in(seats, seat)) return std::nullopt;
+    const SeatId other = seats[seats[0] == seat ? 1 : 0];
+    const bool shrinks = former.size() == 3 && is_in(former, other);
+    if (is_joint() && !(is_in(former, seat) && (shrinks || former.size() == 1))) return std::nullopt;
+    return other;
+  }
   [[nodiscard]] bool has(SeatId seat) const { return is_in(seats, seat) || is_in(former, seat); }
   /// The number of seats, for one that is not among the new ones.
   [[nodiscard]] std::size_t rank(SeatId seat) const {

@@ -230,11 +230,16 @@ void Follower::hear(const seat::Resign& resign, Instant now) {
     back(resign.heir, resign.release.epoch + 1, group_.log().last(), now);
 }
 
-void Follower::hear(const seat::Bequest& bequest, Instant now) {
-  group_.note(bequest.release);
-  if (bequest.release.epoch != group_.epoch() || !group_.log().seating().is_pair()) return;
+/// An heir that has yet to hear of the pair stands as any other. The leaver's vote may then tell it.
+void Follower::hear(SeatId from, const seat::Bequest& bequest, Instant now) {
+  group_.note_bequest(from);
+  hear(seat::Resign{bequest.release, group_.self()}, now);
+  if (group_.has_bequest() && !is_candidate()) back(group_.self(), group_.epoch() + 1, {}, now);
+}
+
+void Follower::stand_alone(Instant now) {
   back(group_.self(), group_.epoch() + 1, {}, now);
-  std::get<Candidate>(role_).sole_heir = true;
+  std::get<Candidate>(role_).alone = true;
 }
 
 void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) {

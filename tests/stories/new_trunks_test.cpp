@@ -1,5 +1,4 @@
 // Inputs on a trunk whose receiver cannot yet tell its datagrams from recordings.
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -86,7 +85,7 @@ TEST(NewTrunks, AreNotNeededForATakeover) {
   story.network.on_send = tap;
 }
 
-TEST(NewTrunks, ThatAFirewallDoesNotPassKeepAMatchFromBeingCalledWhole) {
+TEST(NewTrunks, F252ThatAFirewallDoesNotPassKeepAMatchFromBeingCalledWhole) {
   Layout layout = region();
   layout.sites.resize(3);
   Story story(layout);
@@ -96,7 +95,9 @@ TEST(NewTrunks, ThatAFirewallDoesNotPassKeepAMatchFromBeingCalledWhole) {
   const Fixture& match = story.play(plan);
   story.run_for(10s);
   ASSERT_EQ(match.authority(), 0);
-  KNOWN_BUG("F252") EXPECT_FALSE(match.roll().newest().whole);
+  EXPECT_FALSE(match.roll().newest().whole);
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return match.roll().newest().whole; }, 3s));
 }
 
 }  // namespace

@@ -162,20 +162,124 @@ TEST(APairOfSeats, F821IsWhatADrainLeavesOfThreeAndOutlivesEitherCrash) {
   }
 }
 
-TEST(APairOfSeats, F824OutlivesACrashWhileADrainIsStillMakingIt) {
-  int lost = 0;
-  for (Duration after = 1000ms; after < 2000ms && lost == 0; after += 50ms) {
-    Layout layout = prop_region({.tick_rate = 20}, 3);
-    layout.sites[1].place = {100, 0};
-    Stage stage(layout);
-    const MatchId match = stage.open(stage.lobby(1));
-    fault::drain(stage, 2, kForGood);
-    stage.run_for(after);
-    fault::crash_aloud(stage, 1, 200ms);
-    stage.run_for(15s);
-    lost += stage.saves(0, match) ? 0 : 1;
+/// Each step of a change of seats takes 100 ms.
+Layout with_a_far_standby(std::size_t sites = 3) {
+  Layout layout = three_small_sites();
+  layout.sites.resize(sites);
+  layout.sites[1].place = {100, 0};
+  layout.rules.tick_rate = 20;
+  return layout;
+}
+
+void expect_play_and_a_result(Story& story, const Fixture& match) {
+  story.run_for(8s);
+  EXPECT_GT(story.during(1s, *match.players[0]).verdicts, 0);
+  story.conclude();
+  EXPECT_TRUE(match.result());
+}
+
+/// The authority's crash, or the standby's silent death.
+class ASurvivableDeath : public testing::TestWithParam<Node> {
+ protected:
+  static void strike(World& world, Duration span) {
+    (GetParam() == 0 ? fault::crash_aloud : fault::crash)(world, GetParam(), span, fault::Disk::kKept);
   }
-  KNOWN_BUG("F824") EXPECT_EQ(lost, 0);
+};
+
+INSTANTIATE_TEST_SUITE_P(InAPair, ASurvivableDeath, testing::Values(0, 1));
+
+TEST_P(ASurvivableDeath, F824CanComeWhileADrainIsStillMakingThePair) {
+  for (const Duration away : {Duration{200ms}, kForGood}) {
+    for (Duration after = 1200ms; after < 1800ms; after += 40ms) {
+      SCOPED_TRACE(to_ms(after));
+      Story story(with_a_far_standby());
+      const Fixture& match = story.play(wired(1));
+      fault::drain(story, 2, away == kForGood ? 25s : kForGood);
+      story.run_for(after);
+      strike(story, away);
+      if (away == kForGood) story.run_for(25s);
+      expect_play_and_a_result(story, match);
+    }
+  }
+}
+
+TEST(APairOfSeats, F824IsLeftToAStandbyThatLearnsOfItFromTheLeaver) {
+  for (Duration after = 1100ms; after < 1500ms; after += 20ms) {
+    SCOPED_TRACE(to_ms(after));
+    Story story(with_a_far_standby());
+    const Fixture& match = story.play(wired(1));
+    fault::drain(story, 2, kForGood);
+    story.run_for(after);
+    fault::cut(story, 0, 1, 39ms, fault::Way::kOutOnly);
+    story.run_for(40ms);
+    fault::crash_aloud(story, 0, kForGood);
+    expect_play_and_a_result(story, match);
+  }
+}
+
+TEST_P(ASurvivableDeath, F201NeedsNoThirdSiteIfTheRelayRestarts) {
+  Story story(with_a_far_standby(2));
+  const Fixture& match = story.play(wired(1));
+  strike(story, 300ms);
+  story.run_for(1s);
+  EXPECT_GT(story.during(500ms, *match.players[0]).verdicts, 0);
+  EXPECT_TRUE(story.run_until([&] { return match.roll().newest().whole; }, 3s));
+  expect_play_and_a_result(story, match);
+}
+
+TEST_P(ASurvivableDeath, F201NorIfItRestartsLate) {
+  Story story(with_a_far_standby(2));
+  const Fixture& match = story.play(wired(1));
+  strike(story, 30s);
+  story.run_for(25s);
+  expect_play_and_a_result(story, match);
+}
+
+TEST(APairOfSeats, F201OutlivesEitherCrashDuringItsElection) {
+  for (const Node victim : {Node{0}, Node{1}}) {
+    for (Duration after = 0ms; after < 800ms; after += 40ms) {
+      SCOPED_TRACE(fmt::format("relay {} after {} ms", victim, to_ms(after)));
+      Story story(with_a_far_standby());
+      fault::crash(story, 2, kForGood);
+      story.run_for(2s);
+      const Fixture& match = story.play(wired(1));
+      fault::cut(story, 0, 1, 5s);
+      story.run_for(5s + after);
+      fault::crash_aloud(story, victim, kForGood);
+      story.machines[2]->start();
+      expect_play_and_a_result(story, match);
+    }
+  }
+}
+
+TEST(APairOfSeats, F201IsMadeWithNoWaitForAThirdSeatThatIsKnownToBeDead) {
+  for (const Node victim : {Node{1}, Node{2}}) {
+    Story story(three_small_sites());
+    const Fixture& match = story.play(wired(1));
+    fault::crash_aloud(story, 0, 3s);
+    story.run_for(600ms);
+    fault::crash_aloud(story, victim, kForGood);
+    expect_play_and_a_result(story, match);
+  }
+}
+
+TEST(AnOlderMeshFile, F880CostsNoMatchWhenItsRelayDies) {
+  for (const auto crash : {fault::crash_aloud, fault::crash}) {
+    Story story(three_small_sites());
+    MatchPlan plan = wired(1);
+    plan.pin = "a";
+    const Fixture& match = story.play(plan);
+    const auto older = std::make_shared<Mesh>(*story.mesh);
+    older->relays.pop_back();
+    older->sites.pop_back();
+    story.expect_refusals(older);
+    story.machines[0]->reload(older);
+    story.run_for(3s);
+    ASSERT_EQ(match.authority(), 0);
+    crash(story, 0, kForGood, fault::Disk::kKept);
+    story.machines[0]->reload(story.mesh);
+    expect_play_and_a_result(story, match);
+  }
 }
 
 TEST(APairOfSeats, F863OutlivesTheCrashOfAnAuthorityThatHasResigned) {

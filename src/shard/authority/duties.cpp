@@ -112,7 +112,8 @@ void Duties::announce_leaving(const StepDown& decision, Instant now) {
 
 void Duties::revise_will() {
   const std::span<const Leader::Standby> standbys = leader_.standbys();
-  const Leader::Standby* const heir = handoff_.heir();
+  const std::optional<SeatId> sole_heir = group_.sole_heir();
+  const Leader::Standby* const heir = sole_heir ? leader_.find(*sole_heir) : handoff_.heir();
   std::array<SeatId, 2 * kSeatsMax> names;
   std::size_t count = 0;
   if (heir != nullptr) names[count++] = heir->id;
@@ -122,10 +123,9 @@ void Duties::revise_will() {
   const std::span<const SeatId> named = std::span(names).first(count);
   if (!std::ranges::equal(named, willed_)) {
     willed_.assign(named.begin(), named.end());
-    will_.name(named, *context_.view);
+    will_.name(group_.self().token, named, *context_.view);
   }
-  // Where there can be no third seat, the heir would play on with one copy for as long as we are away.
-  will_.bequeath(membership_.lacks_a_third() && leader_.may_change_seats());
+  will_.bequeath(sole_heir.has_value());
 }
 
 void Duties::report_whereabouts(Instant now) {

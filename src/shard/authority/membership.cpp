@@ -8,6 +8,14 @@ bool Membership::is_heard(const Standby& standby) const {
   return standby.is_heard(heard_until_);
 }
 
+/// Our mesh file may be an old one, so it alone does not take a group below three seats.
+std::size_t Membership::full_size() const {
+  const std::size_t size = group_size(context_.mesh(), charter_.spec);
+  if (size >= kSeatsForFailover || seating().seats.size() < kSeatsForFailover) return size;
+  const auto agrees = [](const Standby& standby) { return standby.condition.lacks_sites; };
+  return std::ranges::any_of(leader_.standbys(), agrees) ? size : kSeatsForFailover;
+}
+
 /// A group of five that was born with three does not grow by sharing sites.
 std::size_t Membership::least_size() const {
   return full_size() < kSeatsForFailover ? 0
@@ -118,7 +126,11 @@ bool Membership::is_at_full_strength() const {
   const auto is_full = [&](const std::vector<SeatId>& half) {
     return spans(half, std::max(full_size(), half.size()));
   };
-  return is_full(seating().seats) && (!seating().is_joint() || is_full(seating().former));
+  const auto is_apart = [](const Standby& standby) {
+    return standby.is_member() && standby.condition.is_apart;
+  };
+  return is_full(seating().seats) && (!seating().is_joint() || is_full(seating().former)) &&
+         std::ranges::none_of(leader_.standbys(), is_apart);
 }
 
 bool Membership::lacks_a_seat() const {
@@ -151,6 +163,9 @@ void Membership::review(const Moment& moment) {
   if (!leader_.has_lease()) {
     // The fault may be ours. But a pair can have no other authority without our vote.
     if (lacks_a_third() && leader_.may_change_seats()) seek_a_third(now);
+    const bool awaits_a_third =
+        !invitations_.empty() || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
+    if (!awaits_a_third) leader_.outlive_partner(now);
     return;
   }
   if (now >= destination_.until) destination_ = {};
@@ -264,7 +279,8 @@ void Membership::notice_losses(Instant now) {
 /// majority on two sites. It leaves the seating too, since a pair outlives some deaths, and two of three
 /// outlive none. The rest wait, and are replaced when its relay returns.
 void Membership::release_a_leaver(Instant now) {
-  if (now - short_since_ <= timing::kRetryAfter) return;
+  const bool is_two_of_three = seating().seats.size() == kSeatsForFailover && seating().has(group_.dead());
+  if (now - short_since_ <= timing::kRetryAfter && !is_two_of_three) return;
   std::vector<SeatId> leavers;
   for (const Standby& standby : leader_.standbys()) {
     if (!may_stay(standby) && (group_.is_dead(standby.id) ? !awaits_a_fit_seat(now) : is_heard(standby)))
@@ -428,7 +444,7 @@ void Membership::begin_change(Instant now) {
     return Seating::is_in(seats, standby.id) && is_well(standby) && !leader_.is_caught_up(standby);
   };
   if (std::ranges::any_of(standbys, is_doubtful)) return;
-  if (seats.size() < std::min(size, full_size())) {
+  if (seats.size() < std::min(size, std::max(full_size(), kSeatsForFailover))) {
     const Prospect rest = prospect(seats, [&](const Standby& standby) { return is_reliable(standby); });
     if (ready < recruits || !invitations_.empty() || !rest.endurance.has_majority() || awaits_a_fit_seat(now))
       return;

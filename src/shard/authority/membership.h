@@ -93,7 +93,7 @@ class Membership {
   using Chooser = std::optional<RelayId>(const Placing&);
 
   [[nodiscard]] const Seating& seating() const { return group_.log().seating(); }
-  [[nodiscard]] std::size_t full_size() const { return group_size(context_.mesh(), charter_.spec); }
+  [[nodiscard]] std::size_t full_size() const;
   /// So many seats are kept on live relays even if they must share sites.
   [[nodiscard]] std::size_t least_size() const;
   /// How many a drain must leave beyond a majority. A group of five keeps three, though it has shrunk to

@@ -36,10 +36,12 @@ void Wills::announce(std::span<const std::byte> memory, const Secret& seed, Outl
   for (const Slot& slot : slots) {
     const seat::Release release{Epoch{slot.epoch}, Tick{slot.head}, seat::Release::Cause::kDeath};
     if (release.epoch == Epoch{}) continue;
-    seat::Message notice = seat::Resign{release, {slot.standbys[0].relay, slot.standbys[0].token}};
-    if (slot.bequeaths) notice = seat::Bequest{release};
+    const Addressee& heir = slot.standbys[0];
     for (const Addressee& to : slot.standbys) {
       if (to.threads == 0) break;
+      seat::Message notice = seat::Resign{release, {heir.relay, heir.token}};
+      if (&to == &heir && slot.bequeathed_by != SeatToken{})
+        notice = seat::Bequest{release, slot.bequeathed_by};
       const Relay& relay =
           relays[to.relay] = {.id = to.relay, .threads = to.threads, .trunk_address = to.trunk_address};
       lives[to.relay] = to.life;
@@ -73,10 +75,11 @@ Will::~Will() {
   wills_.free_.push_back(slot_);
 }
 
-void Will::name(std::span<const SeatId> standbys, const MeshView& view) {
+void Will::name(SeatToken own, std::span<const SeatId> standbys, const MeshView& view) {
+  own_ = own;
   if (slot_ == nullptr) return;
   slot_->epoch = 0;
-  slot_->bequeaths = false;
+  bequeath(false);
   slot_->standbys = {};
   std::size_t count = 0;
   for (const SeatId seat : standbys) {

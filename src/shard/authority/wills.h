@@ -41,7 +41,7 @@ class Wills {
   struct Slot {
     std::atomic<std::uint32_t> epoch;
     std::atomic<std::uint32_t> head;
-    std::atomic<bool> bequeaths;
+    std::atomic<SeatToken> bequeathed_by;  ///< Zero if there is no bequest.
     MatchId match;
     std::array<Addressee, 6> standbys;  ///< The heir first.
   };
@@ -69,10 +69,10 @@ class Will {
     if (slot_ != nullptr) slot_->head.store(head.value, std::memory_order_release);
   }
   /// The heir first. It ends a bequest.
-  void name(std::span<const SeatId> standbys, const MeshView& view);
-  /// Whether the one standby that is named gets a seat::Bequest. That must end before a seating is logged.
+  void name(SeatToken own, std::span<const SeatId> standbys, const MeshView& view);
+  /// Whether the heir gets a seat::Bequest. That must end before a seating is logged.
   void bequeath(bool whether) {
-    if (slot_ != nullptr) slot_->bequeaths = whether;
+    if (slot_ != nullptr) slot_->bequeathed_by = whether ? own_ : SeatToken{};
   }
 
   [[nodiscard]] const void* memory() const { return slot_; }
@@ -81,6 +81,7 @@ class Will {
   Wills& wills_;
   Wills::Slot* slot_ = nullptr;
   Epoch epoch_;
+  SeatToken own_{};
 };
 
 }  // namespace tw

@@ -43,10 +43,13 @@ class ShardTransport final : public Transport {
   }
 
   /// Keeps a flow open in the firewalls between two standbys, which may take no new one when an election
-  /// needs it.
-  void keep_in_touch(PeerHealth& fellow, Instant now) {
-    if (fellow.take_turn_to_knock(now) && egress_.admits(fellow.peer(), Traffic::kSpare, 0))
-      egress_.send(fellow.peer(), Traffic::kSpare, between::Knock{});
+  /// needs it. False if the trunk between them is dead.
+  bool keep_in_touch(PeerHealth& fellow, Instant now) {
+    if (fellow.take_turn_to_knock(now) && egress_.admits(fellow.peer(), Traffic::kSpare, 0)) {
+      fellow.note_knock();
+      if (fellow.is_idle()) egress_.send(fellow.peer(), Traffic::kSpare, between::Knock{});
+    }
+    return !fellow.ignores_knocks() && !egress_.couriers.carries(fellow.peer());
   }
 
   /// `hop` is the shard that it came from last.

@@ -92,7 +92,7 @@ class Seat {
   /// After each call that may change its role. A pair's authority that has resigned still leaves the match to
   /// the other seat if it crashes.
   void review_bequest() {
-    if (group_.has_just_led_a_pair() != (bequest_ != nullptr)) revise_bequest();
+    if (has_led_its_pair() != (bequest_ != nullptr)) revise_bequest();
   }
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
@@ -145,8 +145,10 @@ class Seat {
   }
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
   void review_stay();
+  [[nodiscard]] bool has_led_its_pair() const { return group_.may_go_on_alone() && standby() != nullptr; }
   void revise_bequest();
   void review_pair();
+  void review_company();
   [[nodiscard]] bool wants_to_go(Instant now) const;
   [[nodiscard]] std::vector<RelayId> relays() const;
   void note_condition();

@@ -22,16 +22,12 @@ constexpr Duration kUnsavedAfter = 5s;
 constexpr Duration kEagerFor = 30s;
 constexpr int kReviewsPerQuestion = 5;
 
-SeatId other_of_pair(const Group& group) {
-  const std::vector<SeatId>& seats = group.log().seating().seats;
-  return seats.front() == group.self() ? seats.back() : seats.front();
-}
-
-/// Whether a relay beside the pair's own could take a third seat.
+/// Whether a relay beside the pair's own could take a seat.
 bool reaches_a_third(const MeshView& view, const Charter& charter, RelayId other, Instant now) {
+  if (group_size(*view.mesh, charter.spec) < kSeatsForFailover)
+    return choose_standby({view, charter.id, charter.spec, {}, {&other, 1}, now, true}).has_value();
   const Placing where{view, charter.id, charter.spec, {&other, 1}, {}, now, true};
-  return group_size(*view.mesh, charter.spec) >= kSeatsForFailover &&
-         (choose_standby(where) || choose_site_mate(where));
+  return choose_standby(where) || choose_site_mate(where);
 }
 
 }  // namespace
@@ -95,31 +91,50 @@ void Seat::name_fellows(std::set<RelayId>& relays) const {
 }
 
 void Seat::revise_bequest() {
-  if (!group_.has_just_led_a_pair()) return bequest_.reset();
-  if (!bequest_)
-    bequest_ = std::make_unique<Will>(context_.wills, charter_.id, group_.epoch(), group_.release().head);
-  if (group_size(context_.mesh(), charter_.spec) < kSeatsForFailover) return;
-  bequest_->name(std::array{other_of_pair(group_)}, *context_.view);
+  if (!has_led_its_pair()) return bequest_.reset();
+  bequest_ =
+      std::make_unique<Will>(context_.wills, charter_.id, group_.release().epoch, group_.release().head);
+  const std::optional<SeatId> heir = group_.sole_heir();
+  if (!heir) return;
+  bequest_->name(group_.self().token, std::array{*heir}, *context_.view);
   bequest_->bequeath(true);
 }
 
-/// The other seat may be dead, and only an authority can seat a third. So it inherits from itself.
+/// The other seat may be dead, and only an authority can seat another. So it inherits from itself, unless the
+/// other may live and have the only right state.
 void Seat::review_pair() {
-  if (!group_.has_just_led_a_pair()) return;
-  if (adrift(now_) && reaches_a_third(*context_.view, charter_, other_of_pair(group_).relay, now_)) {
-    standby()->follower.receive(group_.self().relay, seat::Bequest{group_.release()}, now_, now_);
+  const std::optional<SeatId> partner = group_.partner();
+  if (!partner || !has_led_its_pair()) return;
+  const bool gives_partner_up =
+      group_.has_lost_partner() ||
+      (adrift(now_) && state_.fit() && reaches_a_third(*context_.view, charter_, partner->relay, now_));
+  if (gives_partner_up && !standby()->follower.is_sole_heir()) {
+    standby()->follower.stand_alone(now_);
     reconsidering_ = true;
   }
   revise_bequest();
+}
+
+void Seat::review_company() {
+  const std::vector<SeatId>& seats = group_.log().seating().seats;
+  std::size_t electors = 1;
+  for (const SeatId seat : seats) {
+    if (seat == group_.self()) continue;
+    const bool is_in_touch = context_.transport.keep_in_touch(*group_.reach(seat).peer, now_);
+    electors += is_in_touch && seat != group_.last_authority().id ? 1 : 0;
+  }
+  const bool can_fail_over = seats.size() >= kSeatsForFailover;
+  group_.condition.is_apart = can_fail_over && standby() != nullptr && !adrift(now_) &&
+                              Seating::is_in(seats, group_.self()) && 2 * electors <= seats.size();
+  group_.condition.lacks_sites =
+      can_fail_over && group_size(context_.mesh(), charter_.spec) < kSeatsForFailover;
 }
 
 void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
   slices_.expire(now_);
   if (!state_.seeded() || group_.log().closed()) return;
-  for (const SeatId seat : group_.log().seating().seats) {
-    if (seat != group_.self()) context_.transport.keep_in_touch(*group_.reach(seat).peer, now_);
-  }
+  review_company();
   review_pair();
   if (silence(now_) <= kOrphanedAfter || group_.is_wanted(now_)) {
     roll_call_.reset();
