@@ -17,7 +17,7 @@ constexpr double kRoundsPerRun = 8;
 constexpr double kTellingWeight = 0.2;
 
 /// Leading a game that nobody has measured. A thread tries four at first.
-constexpr double kUnknownGame = 0.1;
+constexpr double kUnmeasuredGame = 0.1;
 /// A match's packets on sockets, until there are players to measure. It weighs as much as a few matches a
 /// thread.
 constexpr double kGuessedPackets = 0.004;
@@ -100,7 +100,7 @@ double Costs::running_share(double busy, double waiting) {
 }
 
 bool Costs::is_dear(const GameCosts& costs) const {
-  return costs.leading.known() && costs.leading.value() + packets() > kUnknownGame;
+  return costs.leading.known() && costs.leading.value() + packets() > kUnmeasuredGame;
 }
 
 void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led, double running) const {
@@ -202,7 +202,7 @@ double Costs::packets() const {
 
 Cost Costs::cost_of(const GameCosts& game) const {
   const double each = packets();
-  Cost cost{kUnknownGame, kStandbyPackets * kUnknownGame};
+  Cost cost{kUnmeasuredGame, kStandbyPackets * kUnmeasuredGame};
   if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
     cost = {1e-6 * told.leading / running_, 1e-6 * told.standing_by / running_};
   if (game.is_measured() || (game.is_doubted() && game.peers.empty())) {
@@ -232,7 +232,7 @@ Cost Costs::to_try(const GameVersion& game) const {
 /// Its own players' lines decide how much its matches rewind. But this machine may be the slower.
 double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
   const auto found = games_.find(game);
-  if (found == games_.end()) return kUnknownGame;
+  if (found == games_.end()) return kUnmeasuredGame;
   const GameCosts& costs = found->second;
   const double here = cost_of(costs).leading;
   const auto told = costs.peers.find(authority);
