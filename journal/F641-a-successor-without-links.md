@@ -18,7 +18,8 @@ waits for that as for any good moment. This needs nothing of the client, so rele
 **Left.** The restarted seat still leads if no other can: in a pair, or beside a seat with a wrong state, a bad line or a lagging log. So it does if it is a handoff's only heir and its links take over 400 ms.
 Two stories that were meant to show the last case lost nothing. But the simulator's seed 1868 shows the kind, now that it counts inputs on forgotten links.
 A relay restarts, and 0.9 s later wins a second election, in which the only other seat has just stepped down. It first answers one player 65 ms after that, and two of its inputs lose their ticks.
-`Seeds.F641...` runs that seed and is expected to fail, so CI's sweep goes round it. Not yet tried: weigh missing links more heavily than a step down.
+The weights were right. Only standbys counted their links, so a seat that had led since the birth claimed none. Authorities now count too, and the seed passes.
+`ARestartedHeir.F641GivesWay...` scripts the case, and failed without that.
 
 **Tests.** `ARestartedHeir.F641CostsATakeoverNoInput` and `TimelyInputs.F641AHandoffWaits...` each failed without its half of the fix.
 The script judges only rounds that the restarted relay wins, so it no longer sets up. A copy that judges whichever relay wins found none of 1,376 inputs lost.

@@ -1,7 +1,6 @@
 // A small case of a fleet's collapse: trunks are allowed half as many datagrams again as they need, and one
 // fault must not make them need more.
 #include "lab/sim/lines.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -83,11 +82,7 @@ void outlast_a_pause(double headroom, Duration buffer) {
     if (second >= 4) dropped_later += static_cast<double>(traffic.dropped);
   }
   // Probes find an allowance that drops by meeting it.
-  if (buffer > 0ms) {
-    EXPECT_LE(dropped_later, 0);
-  } else {
-    KNOWN_BUG("F907") EXPECT_LE(dropped_later, 0.01 * 2 * kFleetRelays * headroom * steady);
-  }
+  EXPECT_LE(dropped_later, buffer > 0ms ? 0 : 0.01 * 2 * kFleetRelays * headroom * steady);
   EXPECT_EQ(takeovers_abroad, 0);
   EXPECT_LT(fleet.tally.takeovers, 2 * kFleetMatches / kFleetRelays);
   fleet.on_report = nullptr;

@@ -3,7 +3,6 @@
 #include <sstream>
 
 #include "lab/sim/chaos.h"
-#include "tests/base/known_bug.h"
 
 namespace tw::sim {
 namespace {
@@ -23,12 +22,6 @@ TEST(Seeds, KeepEveryPromise) {
 TEST(Seeds, KeepEveryPromiseWhileRelaysJoinAndVanish) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed)
     EXPECT_THAT(run_seed(seed, nullptr, seed % 4 == 0, true).failures, testing::IsEmpty()) << "seed " << seed;
-}
-
-TEST(Seeds, F641CostNoInputWhenARelayLeadsJustAfterItsRestart) {
-  const RunOutcome outcome = run_seed(1868);
-  EXPECT_THAT(outcome.failures, testing::Each(testing::HasSubstr("before its election")));
-  KNOWN_BUG("F641") EXPECT_THAT(outcome.failures, testing::IsEmpty());
 }
 
 // F385

@@ -125,8 +125,7 @@ TEST(TimelyInputs, F770OutliveTheRelayThatPassedThemOn) {
 class ARestartedHeir : public testing::Test {
  protected:
   void SetUp() override {
-    const Node heir = seat(match, 1);
-    fault::crash(story, heir, 1s);
+    fault::crash(story, restarted, 1s);
     story.run_for(1s);
     bool is_back = false;
     story.on_report = [&](Node /*relay*/, const Report& report) {
@@ -146,12 +145,25 @@ class ARestartedHeir : public testing::Test {
 
   Story story{triangle(80)};
   Fixture& match = story.play(pinned({.entrants = {4, Entrant{{40, 23}, {.delay = 50ms}}}}));
+  const Node restarted = seat(match, 1);
   std::uint32_t lost_before = 0;
 };
 
 TEST_F(ARestartedHeir, F641CostsATakeoverNoInput) {
   fault::crash(story, match.authority(), kForGood);
   expect_a_successor_that_loses_nothing();
+}
+
+TEST_F(ARestartedHeir, F641GivesWayToAnAuthorityThatHasJustSteppedDown) {
+  const Node first = match.authority();
+  fault::isolate(story, restarted, 3s, fault::From::kPlayers);
+  fault::pause(story, first, 900ms);
+  ASSERT_TRUE(story.run_until([&] { return match.roll().newest().epoch > Epoch{1}; }, 900ms));
+  ASSERT_NE(match.authority(), restarted);
+  const Epoch second = match.roll().newest().epoch;
+  fault::crash(story, match.authority(), kForGood);
+  ASSERT_TRUE(story.run_until([&] { return match.roll().newest().epoch > second; }, 2s));
+  EXPECT_EQ(match.authority(), first);
 }
 
 /// The other two relays drain just as it has a seat again.

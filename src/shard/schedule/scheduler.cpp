@@ -31,7 +31,8 @@ constexpr Duration kLingerAfterDue = 3200us;
 constexpr Duration kTrunkFlushPeriod = 1ms;
 constexpr Duration kLinkCountPeriod = 500ms;
 
-/// Tells a standby how many players could follow a handoff to it.
+/// Tells a seat how many players it could read if it were elected. An authority may step down and stand
+/// again.
 void count_linked_players(LocalMatch& local, Instant now) {
   if (now - local.links_counted < kLinkCountPeriod) return;
   local.links_counted = now;
@@ -292,9 +293,8 @@ void Scheduler::finish_turn(LocalMatch& local, Duration spent) {
     local.stormy = authority->pace.stormy();
     if (authority->duties().should_announce_itself()) directions_.tell_route(local);
     if (!authority->duties().has_its_seats()) local.unsettled_until = moment_.now + kSettlingTime;
-  } else {
-    count_linked_players(local, moment_.now);
   }
+  count_linked_players(local, moment_.now);
   tend(local);
   if (moment_.now - flushed_ > kFlushPeriod && !context_.departures.empty()) flush_frames();
 }
