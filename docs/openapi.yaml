@@ -473,7 +473,7 @@ components:
             properties: {name: *name, present: {type: boolean}, open: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
     Result:
       type: object
-      required: [match, reference, game, seed, reason, diverged, checked, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
+      required: [match, reference, game, seed, reason, diverged, checked, doubtful, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
       properties:
         match: *match
         reference: *name
@@ -483,6 +483,7 @@ components:
         final_tick: *count
         diverged: {type: boolean, description: "Its relays came to different states at some tick."}
         checked: {type: boolean, description: "Other seats replayed every tick, and came to the same states and outcome."}
+        doubtful: {type: boolean, description: "An authority may have lacked data that the game kept outside its state."}
         started_at_s: &date {type: [integer, "null"], description: "Since 1970. Null if 0.5 or earlier saved it."}
         ended_at_s: *date
         outcome: {description: "`outcome_text` read as JSON, or null."}

@@ -35,12 +35,4 @@ In one, a standby's monotonic clock had jumped by 532 ms. A second later it inhe
 **The mend that found it.** In seed 2796 with `--world`, an input came 1.5 s after its tick was due, and was refused. The simulator called it 2 s early, since the successor's clock had slipped before it was first read.
 A tick that was closed before such a slip is now judged by the predecessor's clock.
 
-## F653: a leap at the authority itself (open)
-
-A leap of 500 ms costs 2 of 126 inputs their ticks in `AClockThatHasJumped.AtTheAuthority...`. The next turn finds 30 ticks due, and closes most of them. Neither cure was built.
-
-| Option | Why not |
-|---|---|
-| Slip over every long gap between turns | Real pauses are far commoner, and cost no input today, since the kernel stamps arrivals. After a slip every client is ahead, and must stop giving ticks or be refused |
-| Tell a leap from a pause by the peers' pulses | Those that waited out a machine's pause look just like those around a leap. Only a fresh round trip tells them apart, so after every stall no tick could be closed until one had been made |
-| Slip only over a gap in which nothing at all arrived, and go on taking stamps that the old clock would have | Not tried. It would cost no input after a leap or after a machine's pause |
+A leap at the authority itself is [F653](F653-a-leap-at-the-authority.md).

@@ -89,3 +89,22 @@ If that seat leads, the outcome can be wrong. With a table filled after 350 ms o
 
 **It is a choice, and not an impossibility.** What a process hides is any function of all its calls, so only making them all again restores it. That takes time in proportion to the match's age, about 4 s for 45 minutes of Box2D, and rules out
 snapshots and checkpoints. Play must resume within a second, also for the games that keep the rules and merely look the same from outside. So the game that breaks them bears the risk. `tidewater-heap-game` removes it, by putting globals and heap in the state.
+
+## The result now says so
+
+`diverged` was no reliable mark. Seats that all lack the same table agree with each other, so a wrong outcome could even be saved as `checked`.
+
+| Option | Result |
+|---|---|
+| Finish the replay in the background | Not built. Ticks are confirmed meanwhile, so it could only mark the result too. And a seat that was given its state has no past to replay. |
+| Say `diverged` | It would blame the sound games that look the same from outside. |
+| Mark every match whose past is long enough to be cut | A cheap game steps minutes in 250 ms, and a dear one is cut within seconds. |
+| **Say `doubtful` unless each authority's process is shown to have stepped every tick** | Built. |
+
+The authority logs that the game hides data, no later than the record that seals such a tick. A seat that is given a state after that entry knows that its past is missing, though its own process may never see anything hidden.
+So does one whose ticks began again, or whose primer was dropped. After a rehearsal the child must say that it stepped every tick: one that was cut short, or left out after repeated deaths, says nothing.
+An authority in any of these cases logs the doubt, which outlives it.
+
+**Cost.** Two entries at most in a match's log, which 0.6.0 cannot replay. A sound game that looks as if it hid data is `doubtful`, and not `checked`, once a recruit has led it.
+
+**Tests.** `LostGames.F355AreDoubtful...` and `ProcessHost.F355...` each failed without its half. The first replaces a story that expected the rule-breaking game to survive, which no relay can promise within a second.

@@ -134,6 +134,7 @@ Json result_json(const MatchResult& result) {
           {"reason", name_of(result.reason)},
           {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
           {"checked", result.checked},
+          {"doubtful", result.doubtful},
           {"started_at_s", date_json(result.begun)},
           {"ended_at_s", date_json(result.ended)},
           {"final_tick", result.final_tick.value},

@@ -109,11 +109,13 @@ struct Priming {
   void fields(auto& /*io*/) {}
 };
 
-/// Ends a job that was the first to change so many words of the globals, or whose game `hides_more`.
+/// Ends a job that was the first to change so many words of the globals, or of which a flag holds. See
+/// Executor::Globals for those.
 struct ChangedGlobals {
   std::uint32_t words = 0;
-  bool hides_more = false;  ///< See Executor::Globals.
-  void fields(auto& io) { io(words, hides_more); }
+  bool hides_more = false;
+  bool has_rehearsed = false;
+  void fields(auto& io) { io(words, hides_more, has_rehearsed); }
 };
 
 struct Stepped {

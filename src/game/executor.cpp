@@ -36,8 +36,8 @@ class Executor::Calls {
     if (result != Result::kDone || job.globals == nullptr) return result;
     const std::uint32_t words = job.globals->count_first_changes();
     job.globals->primed_words += words;
-    const bool hides_more = job.globals->hides_more;
-    return words > 0 || hides_more ? give(answer::ChangedGlobals{words, hides_more}) : result;
+    const answer::ChangedGlobals changed{words, job.globals->hides_more, job.globals->has_rehearsed};
+    return words > 0 || changed.hides_more || changed.has_rehearsed ? give(changed) : result;
   }
 
  private:
@@ -159,6 +159,9 @@ class Executor::Calls {
       if (job_->now() < rehearses_until_) result = make(step);
     }
     is_priming_ = false;
+    if (job_->globals != nullptr)
+      job_->globals->has_rehearsed =
+          rehearse.is_last && result == Result::kDone && job_->now() < rehearses_until_;
     if (rehearse.is_last) only_ = StateBytes();
     return result;
   }

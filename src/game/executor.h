@@ -32,6 +32,7 @@ class Executor {
     /// Repeating the jobs that made first changes may not make a process like this one: a word has changed
     /// again, or the game keeps memory that nobody watches.
     bool hides_more = false;
+    bool has_rehearsed = false;  ///< The last rehearsal stepped every one of its ticks.
   };
 
   struct Job {

@@ -31,6 +31,7 @@ void Referee::date_the_start() {
 
 void Referee::conclude(entry::Ending ending, std::string outcome) {
   date_the_start();
+  log_hidden_data();
   const entry::Settled settled{knows_the_events_ ? std::optional(ledger_.next_event()) : std::nullopt};
   ledger_.write(0, settled, draft_.entries);
   if (wall_clock_ != nullptr && wall_clock_->offset_ms)

@@ -25,6 +25,14 @@ struct Summary {
   }
 };
 
+/// What a match's game has kept outside its state, beyond what a Primer restores. It only rises.
+enum class HiddenData : std::uint8_t {
+  kNone,
+  kKept,
+  kMayBeLost,  ///< Some authority's process had not stepped all the ticks before.
+  kLast = kMayBeLost,
+};
+
 namespace entry {
 
 /// The low three bits of an entry's first byte. A *plain* input was applied at the tick after its
@@ -240,12 +248,18 @@ struct Overruled {
   void fields(auto& io) { io(tick); }
 };
 
+struct Hidden {
+  HiddenData data = HiddenData::kNone;
+
+  void fields(auto& io) { io(data); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
                            entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
                            entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
                            entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated,
-                           entry::Declined, entry::Located, entry::Begun, entry::Overruled>;
+                           entry::Declined, entry::Located, entry::Begun, entry::Overruled, entry::Hidden>;
 
 }  // namespace tw

@@ -219,6 +219,8 @@ void HostedStates::rehearse() {
   note_played(slot_->memory(), history_.checkpoint().number);
   is_rehearsing_ = past().is_long();
   common_->may_lack_the_past |= past().may_be_rehearsed_in_part();
+  common_->is_past_missing |= past().has_restarted();
+  if (!past().is_empty()) rehearsed_in_ = common_->rehearsed_in = slot_->memory();
   past().rehearse_in(*slot_, {primer().words(), primer().calls()});
 }
 
@@ -344,6 +346,7 @@ void HostedStates::take(const GameHost::Reply& reply) {
   last_job_failed_ = false;
   if (in_priming) {
     common_->primer = {};
+    note_missing_past();
   } else if (reply.fate == GameHost::Fate::kConvicted) {
     fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
     history_.past() = {};  // It may have led to the fault, and the match must still be ended.
@@ -363,7 +366,11 @@ void HostedStates::take(const GameHost::Reply& reply) {
   if (is_done) made_in_ = reply.memory;
   if (is_done && changed.words > 0) extend_primer(reply.answers, changed.words);
   if (is_done && (changed.hides_more || (changed.words > 0 && primer().is_full()))) history_.past().keep();
-  if (is_done && past().is_kept()) note_played(reply.memory, made_);
+  if (is_done && past().is_kept()) {
+    note_played(reply.memory, made_);
+    const bool was_rehearsed = reply.memory == rehearsed_in_ || reply.memory == common_->rehearsed_in;
+    is_half_rehearsed_ = reply.memory != 0 && was_rehearsed && !changed.has_rehearsed;
+  }
   is_rehearsing_ &= !is_done && !last_job_failed_;
   losses_ = is_done || last_job_failed_ ? 0 : losses_ + 1;
   if (verdict != Verdict::kSound) history_.unsave_after(made_);

@@ -63,6 +63,10 @@ class HostedStates final : GameHost::Receiver {
   [[nodiscard]] bool is_rehearsing() const { return is_rehearsing_; }
   /// Some rehearsal may not have been whole.
   [[nodiscard]] bool may_lack_the_past() const { return common_->may_lack_the_past; }
+  /// The first state came from another relay, after the game had hidden more than its primer restores.
+  void note_missing_past() { common_->is_past_missing = true; }
+  /// The process that did the last job is not shown to have all that the game has kept outside its state.
+  [[nodiscard]] bool may_lack_hidden_data() const { return common_->is_past_missing || is_half_rehearsed_; }
 
   /// Of those that have been made.
   [[nodiscard]] std::size_t newest() const { return made_ - history_.oldest(); }
@@ -133,7 +137,9 @@ class HostedStates final : GameHost::Receiver {
     Primer primer;
     std::uint64_t played_in = 0;  ///< A Slot::memory() that has stepped the past, or has been asked to.
     StateNumber played_until = 0;
+    std::uint64_t rehearsed_in = 0;  ///< The last Slot::memory() that had some of the past to step.
     bool may_lack_the_past = false;
+    bool is_past_missing = false;  ///< No process of this seat can ever step all of it.
   };
 
   explicit HostedStates(StateHistory history) : history_(std::move(history)), made_(history_.newest()) {}
@@ -180,11 +186,13 @@ class HostedStates final : GameHost::Receiver {
   StateNumber first_held_ = 0;      ///< The slot has stepped earlier ones in place.
   StateNumber first_salvaged_ = 0;  ///< Earlier ones cannot be had again.
   std::uint64_t made_in_ = 0;       ///< The Slot::memory() of the last job that was done.
+  std::uint64_t rehearsed_in_ = 0;  ///< As in Common, for a copy that has a memory to itself.
   std::optional<Job> job_;          ///< Until its reply.
   bool is_resident_ = false;        ///< The slot is thought to hold the states.
   bool is_distrusted_ = false;      ///< The slot has yet to be told that its last answers were wrong.
   bool needs_salvage_ = false;
   bool is_rehearsing_ = false;
+  bool is_half_rehearsed_ = false;
   bool last_job_failed_ = false;
   bool was_left_asking_ = false;  ///< The last job is a question that nobody waited for.
   bool is_primed_ = false;        ///< The slot is thought to need none of the primer's calls.

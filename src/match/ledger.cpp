@@ -165,6 +165,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             return !orders_.replacements.empty();
           },
           [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
+          [&](const entry::Hidden& hidden) { return std::exchange(hidden_data_, hidden.data) < hidden.data; },
           [&](const entry::Checked& checked) {
             checked_ = checked.through;
             return true;
@@ -403,6 +404,7 @@ void Ledger::fields(Writer& io) const {
   if (has_checked) io(checked_);
   if (is_dated) io(ended_);
   marked_part(io, 1, begun_ != MatchDate{}, begun_);
+  marked_part(io, 2, hidden_data_ != HiddenData::kNone, hidden_data_);
   io(outcome_, settlement_, fenced_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
@@ -428,6 +430,7 @@ void Ledger::fields(Reader& io) {
   checked_ = (flags & kCheckedFlag) != 0 ? io.read<Tick>() : Tick{};
   ended_ = (flags & kDatedFlag) != 0 ? io.read<MatchDate>() : MatchDate{};
   marked_part(io, 1, begun_ != MatchDate{}, begun_);
+  marked_part(io, 2, true, hidden_data_);
   io(outcome_, settlement_, fenced_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)

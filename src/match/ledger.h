@@ -140,6 +140,8 @@ class Ledger {
   [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
   [[nodiscard]] const OrderBook& orders() const { return orders_; }
   [[nodiscard]] bool diverged() const { return diverged_; }
+  [[nodiscard]] HiddenData hidden_data() const { return hidden_data_; }
+  [[nodiscard]] bool is_doubtful() const { return hidden_data_ == HiddenData::kMayBeLost; }
   /// The final tick is sealed, and the result is not yet fixed.
   [[nodiscard]] bool awaits_result() const { return ending_ && !outcome_ && sealed_ == ending_->final_tick; }
   /// See entry::Checked.
@@ -148,7 +150,7 @@ class Ledger {
   [[nodiscard]] const std::optional<entry::Passed>& passed() const { return passed_; }
   /// The match is over, and other seats have agreed with all of it.
   [[nodiscard]] bool is_cleared() const {
-    return outcome_ && !cut_short() && !diverged_ && checked_ == ending_->final_tick;
+    return outcome_ && !cut_short() && !diverged_ && !is_doubtful() && checked_ == ending_->final_tick;
   }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
@@ -227,6 +229,7 @@ class Ledger {
   bool keeps_all_recent_events_ = false;
   bool ignores_withdrawals_ = false;
   bool diverged_ = false;
+  HiddenData hidden_data_ = HiddenData::kNone;
   Tick checked_;
   std::optional<entry::Passed> passed_;
   std::optional<std::string> outcome_;

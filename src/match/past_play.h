@@ -26,6 +26,9 @@ class PastPlay {
     return has_restarted_ || last_ - first_ > 2 * kShortTicksMax;
   }
 
+  [[nodiscard]] bool is_empty() const { return !first_state_; }
+  [[nodiscard]] bool has_restarted() const { return has_restarted_; }
+
   /// Leaves the slot with no states.
   void rehearse_in(GameHost::Slot& slot, const call::Prime& first) const;
 

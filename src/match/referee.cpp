@@ -104,7 +104,8 @@ Instant Referee::on_the_clock(Instant arrival) const {
   if (input.stamp <= entrant.last_stamp) return {Fate::kOutOfOrder};
   // An inherited clock is behind by a trunk's delay, so it cannot show that a tick of the pause is far ahead.
   const Tick pause_end = gate_.least_head() > Tick{} ? first_limit_ : Tick{};
-  if (input.stamp > std::max(pause_end, newest + ahead_ticks_max(game_.table().tick_rate)))
+  if (input.stamp >
+      std::max(pause_end, std::max(newest, players_due_) + ahead_ticks_max(game_.table().tick_rate)))
     return {Fate::kTooFarAhead};
 
   const auto late_ticks = [&](Tick by) {
@@ -146,17 +147,24 @@ Tick Referee::clock_limit() const {
   return gate_.open() ? gate_.committed().head + kOutageTicksMax : first_limit_;
 }
 
-/// It slips by whole ticks, and so stays on its shard's beat.
-MatchClock Referee::clock_at(Instant now) const {
+MatchClock Referee::clock_at(Instant now, Tick limit) const {
   const Tick due = clock_.tick_at(now);
-  return due <= clock_limit() ? clock_ : MatchClock::with(clock_limit(), clock_.due(due), clock_.tick_rate);
+  return due <= limit ? clock_ : MatchClock::with(limit, clock_.due(due), clock_.tick_rate);
 }
 
-std::int64_t Referee::keep_time(Instant now) {
-  const std::int64_t excess = clock_.tick_at(now) - clock_limit();
+std::int64_t Referee::slip_over(Instant from, Instant to) {
+  doubts_time_ = false;
+  if (from == to) return 0;
+  players_due_ =
+      std::min(std::max(players_due_, clock_.tick_at(from)) + clock_.ticks_in(to - from), clock_limit());
+  return slip_to(std::min(std::max(due_, clock_.tick_at(from) + 1), clock_limit()), to);
+}
+
+std::int64_t Referee::slip_to(Tick limit, Instant now) {
+  const std::int64_t excess = clock_.tick_at(now) - limit;
   if (excess <= 0) return 0;
-  const MatchClock before = std::exchange(clock_, clock_at(now));
-  if (std::exchange(slipped_to_, clock_limit()) != clock_limit()) stood_for_ = {};
+  const MatchClock before = std::exchange(clock_, clock_at(now, limit));
+  if (std::exchange(slipped_to_, limit) != limit) stood_for_ = {};
   stood_for_ += clock_.origin - before.origin;
   slipped_ = true;
   return excess;
@@ -242,6 +250,7 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
   if (slipped_) date_the_start();
+  log_hidden_data();
   if (draft_.sealed_ticks > 1) ledger_.write(0, draft_.passed, draft_.entries);
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;

@@ -49,8 +49,10 @@ class Referee {
   /// If not, inputs must wait for the next record.
   [[nodiscard]] bool has_room() const { return fit_ && draft_.entries.size() < kDraftBytesMax; }
   /// If not, the clock was at its limit then. Whether it stood depends on commits that may lie unread, so an
-  /// input that arrived then must wait for keep_time().
-  [[nodiscard]] bool knows_time_at(Instant arrival) const { return arrival < clock_.due(clock_limit()); }
+  /// input that arrived then must wait for keep_time(). Or else slip_over() is still to come.
+  [[nodiscard]] bool knows_time_at(Instant arrival) const {
+    return !doubts_time_ && arrival < clock_.due(clock_limit());
+  }
   /// Whether inputs are waiting for room. They count as a backlog.
   void await_inputs(bool awaits) { awaits_inputs_ = awaits; }
 
@@ -109,7 +111,11 @@ class Referee {
 
   /// The clock runs only so far ahead of what is committed. Slips it to keep it so, and says by how many
   /// ticks.
-  std::int64_t keep_time(Instant now);
+  std::int64_t keep_time(Instant now) { return slip_to(clock_limit(), now); }
+  /// The same for a time in which no input could arrive. Players' clocks may have run on through it.
+  std::int64_t slip_over(Instant from, Instant to);
+  /// Inputs wait for that call.
+  void doubt_the_time() { doubts_time_ = true; }
 
   /// Puts the steps that advance() will make in the game host's next batch. If that leaves them unmade, the
   /// record steps nothing. Without this call, advance() waits for the host.
@@ -159,7 +165,7 @@ class Referee {
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const MatchClock& clock() const { return clock_; }
   /// What the clock is at that instant, with any slip that is due by then.
-  [[nodiscard]] MatchClock clock_at(Instant now) const;
+  [[nodiscard]] MatchClock clock_at(Instant now) const { return clock_at(now, clock_limit()); }
   /// The ticks by which the head is behind the clock, while it waits for memory, time or kept inputs.
   [[nodiscard]] std::uint8_t lag() const {
     return static_cast<std::uint8_t>(
@@ -217,6 +223,9 @@ class Referee {
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant reached) const;
   [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
   [[nodiscard]] Tick clock_limit() const;
+  /// It slips by whole ticks, and so stays on its shard's beat.
+  [[nodiscard]] MatchClock clock_at(Instant now, Tick limit) const;
+  std::int64_t slip_to(Tick limit, Instant now);
   void admit_backlog();
   void fit_reach();
   /// Brings the clock and the deferred inputs up to date. Whether the game may be stepped.
@@ -232,6 +241,11 @@ class Referee {
   // ending.cpp
   void compare_outcome(const std::string& outcome);
   void date_the_start();
+  /// No later than the record that seals a tick in which the game hid something.
+  void log_hidden_data() {
+    if (rollback_.hidden_data() > ledger_.hidden_data() && !ledger_.outcome())
+      ledger_.write(0, entry::Hidden{rollback_.hidden_data()}, draft_.entries);
+  }
   void conclude(entry::Ending ending, std::string outcome);
   /// `played` if this record has simulated all but the inputs that are held.
   void log_deferrals(bool played);
@@ -252,11 +266,13 @@ class Referee {
   bool result_held_ = false;
   bool stands_still_ = false;
   bool awaits_inputs_ = false;
+  bool doubts_time_ = false;
   bool may_be_spare_ = false;
   bool is_over_unplayed_ = false;
   bool slipped_ = false;              ///< Since the last record.
   Tick seems_over_since_;             ///< The first of the latest heads that were over, or 0.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
+  Tick players_due_;                  ///< What they may have taken to be due at the last slip_over().
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
   Duration stood_for_{};              ///< At that tick.
   Tick due_in_backlog_;               ///< It is due too, though not all that came by then is judged.

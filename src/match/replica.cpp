@@ -152,7 +152,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .checked = ledger.is_cleared(),
                      .ended = ledger.ended(),
                      .fills = fills_of(ledger.orders()),
-                     .begun = ledger.begun()};
+                     .begun = ledger.begun(),
+                     .doubtful = ledger.is_doubtful()};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

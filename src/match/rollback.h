@@ -31,6 +31,10 @@ class Rollback {
   void keep_every_state() { states_.keep_every_state(); }
   [[nodiscard]] bool keeps_every_state() const { return states_.keeps_every_state(); }
   [[nodiscard]] bool is_rehearsing() const { return states_.is_rehearsing() && !is_unavailable(); }
+  [[nodiscard]] HiddenData hidden_data() const {
+    if (states_.may_lack_hidden_data()) return HiddenData::kMayBeLost;
+    return states_.past().is_kept() ? HiddenData::kKept : HiddenData::kNone;
+  }
   [[nodiscard]] const Primer& primer() const { return states_.primer(); }
 
   [[nodiscard]] Tick oldest() const { return oldest_; }

@@ -8,6 +8,7 @@
 #include "shard/players/handshakes.h"
 #include "shard/players/ingress.h"
 #include "shard/players/spectators.h"
+#include "shard/schedule/blank_watch.h"
 #include "shard/schedule/scheduler.h"
 
 namespace tw {
@@ -115,6 +116,8 @@ class Shard::Parts {
     FirstState first;
   };
 
+  void note_time(Instant heard);
+  void settle_time(Instant heard_until);
   void found(order::Found order);
   void finish(Birth& birth);
   void take_only_inputs(std::span<const ByteView> messages, Instant arrival);
@@ -144,6 +147,7 @@ class Shard::Parts {
   std::vector<Letter> letters_;
   std::list<Birth> births_;
   Instant turn_ended_ = kNever;
+  BlankWatch blanks_{moment_.now};
   Instant in_use_at_ = moment_.now;
   bool idle_ = false;
 };
@@ -240,11 +244,29 @@ void Shard::Parts::finish(Birth& birth) {
   scheduler_.tend(*local);
 }
 
+void Shard::Parts::note_time(Instant heard) {
+  if (!blanks_.note(heard)) [[likely]]
+    return;
+  matches_.for_each_seat([&](Seat& seat) {
+    if (Authority* const authority = seat.authority()) authority->doubt_the_time();
+  });
+}
+
+void Shard::Parts::settle_time(Instant heard_until) {
+  note_time(heard_until);
+  const std::optional<BlankWatch::Blank> blank = blanks_.settle(heard_until, moment_.now);
+  if (!blank) return;
+  matches_.for_each_seat([&](Seat& seat) {
+    if (Authority* const authority = seat.authority()) authority->slip_over(blank->from, blank->to);
+  });
+}
+
 void Shard::Parts::receive(std::span<const Received> batch) {
   ingress_.expect(batch);
   governor_.note_read(batch.size());
   if (!batch.empty()) in_use_at_ = std::max(moment_.now, batch.back().arrival);
   for (const Received& datagram : batch) {
+    note_time(datagram.arrival);
     if (ShardSpectators::is_for_spectators(datagram.bytes)) [[unlikely]] {
       spectators_.service.receive(datagram.bytes, datagram.from, datagram.arrival);
       continue;
@@ -452,6 +474,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
   if (idle_) context_.transport.liveness.note_rest(moment_.now);
+  settle_time(heard_until);
   review_peers(heard_until);
   update_company();
   births_.remove_if([this](Birth& birth) {

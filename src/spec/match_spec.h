@@ -151,6 +151,7 @@ struct MatchResult {
   MatchDate ended{};
   Fills fills{};
   MatchDate begun{};
+  bool doubtful = false;  ///< Some authority may have lacked data that the game had kept outside its state.
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
@@ -162,6 +163,7 @@ struct MatchResult {
     marked_part(io, 0x17, ended != MatchDate{}, ended);
     marked_part(io, 0x18, !fills.empty(), fills);
     marked_part(io, 0x19, begun != MatchDate{}, begun);
+    marked_flag(io, 0x1a, doubtful);
   }
 };
 

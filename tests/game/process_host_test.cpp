@@ -438,7 +438,30 @@ TEST(ProcessHost, ATableThatNoPrimerShowsIsThereInItsNextChild) {
     for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
   }
   batch.play_until(320);
-  for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
+  for (const Batch::Match& match : batch.matches) {
+    EXPECT_EQ(match.fault, std::nullopt);
+    EXPECT_FALSE(match.states.may_lack_hidden_data());
+  }
+}
+
+/// Its steps take 5 ms each, and a relay gives a rehearsal 250.
+TEST(ProcessHost, F355ARehearsalThatWasCutShortLeavesADoubt) {
+  ProcessHost host([] {});
+  Batch batch(host);
+  HostedStates& states = batch.add(*load_build(VANDAL_MODULE, "1037 runtime").game, 1, "slow 1").states;
+  const auto play = [&](std::uint32_t tick) {
+    do {
+      ASSERT_TRUE(states.is_ready(GameHost::Patience::kFull));
+      states.plan({.number = tick});
+    } while (!states.step() && states.take_failure().kind == HostedStates::Failure::Kind::kUnavailable);
+    ASSERT_EQ(states.newest(), 1U);
+    states.forget(1);
+  };
+  for (std::uint32_t tick = 1; tick <= 100; ++tick) play(tick);
+  EXPECT_FALSE(states.may_lack_hidden_data());
+  for (const pid_t child : processes_named("tw-game")) kill(child, SIGKILL);
+  for (std::uint32_t tick = 101; host.counters().lost == 0; ++tick) play(tick);
+  EXPECT_TRUE(states.may_lack_hidden_data());
 }
 
 /// As when a standby takes over, and steps down again.

@@ -194,8 +194,10 @@ TEST(PastPlay, IsSteppedInEachNewProcessAndBeginsAgainWhenItIsTooLarge) {
   EXPECT_EQ(steps_made, 6);
   ASSERT_TRUE(play(8));
   EXPECT_EQ(steps_made, 8);
+  EXPECT_FALSE(states.may_lack_hidden_data());
   ++processes.deaths;
   EXPECT_TRUE(play(1));
+  EXPECT_TRUE(states.may_lack_hidden_data());
   EXPECT_LT(steps_made, 10);
 }
 

@@ -1,5 +1,4 @@
 // Relays' clocks may differ in rate by 3%. A successor must not make up for that at once.
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -61,13 +60,18 @@ TEST(AClockThatHasJumped, F652IsSoonNoLongerAheadOfItsAuthoritys) {
 }
 
 /// The relay cannot tell that from a pause of its machine, in which they would not have arrived.
-TEST(AClockThatHasJumped, AtTheAuthorityCostsNoInputItsTick) {
-  Story story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}}});
-  Fixture& match = story.play(wired(2));
-  fault::jump_clock(story, match.authority(), 500ms);
-  const Player::Experience since = story.during(2s, *match.players[0]);
-  ASSERT_GT(since.verdicts, 100U);
-  KNOWN_BUG("F653") EXPECT_EQ(since.on_tick, since.verdicts);
+TEST(AClockThatHasJumped, F653AtTheAuthorityCostsNoInputItsTick) {
+  for (const Duration leap : {70ms, 120ms, 200ms, 500ms, 900ms, 3000ms}) {
+    SCOPED_TRACE(to_ms(leap));
+    Story story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}}});
+    MatchPlan plan = wired(2);
+    plan.entrants[0].habits.late_by = 100ms;
+    Fixture& match = story.play(plan);
+    fault::jump_clock(story, match.authority(), leap);
+    const Player::Experience since = story.during(2s, *match.players[0]);
+    EXPECT_GT(since.verdicts, 100U);
+    EXPECT_EQ(since.on_tick, since.verdicts);
+  }
 }
 
 TEST(TrueClocks, ASlipMakesNoInputThatCameBeforeItLessLate) {

@@ -1,6 +1,5 @@
 // The processes that run a relay's games die, are slow to start again, or cannot start at all.
 #include "lab/sim/onlooker.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -16,6 +15,7 @@ void expect_an_ordinary_end(Story& story, Fixture& match) {
   story.conclude();
   EXPECT_FALSE(game_broke(match.result().value().reason));
   EXPECT_FALSE(match.result().value().diverged);
+  EXPECT_FALSE(match.result().value().doubtful);
 }
 
 TEST(LostGames, AreRestoredOnEverySeatWithNoChangeOfAuthority) {
@@ -52,7 +52,7 @@ TEST(LostGames, FindWhatTheyHidInTheirProcessesEvenIfEverySeatLosesItsOwn) {
   EXPECT_TRUE(match.result().value().checked);
 }
 
-TEST(LostGames, FindWhatTheyHidAtASuccessorThatWasGivenItsState) {
+TEST(LostGames, F355AreDoubtfulIfASuccessorWasGivenItsState) {
   const QuirkyGame lazy({.fills_table_at = 300, .hides_table = true});
   World world(region(), 1, nullptr);  // A Story would fail on its auditor's findings.
   world.run_for(1s);
@@ -68,8 +68,24 @@ TEST(LostGames, FindWhatTheyHidAtASuccessorThatWasGivenItsState) {
   fault::crash(world, first, kForGood);
   world.run_for(2s);
   world.conclude();
-  const EndReason reason = match.result().value().reason;
-  KNOWN_BUG("F355") EXPECT_FALSE(game_broke(reason));
+  EXPECT_TRUE(match.result().value().doubtful);
+  EXPECT_FALSE(match.result().value().checked);
+}
+
+TEST(LostGames, F355AreNotDoubtfulIfTheSuccessorSteppedEveryTickOrTheyHideNothing) {
+  for (const bool hides : {false, true}) {
+    const QuirkyGame lazy({.fills_table_at = hides ? 0U : 100U, .hides_table = hides});
+    Story story;
+    Fixture& match = story.play(with_rewinds());
+    const Node first = match.authority();
+    for (const auto& machine : story.machines) {
+      if (!hides && machine->node() != first) fault::crowd(story, machine->node(), 10s);
+    }
+    story.run_for(10s);
+    fault::crash(story, first, kForGood);
+    story.run_for(2s);
+    expect_an_ordinary_end(story, match);
+  }
 }
 
 TEST(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {

@@ -1,12 +1,13 @@
 // The relay's HTTP API, as docs/api.md describes it.
 
 /**
- * @typedef {{relay: string, site: string, entry: boolean, up: boolean, draining: boolean, same_mesh: boolean,
+ * @typedef {{relay: string, id: number, site: string, entry: boolean, up: boolean, draining: boolean, same_mesh: boolean,
  *   rtt_ms: number | null, busy: number, leading: number, standing_by: number, room: number,
  *   spare_cores: number, joined?: boolean, drained?: boolean}} Peer
  * @typedef {{site: string, latitude: number | null, longitude: number | null, threads_wanted?: number,
  *   threads_change?: number}} Place
- * @typedef {{relay: string, site: string, token_scope: string, sites: Place[], peers: Peer[]}} Status
+ * @typedef {{relay: string, site: string, token_scope: string, sites: Place[], peers: Peer[],
+ *   departed: number[]}} Status
  * @typedef {{ticks: number, late_ticks: number, gated_ticks: number, player_bytes_out: number,
  *   trunk_bytes_out: number}} Totals
  * @typedef {{kind: string, age_ms: number, match: string, epoch: number, other: string | null}} Happening
@@ -25,7 +26,7 @@
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
  *   confirmed: number, seats: {relay: string, site: string}[], players: Player[]}} LiveMatch
  * @typedef {{reference: string, game: {name: string}, reason: string, final_tick: number,
- *   outcome_text: string, diverged: boolean, checked: boolean, players: Player[],
+ *   outcome_text: string, diverged: boolean, checked: boolean, doubtful: boolean, players: Player[],
  *   former_players: {player: number, name: string, replaced_at_tick: number}[]}} Result
  */
 

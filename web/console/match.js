@@ -112,6 +112,8 @@ const resultCards = (saved) => [
     "Final tick": amount(saved.final_tick),
     "Checked by other seats": saved.checked ? "yes" : "no",
   }),
+  saved.doubtful &&
+    card("The outcome is doubtful", note("An authority may have lacked data that the game kept outside its state.")),
   saved.diverged &&
     card("The game diverged", note("Its seats computed different states from the same inputs.")),
   card("Outcome, as the game wrote it", html("pre", {}, saved.outcome_text)),

@@ -81,12 +81,16 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
   return {epoch_, publisher_.published_max(), decision.cause};
 }
 
+void Authority::follow_slip(std::int64_t ticks) {
+  if (ticks == 0) return;
+  for (Tick* const tick : {&last_due_, &last_frame_}) *tick = *tick - ticks;
+  publisher_.slip(ticks);
+  leader_.note_slip();
+}
+
 Tick Authority::keep_time(const Moment& moment) {
   // A pause is slipped over at once, or each stretch of what came during it would be an outage of its own.
-  const std::int64_t slip = referee_.keep_time(std::max(moment.heard_until, context_.awake_since));
-  for (Tick* const tick : {&last_due_, &last_frame_}) *tick = *tick - slip;
-  publisher_.slip(slip);
-  if (slip > 0) leader_.note_slip();
+  follow_slip(referee_.keep_time(std::max(moment.heard_until, context_.awake_since)));
   return referee_.clock().tick_at(moment.heard_until);
 }
 

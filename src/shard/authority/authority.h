@@ -87,7 +87,12 @@ class Authority {
 
   Pace pace;
 
+  /// See Referee for these two.
+  void doubt_the_time() { referee_.doubt_the_time(); }
+  void slip_over(Instant from, Instant to) { follow_slip(referee_.slip_over(from, to)); }
+
  private:
+  void follow_slip(std::int64_t ticks);
   /// Returns the newest tick that is due.
   Tick keep_time(const Moment& moment);
   void admit_put_off(const Moment& moment);

@@ -33,6 +33,12 @@ double lot_of(SeatToken token) {
   return static_cast<double>(static_cast<std::uint64_t>(token) % kLots) / kLots;
 }
 
+/// Of one that has come from another relay.
+void note_given(Replica& replica) {
+  if (replica.ledger.hidden_data() != HiddenData::kNone && replica.ledger.sealed() > Tick{})
+    replica.state.note_missing_past();
+}
+
 }  // namespace
 
 void CommittedState::found(HostedStates state) {
@@ -60,6 +66,7 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
               .state = {std::move(state), reader.read<Primer>()},
               .fit = reader.read<bool>()};
   if (reader.read<bool>()) hot_until_ = kNever;
+  note_given(replica_);
   const std::size_t players = charter_.spec.setup.players.size();
   broken_ = !reader.ok() || replica_.ledger.players().size() != players || players > table.players_max;
   index_ = snapshot.index;
@@ -268,6 +275,7 @@ bool CommittedState::take_checkpoint() {
   contents->delta.apply(state);
   if (StateHash::of_whole(*charter_.game, state) != summary.state_hash) return false;
   replica_ = {*std::move(ledger), {std::move(state), primer}};
+  note_given(replica_);
   index_ = name.index;
   begin_checking_after(summary.sealed);
   return true;
