@@ -1,16 +1,14 @@
-# F864 (open): with only joined entry relays, a ticket names relays that hold seats
+# F864: with only joined entry relays, a ticket named relays that hold seats
 
-**Found by** a tester, with `joined-entries-ticket-names-authority`. The client then also bypasses its entry relays.
+**Found by** a tester, with `joined-entries-ticket-names-authority`. The client then also bypassed its entry relays.
 
-**Cause.** Every ticket names two listed relays, since joined ones may not outlast the match. If no listed relay is an entry relay, `ways_back` takes any public one.
+**Cause.** Every ticket named two listed relays, since joined ones may not outlast the match. If no listed relay was an entry relay, `ways_back` took any public one.
 
-No fix has been built. Two were weighed on paper, and each breaks something that 0.6.0 promised:
-
-| Option | What it breaks |
+| Option | Verdict |
 |---|---|
-| Name no listed relay | A player cannot rejoin once its entry relays have been replaced. |
-| Admit a joined entry relay only if one is listed | Such meshes lose their entry relays at the upgrade, until the operator lists one. |
+| Admit a joined entry relay only if one is listed | Such meshes would lose their entry relays at the upgrade. |
+| **Name no listed relay** | Built. An address cannot be taken back, and a ticket can be reissued. |
 
-Listing one entry relay avoids it.
+**Cost.** In such a mesh, a player whose entry relays have all gone needs a reissued ticket. Listing one entry relay avoids that.
 
-**Test.** `EntriesTest.JoinedEntryRelaysAloneHideTheSeats`, marked as a known bug.
+**Tests.** `EntriesTest.JoinedEntryRelaysAloneHideTheSeats` failed before the fix. `Joining.ATicketOutlastsItsEntryRelay` passed only by this bug, and now plays the reissue.

@@ -121,9 +121,17 @@ Outcome read_recording(const Call& call) {
 }
 
 Outcome ping_ticket(const Call& call) {
-  refuse_keys(call);
-  return ask(request::PingTicket{}, [](const reply::PingTicket& ping, const Context& context) {
-    return json_response(201, {{"ticket", ticket_to_text(with_gateways(ping.ticket, *context.view()))}});
+  const nlohmann::json document = parse_body(call.http.body.empty() ? "{}" : call.http.body);
+  const JsonObject body(document, "", {"entries"});
+  const nlohmann::json* const entries = body.find("entries");
+  const bool is_direct = entries != nullptr && *entries == "none";
+  if (entries != nullptr && !is_direct && *entries != "nearest")
+    body.fail("entries", R"(must be "nearest" or "none")");
+  return ask(request::PingTicket{}, [is_direct](const reply::PingTicket& ping, const Context& context) {
+    const std::shared_ptr<const MeshView> view = context.view();
+    Ticket ticket = with_gateways(ping.ticket, *view);
+    if (!is_direct) keep_to_entries(ticket, *view->mesh);
+    return json_response(201, {{"ticket", ticket_to_text(ticket)}});
   });
 }
 

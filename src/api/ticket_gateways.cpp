@@ -27,4 +27,18 @@ Ticket with_gateways(Ticket ticket, const MeshView& view, std::span<const std::s
   return ticket;
 }
 
+void keep_to_entries(Ticket& ping, const Mesh& mesh) {
+  const auto keep = [](auto& ways, const auto& is_entry) {
+    if (std::ranges::any_of(ways, is_entry)) std::erase_if(ways, std::not_fn(is_entry));
+  };
+  keep(ping.relays, [&](const TicketRelay& named) {
+    const Relay* const relay = mesh.find(named.relay);
+    return relay != nullptr && relay->entry;
+  });
+  keep(ping.gateways, [&](const TicketGateway& named) {
+    return std::ranges::any_of(mesh.listed(),
+                               [&](const Relay& relay) { return relay.entry && relay.gateway == named.url; });
+  });
+}
+
 }  // namespace tw::api

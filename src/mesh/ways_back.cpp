@@ -11,13 +11,14 @@ std::vector<const Relay*> ways_back(const Mesh& mesh, const Ticket& ticket) {
   const auto is_of_its_kind = [&](const Relay& relay) {
     return relay.entry == through_entries && !relay.is_private;
   };
-  const bool has_its_kind = std::ranges::any_of(mesh.listed(), is_of_its_kind);
+  const bool keeps_to_its_kind = std::ranges::all_of(ticket.relays, &TicketRelay::is_entry) ||
+                                 std::ranges::any_of(mesh.listed(), is_of_its_kind);
   std::vector<SiteIndex> sites;
   std::vector<const Relay*> others;
   for (const Relay& relay : mesh.listed()) {
     if (std::ranges::count(ticket.relays, relay.id, &TicketRelay::relay) != 0) {
       sites.push_back(relay.site);
-    } else if (has_its_kind ? is_of_its_kind(relay) : !relay.is_private) {
+    } else if (keeps_to_its_kind ? is_of_its_kind(relay) : !relay.is_private) {
       others.push_back(&relay);
     }
   }

@@ -16,6 +16,7 @@ static_assert(DatagramBudget::kRestMax / kRestUnit < 1 << kRestBits);
 
 constexpr std::size_t kRunsRemembered = 3;
 constexpr std::size_t kRunsRetiredMax = 1024;
+constexpr std::size_t kRunsForgottenMax = 32 * 1024;
 
 /// A receipt waits this long for a datagram to ride on.
 constexpr Duration kReceiptWaitMax = 20ms;
@@ -140,11 +141,18 @@ void Trunks::set_mesh(std::shared_ptr<const Mesh> mesh) {
     return mesh_->find(static_cast<RelayId>(entry.first >> 8)) == nullptr;
   };
   std::erase_if(outbound_, [&](const auto& entry) { return rekeyed || gone(entry); });
-  std::erase_if(inbound_, gone);
   std::erase_if(lives_, [&](const auto& entry) { return mesh_->find(entry.first) == nullptr; });
-  for (auto& [peer, runs] : inbound_) {
-    std::erase_if(runs.open, [&](const auto& channel) { return !mesh_->accepts(channel->secret); });
+  for (auto& entry : inbound_) {
+    const bool has_left = gone(entry);
+    std::erase_if(entry.second.open, [&](const auto& channel) {
+      const bool closes = has_left || !mesh_->accepts(channel->secret);
+      if (closes) forgotten_runs_.push_back(channel->run);
+      return closes;
+    });
+    if (has_left) std::ranges::copy(entry.second.retired, std::back_inserter(forgotten_runs_));
   }
+  std::erase_if(inbound_, gone);
+  while (forgotten_runs_.size() > kRunsForgottenMax) forgotten_runs_.pop_front();
 }
 
 void Trunks::introduce_all(const MeshView& view) {
@@ -438,7 +446,8 @@ Trunks::Inbound* Trunks::known_run(Peer from, std::uint64_t run) {
 
 bool Trunks::is_stale(const Header& header, Life named) {
   if (life_ == Life{}) return false;
-  return named != life_ || std::ranges::count(inbound_[header.from.key()].retired, header.run) != 0;
+  return named != life_ || std::ranges::count(inbound_[header.from.key()].retired, header.run) != 0 ||
+         std::ranges::count(forgotten_runs_, header.run) != 0;
 }
 
 Trunks::Inbound* Trunks::remember(Peer from, std::unique_ptr<Inbound> channel) {

@@ -152,6 +152,8 @@ class Trunks {
   Outlet& outlet_;
   std::unordered_map<std::uint64_t, std::unique_ptr<Outbound>> outbound_;
   std::unordered_map<std::uint64_t, Runs> inbound_;
+  /// The runs of relays and secrets that have left the mesh, since either may come back. The oldest first.
+  std::deque<std::uint64_t> forgotten_runs_;
   std::unordered_map<RelayId, Life> lives_;  ///< As introduced. Channels point into it.
   std::vector<Outbound*> waiting_;           ///< Those with a message queued, or a receipt owed.
   std::vector<Outbound*> witnesses_;

@@ -8,7 +8,6 @@
 #include "control/results/homes.h"
 #include "spectate/tickets.h"
 #include "tests/api/fixtures.h"
-#include "tests/base/known_bug.h"
 
 namespace tw::api {
 namespace {
@@ -86,7 +85,28 @@ TEST_F(EntriesTest, JoinedEntryRelaysAloneHideTheSeats) {
   const MeshView view(std::make_shared<const Mesh>(mesh), RelayId{1});
   const Ticket ticket = with_entries(direct, control::EntryWish{}, view);
   ASSERT_TRUE(ticket.relays.at(0).is_entry());
-  KNOWN_BUG("F864") EXPECT_EQ(ticket.relays.size(), 1U);
+  EXPECT_EQ(ticket.relays.size(), 1U);
+}
+
+TEST_F(EntriesTest, F873APingTicketNamesNoRelayThatHoldsSeatsUnlessAskedTo) {
+  file.relays[1].gateway = GatewayEntry{"london.example:443"};
+  file.relays[2].gateway = GatewayEntry{"entry.example:443"};
+  const Context context = test_context(file);
+  const Ticket issued{.player = kPingPlayer,
+                      .relays = {{RelayId{3}, "paris", Address::from_v4({192, 0, 2, 3}, 1)},
+                                 {RelayId{2}, "london", Address::from_v4({192, 0, 2, 2}, 1)}}};
+  const auto ticket_for = [&](const std::string& body) {
+    const auto outcome = route({"POST", "/v1/ping-tickets", {}, "Bearer " + kOperator, body}, context, 0);
+    const HttpResponse response = std::get<Question>(outcome).render(reply::PingTicket{issued}, context);
+    return std::get<Ticket>(ticket_from_text(Json::parse(response.body).at("ticket").get<std::string>()));
+  };
+  for (const char* const body : {"", R"({"entries": "nearest"})"}) {
+    EXPECT_THAT(ids_in(ticket_for(body)), ElementsAre(3));
+    EXPECT_THAT(ticket_for(body).gateways, ElementsAre(TicketGateway{"ws://entry.example:443", "paris"}));
+  }
+  const Ticket for_direct_play = ticket_for(R"({"entries": "none"})");
+  EXPECT_THAT(ids_in(for_direct_play), ElementsAre(3, 2));
+  EXPECT_EQ(for_direct_play.gateways.size(), 2U);
 }
 
 TEST_F(EntriesTest, ALaterTicketShowsNoSeatUnlessAskedTo) {

@@ -97,7 +97,7 @@ TEST_F(Joining, ARelayIsDrainedByItsName) {
   EXPECT_EQ(relays_.at("paris").ending(), kSuccess);
 }
 
-TEST_F(Joining, ATicketOutlastsItsEntryRelay) {
+TEST_F(Joining, APlayerOutlastsItsOnlyEntryRelayByAReissuedTicket) {
   start_relays();
   join("london", {"--entry"});
   Json lobby = lobby_near("paris");
@@ -106,6 +106,12 @@ TEST_F(Joining, ATicketOutlastsItsEntryRelay) {
   ASSERT_TRUE(eventually([&] { return (created = client("paris-1").create(lobby)).ok(); }));
   EXPECT_TRUE(can_join(created));
   relays_.at("london").signal(SIGKILL);
+  join("paris", {"--entry"});
+  const std::string path = fmt::format("/v1/matches/{}/reissue", created.body["match"].get<std::string>());
+  api::Answer reissued;
+  ASSERT_TRUE(eventually(
+      [&] { return (reissued = client("paris-1").post(path, R"({"order_id": "1", "player": 0})")).ok(); }));
+  created.body["players"][0]["ticket"] = reissued.body["ticket"];
   EXPECT_TRUE(can_join(created));
 }
 

@@ -1,4 +1,3 @@
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -142,20 +141,6 @@ TEST(Preference, ChoosesARelayButNeverASite) {
   EXPECT_EQ(founder("milan").site, "milan");
   world.kill(wanted.id);
   EXPECT_EQ(founder("london").site, "london");
-}
-
-TEST(Creation, APingTicketNamesNoSeatOfAMatchBehindEntryRelays) {
-  Plan plan = europe(3);
-  plan[0].entries = plan[1].entries = 1;
-  World world(plan);
-  const Ticket ticket = std::get<reply::PingTicket>(world.ask(world.any(), request::PingTicket{})).ticket;
-  request::Create lobby = world.lobby_in("london");
-  lobby.entry_sites = {"london"};
-  const auto created = std::get<reply::Created>(world.ask(world.any(), lobby));
-  const auto named = std::ranges::count_if(created.seats, [&](const reply::Seat& seat) {
-    return std::ranges::count(ticket.relays, seat.id, &TicketRelay::relay) != 0;
-  });
-  KNOWN_BUG("F873") EXPECT_EQ(named, 0);
 }
 
 }  // namespace

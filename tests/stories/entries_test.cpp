@@ -235,11 +235,11 @@ TEST(Entries, DrainThoughTheTicketOfAFinishedMatchKeepsALinkOpen) {
   };
   holder.greet(1);
   for (int second = 0; second < 40; ++second) {
-    holder.say(std::getenv("CTL") ? encode(up::Message{up::Where{}}) : encode(up::Message{up::Shrink{}}));
+    holder.say(encode(up::Message{up::Shrink{}}));
     story.run_for(1s);
     if (second == 1) story.machines[kNearEntry]->drain();
   }
-  KNOWN_BUG("F871") EXPECT_FALSE(story.machines[kNearEntry]->is_running());
+  EXPECT_FALSE(story.machines[kNearEntry]->is_running());
 }
 
 }  // namespace

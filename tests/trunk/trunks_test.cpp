@@ -194,6 +194,21 @@ TEST_F(Trunk, ARunThatNewerOnesDisplacedIsNotTakenAfreshAndItsSenderOpensAnother
   EXPECT_EQ(receiver.take(alice.post(kBob, greeting)), greeting);
 }
 
+TEST_F(Trunk, F950ARecordingDoesNotPassOnceItsSenderOrItsSecretHasComeBack) {
+  for (const auto& meanwhile : {mesh_of(2), mesh_of(3, Secret{2})}) {
+    Port carol(kCarol);
+    Port receiver(kBob, 1, Life{1});
+    carol.trunks.introduce(kBob.relay, Life{1});
+    const std::vector<Bytes> recorded = carol.post(kBob, greeting);
+    ASSERT_EQ(receiver.take(recorded), greeting);
+    receiver.trunks.set_mesh(meanwhile);
+    receiver.trunks.set_mesh(mesh_of(3));
+    EXPECT_TRUE(receiver.take(recorded).empty());
+    carol.take(receiver.post(kCarol, {}));
+    EXPECT_EQ(receiver.take(carol.post(kBob, greeting)), greeting);
+  }
+}
+
 // One plaintext under one key and nonce would give one ciphertext, whatever the header.
 TEST_F(Trunk, NoKeyAndNonceRepeatsAcrossPeersDirectionsRestartsOrReloads) {
   const std::vector<Peer> peers{kAlice, kBob, kCarol, {kBob.relay, kControlPort}};

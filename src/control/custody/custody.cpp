@@ -4,6 +4,8 @@
 
 #include "control/custody/seal.h"
 
+#include "game/module.h"
+
 namespace tw::control {
 namespace {
 

@@ -18,6 +18,8 @@ constexpr Duration kWaitForPages = 8 * kDirectoryPeriod;
 constexpr Duration kJoinedRemembered = 25h;
 /// Questions can be replayed, and anybody can send what is bounced.
 constexpr Rate kDirectoryAnswerRate{10'000, 10'000};
+/// In answers.
+constexpr std::int64_t kSigningCost = 3;
 /// Those at our own site most likely miss the same relays.
 constexpr int kAskedAfterFellows = 3;
 /// A source that objects to us, or was removed, is tried again after this long.
@@ -93,15 +95,16 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
   if (objection) return answer(asked, relay.trunk_address, joining::Refused{*std::move(objection)});
   if (mesh.find(mesh.id_for(number_of(relay.id))) != nullptr)
     return answer(asked, relay.trunk_address, joining::NumberTaken{});
-  joining::SignedTerms told = signed_terms(mesh.signing_key, asked.question);
-  told.old_secret = asked.secret == mesh.secret ? mesh.other_secret : mesh.secret;
-  answer(asked, relay.trunk_address, std::move(told));
+  tell_terms(asked, relay.trunk_address, mesh.signing_key, asked.question,
+             asked.secret == mesh.secret ? mesh.other_secret : mesh.secret);
 }
 
-joining::SignedTerms Directory::signed_terms(const Secret& signing_key, std::uint64_t challenge) const {
-  joining::SignedTerms told{Terms::of(*context_.mesh)};
-  told.signature = sign(signing_key, told.terms.statement(challenge));
-  return told;
+void Directory::tell_terms(const Envelope& asked, const Address& to, const Secret& signing_key,
+                           std::uint64_t challenge, const std::optional<Secret>& old_secret) {
+  if (!answer_budget_.take(kDirectoryAnswerRate, context_.now, kSigningCost)) return;
+  Terms terms = Terms::of(*context_.mesh);
+  const Signature signature = sign(signing_key, terms.statement(challenge));
+  answer(asked, to, joining::SignedTerms{std::move(terms), signature, old_secret});
 }
 
 std::uint64_t Directory::challenge_for(Question question) const {
@@ -122,8 +125,7 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
     members_.hear_of(*member, context_.now);
     if (context_.removed) return answer(asked, asker->trunk_address, joining::Removed{});
     if (!is_joined(context_.self) && !context_.listing_in_doubt && poll.terms != terms_digest())
-      answer(asked, asker->trunk_address,
-             signed_terms(rotation_.signing_key_for(poll.trusted), poll.challenge));
+      tell_terms(asked, asker->trunk_address, rotation_.signing_key_for(poll.trusted), poll.challenge);
   }
   // A listed relay would take the few that we know of yet for all.
   if (poll.pages == offered_ || (member == nullptr && context_.mesh_is_partial)) return;

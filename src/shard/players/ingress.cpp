@@ -128,6 +128,8 @@ void Ingress::follow_address(const Opened& opened) {
   const std::optional<up::Message> message = decode_hot<up::Message>(opened.payload);
   if (!message) return void(++context_.counters.bad_datagrams);
   if (!hear(link, opened.arrival)) return;
+  // Whatever keeps a link fresh holds up the drain, until somebody says that the link can be spared.
+  if (context_.draining && context_.view->me().entry) directions_.keep_track(link, false, opened.arrival);
   if (const auto* const response = std::get_if<up::Response>(&*message))
     return Links::respond(link, response->token);
   follow_address(opened);
