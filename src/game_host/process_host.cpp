@@ -84,6 +84,8 @@ struct ProcessHost::Child {
 
 /// The children of one build.
 struct ProcessHost::Family {
+  /// Two loads, on a core that may be shared.
+  [[nodiscard]] Duration start_time_max() const { return kProbation + 4 * spawner.loading_time(); }
   [[nodiscard]] bool is_failing(Duration now) const {
     return forgiven_at > now + kLossesTolerated * kProbation;
   }
@@ -355,7 +357,9 @@ bool ProcessHost::is_ready(Tenant& tenant, Patience patience) {
   const bool may_wait =
       is_brief ? now_ >= family.waited_in_vain_at + kProbation : patience != Patience::kNone;
   const Duration began = now_;
-  const Duration deadline = began + (!may_wait ? Duration{} : is_brief ? kGameCallTimeMax : kProbation);
+  const Duration deadline = began + (!may_wait  ? Duration{}
+                                     : is_brief ? kGameCallTimeMax
+                                                : family.start_time_max());
   for (int losses = 0;; tidy()) {
     if (tenant.receiver == nullptr) place(tenant);
     Child& child = *tenant.child;
@@ -471,7 +475,7 @@ void ProcessHost::examine(Child& child) {
   ChildProcess& process = child.process;
   const CallTimer::Times times = process.look();
   if (times.stopped > kGameCallTimeMax / 2 ||
-      (!process.has_started() && now_ > child.idle_since + kProbation))
+      (!process.has_started() && now_ > child.idle_since + child.family.start_time_max()))
     return lose(child, false);
   if (!process.has_started() && now_ > child.idle_since + kGameCallTimeMax)
     child.family.spawner.end_if_stopped();

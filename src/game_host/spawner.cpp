@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -68,6 +69,16 @@ std::string describe_death(int status, std::string last_words) {
                      last_words.empty() ? "" : ", after printing: ", last_words);
 }
 
+/// Process 1 inherits the children of a spawner that dies. They cannot be told from its own, so all who wait
+/// for one of those take its absence for its death.
+void reap_orphans() {
+  int is_subreaper = 0;
+  prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper);
+  if (getpid() != 1 && is_subreaper == 0) return;
+  while (waitpid(-1, nullptr, WNOHANG) > 0) {
+  }
+}
+
 }  // namespace
 
 Pipe::Pipe(int flags) {
@@ -92,6 +103,7 @@ void unpin(pid_t process) {
 
 Spawner::Spawner(Bytes module_image, std::string game_options, net::Descriptor module)
     : Build{std::move(module_image), std::move(game_options)}, module_(std::move(module)) {
+  const Duration began = read_clock();
   if (const int error = start(); error != 0)
     throw loading::BadModule("cannot start a process for it: " + std::generic_category().message(error));
   Bytes said(kOutputBytesMax);
@@ -107,6 +119,7 @@ Spawner::Spawner(Bytes module_image, std::string game_options, net::Descriptor m
     throw loading::BadModule(greeting->refusal);
   }
   greeting_ = *greeting;
+  loading_time_ = read_clock() - began;
   starts_slowly = greeting_.loading_bytes != 0;
   review_tenancy();
 }
@@ -173,13 +186,14 @@ bool Spawner::request(Tenancy tenancy, const ChildFiles& files) {
 void Spawner::revive() {
   const std::scoped_lock lock(mutex_);
   if (has_died()) std::ignore = start_again();
+  reap_orphans();
 }
 
 /// Its socket may not tell, since a process that the game started can hold the other end.
 bool Spawner::has_died() const {
   siginfo_t death{};
-  return process_ == 0 ||
-         (waitid(P_PID, process_, &death, WEXITED | WNOHANG | WNOWAIT) == 0 && death.si_pid != 0);
+  return process_ == 0 || waitid(P_PID, process_, &death, WEXITED | WNOHANG | WNOWAIT) != 0 ||
+         death.si_pid != 0;
 }
 
 bool Spawner::start_again() {

@@ -29,6 +29,8 @@ class Spawner : public Build {
   void revive();
   /// For when a child is slow to come. The next request then starts another.
   void end_if_stopped();
+  /// The first time. A child may have to wait for the spawner to load it again, and then load it itself.
+  [[nodiscard]] Duration loading_time() const { return loading_time_; }
 
   /// Whether so many of the build's matches have needed a process of their own that each should start in one.
   [[nodiscard]] bool runs_matches_alone() const { return runs_matches_alone_; }
@@ -48,6 +50,7 @@ class Spawner : public Build {
 
   const net::Descriptor module_;
   spawning::Greeting greeting_;
+  Duration loading_time_{};
   std::atomic<bool> runs_matches_alone_ = false;
   std::atomic<std::uint64_t> slots_ = 0;
   std::atomic<std::uint64_t> slots_that_keep_memory_ = 0;

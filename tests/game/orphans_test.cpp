@@ -4,10 +4,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <thread>
 
 #include "net/process_tree.h"
-#include "tests/base/known_bug.h"
 #include "tests/game/hosted.h"
 
 namespace tw {
@@ -19,7 +17,7 @@ class Orphans : public testing::Test {
   ~Orphans() override { prctl(PR_SET_CHILD_SUBREAPER, 0); }
 };
 
-TEST_F(Orphans, OfADeadSpawnerAreReaped) {
+TEST_F(Orphans, F734OfADeadSpawnerAreReaped) {
   const std::vector<pid_t> earlier = net::descendants_of(getpid());
   const std::shared_ptr<const Game> game = load_build(VANDAL_MODULE, "1190").game;
   std::vector<pid_t> started = net::descendants_of(getpid());
@@ -38,9 +36,9 @@ TEST_F(Orphans, OfADeadSpawnerAreReaped) {
     waitid(P_PID, process, &death, WEXITED | WNOWAIT);
   }
   ASSERT_TRUE(states.view(0, 0));
-  std::this_thread::sleep_for(200ms);
+  revive_spawner(*game);
   const bool is_zombie = waitpid(child, nullptr, 0) == child;
-  KNOWN_BUG("F734") EXPECT_FALSE(is_zombie);
+  EXPECT_FALSE(is_zombie);
 }
 
 }  // namespace

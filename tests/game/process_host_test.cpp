@@ -520,6 +520,12 @@ TEST(ProcessHost, ACopyDoesNotBeginAgainWhatAnotherIsRehearsing) {
   EXPECT_GT(tries, 0);
 }
 
+TEST(ProcessHost, F730AChildMayTakeAsLongToLoadAsItsSpawnerDid) {
+  const auto game = load_build(VANDAL_MODULE, "1038 runtime slowest").game;
+  ProcessHost host;
+  EXPECT_TRUE(host.open(*game, 0)->is_ready(GameHost::Patience::kFull));
+}
+
 TEST(ProcessHost, AMatchIsNotBlamedForItsPrimer) {
   const auto game = load_build(VANDAL_MODULE, "1011").game;
   ProcessHost host;

@@ -2,7 +2,7 @@
  * global table, an asset on the heap, thread-local data and a few short-lived blocks, so damage to any of
  * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
  * writes, "thread" if it is to load its assets on one, "runtime" if it is to leave one running, "process" if
- * it is to start one of those, or "slow" if loading is to take long. */
+ * it is to start one of those, or "slow" or "slowest" if loading is to take long. */
 #define _GNU_SOURCE  // NOLINT: the C library's name.
 #include <fcntl.h>
 #include <pthread.h>
@@ -254,6 +254,7 @@ const tw_game* tw_game_entry(const char* options) {
     _exit(1);
   }
   if (strstr(options, "slow") != NULL) usleep(500000);
+  if (strstr(options, "slowest") != NULL) sleep(10);
   if (strstr(options, "runtime") != NULL) pthread_create(&loader, NULL, idle, NULL);
   if (strstr(options, "thread") != NULL && pthread_create(&loader, NULL, load_assets, NULL) == 0) {
     pthread_join(loader, NULL);
