@@ -146,6 +146,11 @@ Json faults_json(const Circumstances& circumstances, const Recovery& recovery) {
     if (strike.until != kNever) fault["until_s"] = to_seconds(strike.until - circumstances.timed.from);
     for (const RelayNumber relay : strike.targets)
       fault["relays"].push_back(circumstances.scenario.relays[relay].name);
+    for (const RelayNumber relay : strike.peers)
+      fault["peers"].push_back(circumstances.scenario.relays[relay].name);
+    if (strike.fault->one_way) fault["one_way"] = true;
+    if (strike.fault->from != Fault::From::kAll)
+      fault["from"] = strike.fault->from == Fault::From::kRelays ? "relays" : "players";
   }
   return faults;
 }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { count, figure, knownBug, photograph, rises, startBrowser, startLab, until } from "./lab.js";
+import { count, figure, photograph, rises, startBrowser, startLab, until } from "./lab.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -47,12 +47,12 @@ test("nothing is shown without a token of the mesh", () =>
     await page.getByLabel("API token").waitFor();
   }));
 
-test("a link can carry a token that has to be escaped", () =>
+test("F738: a link can carry a token that has to be escaped", () =>
   visit(origin, async (page) => {
     const asked = page.waitForRequest("**/v1/status");
     await page.goto(`${origin}/#token=${encodeURIComponent('a"b')}`);
     const { authorization } = (await asked).headers();
-    knownBug("F738", () => assert.equal(authorization, 'Bearer a"b'));
+    assert.equal(authorization, 'Bearer a"b');
   }));
 
 test("the browser refuses to turn any string into markup", () =>
@@ -225,8 +225,30 @@ test("an entry relay, which has no room for matches, is not called full", () =>
     assert.match(await rows.nth(1).innerText(), /seat\s+full/);
     assert.match(await rows.nth(2).innerText(), /door\s+up/);
     const edge = await card(page, "Sites").getByRole("row", { name: "edge" }).innerText();
-    knownBug("F737", () => assert.doesNotMatch(edge, /\b0\.50?\b/, "its cores count as left for matches"));
+    assert.doesNotMatch(edge, /\b0\.50?\b/, "F737: its cores count as left for matches");
   }));
+
+test("F737: a joined relay that has drained is told from one that died amid its drain", async () => {
+  for (const { departed, title } of [
+    { departed: [7], title: "Drained" },
+    { departed: [], title: "Last heard draining" },
+  ]) {
+    await visit(origin, async (page) => {
+      const guest = { relay: "guest", id: 7, site: "core", joined: true, up: true, draining: true };
+      const mesh = { relay: "seat", site: "core", sites: [], peers: [guest], departed: [] };
+      await page.route("**/v1/status", (route) => route.fulfill({ json: mesh }));
+      await page.route("**/v1/relays/**", (route) =>
+        route.fulfill({ status: 404, json: { error: { code: "not_found", message: "no such relay" } } }),
+      );
+      await page.getByLabel("API token").fill(token);
+      await page.getByRole("button", { name: "Sign in" }).click();
+      await page.getByRole("link", { name: "guest" }).click();
+      await page.getByText("no such relay").waitFor();
+      Object.assign(mesh, { peers: [], departed });
+      assert.doesNotMatch(await card(page, title).innerText(), /disk/);
+    });
+  }
+});
 
 test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bounded size", () =>
   visit(origin, async (page) => {

@@ -95,6 +95,12 @@ test("the sliders shape the real client's link", () =>
     await photograph(page, "play-lossy");
   }));
 
+test("F738: a slider that was set with the mouse gives the arrow keys back", () =>
+  visit(url, async (page) => {
+    await page.getByRole("slider", { name: "Jitter" }).click();
+    assert.equal(await page.locator("input:focus").count(), 0);
+  }));
+
 test("when the match ends, another starts", () =>
   visit(url, async (page) => {
     await rises(page, "Confirmed tick", 10);

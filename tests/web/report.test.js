@@ -42,6 +42,15 @@ test("a trial that lost its matches does not open in green", () => {
   });
 });
 
+test("F738: a cut link shows both its ends", () => {
+  const cut = join(lab.out, "cut.html");
+  const page = readFileSync(join(lab.out, "report.html"), "utf8");
+  writeFileSync(cut, page.replace('"kind":"kill"', '"kind":"cut","peers":["paris-1"],"one_way":true'));
+  return visit(pathToFileURL(cut).href, (shown) =>
+    shown.getByRole("cell", { name: "london-1 from paris-1, one way" }).waitFor(),
+  );
+});
+
 test("the longest gap is the longest of every kind", async () => {
   const page = readFileSync(join(lab.out, "report.html"), "utf8");
   const report = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));

@@ -57,7 +57,7 @@ async function keepFresh(page) {
 function takeTokenFromAddress() {
   const link = /^#token=([!-~]+?)(?:&(\/.*))?$/.exec(location.hash);
   if (!link) return;
-  token.set(link[1]);
+  token.set(link[1].replace(/%[2-7][0-9a-f]/gi, decodeURIComponent));
   history.replaceState(null, "", `#${link[2] ?? "/"}`);
 }
 

@@ -88,7 +88,7 @@ const playerCard = (players) =>
           kicked && toned("warn", " (kicked)"),
         ),
         team === undefined
-          ? toned(present ? "good" : "dim", present ? "present" : open ? "open" : "away")
+          ? toned(present ? "good" : "dim", present ? "present" : open ? "place open" : "away")
           : amount(team),
         amount(network.rtt_ms || null, " ms"),
         amount(network.rtt_ms > 0 ? network.loss_permille / 10 : null, "%", 1),
@@ -113,7 +113,10 @@ const resultCards = (saved) => [
     "Checked by other seats": saved.checked ? "yes" : "no",
   }),
   saved.doubtful &&
-    card("The outcome is doubtful", note("An authority may have lacked data that the game kept outside its state.")),
+    card(
+      "The outcome is doubtful",
+      note("An authority may have lacked data that the game kept outside its state."),
+    ),
   saved.diverged &&
     card("The game diverged", note("Its seats computed different states from the same inputs.")),
   card("Outcome, as the game wrote it", html("pre", {}, saved.outcome_text)),

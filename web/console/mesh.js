@@ -15,8 +15,11 @@ const RELAYS_SHOWN_MAX = 50;
 /** A relay that is unheard counts for nothing: its last figures may be long out of date. @param {Peer[]} peers */
 function summarise(peers) {
   const heard = peers.filter((peer) => peer.up);
+  const onlyEntries = peers.every((peer) => peer.entry);
+  // An entry relay's idle cores are no room for matches.
+  const counted = heard.filter((peer) => onlyEntries || !peer.entry);
   /** @type {(key: "leading" | "standing_by" | "room" | "busy" | "spare_cores") => number | null} */
-  const total = (key) => (heard.length > 0 ? sum(heard.map((peer) => peer[key])) : null);
+  const total = (key) => (counted.length > 0 ? sum(counted.map((peer) => peer[key])) : null);
   const busy = total("busy");
   const trips = heard.flatMap((peer) => peer.rtt_ms ?? []);
   return {
@@ -26,9 +29,9 @@ function summarise(peers) {
     drained: peers.every((peer) => !peer.up && peer.drained),
     leading: total("leading"),
     standingBy: total("standing_by"),
-    room: peers.every((peer) => peer.entry) ? null : total("room"),
-    spareCores: total("spare_cores"),
-    busy: busy === null ? null : busy / heard.length,
+    room: onlyEntries ? null : total("room"),
+    spareCores: onlyEntries ? null : total("spare_cores"),
+    busy: busy === null ? null : busy / counted.length,
     rttMs: trips.length > 0 ? Math.min(...trips) : null,
   };
 }
@@ -72,7 +75,10 @@ function relayCard(peers, limit) {
     .slice(0, limit)
     .map(({ peer, rank }) => [
       linkTo("relay", peer.relay),
-      toned(CONDITIONS[rank].tone, `${CONDITIONS[rank].label}${peer.joined ? ", joined" : ""}`),
+      toned(
+        CONDITIONS[rank].tone,
+        `${CONDITIONS[rank].label}${peer.joined ? ", joined" : ""}${peer.entry ? ", entry" : ""}`,
+      ),
       ...loadCells(summarise([peer])),
     ]);
   return card(

@@ -37,7 +37,7 @@ export const heading = (title, ...beside) => html("div", { class: "row" }, html(
 export function trouble({ code, message }) {
   const certain = code.startsWith("no_such") || code === "invalid_request";
   return card(
-    certain ? "Not found" : "State unknown",
+    certain ? "Not found" : code === "forbidden" ? "Not allowed" : "State unknown",
     html("p", { class: "warn" }, `${message[0].toUpperCase()}${message.slice(1)}.`),
   );
 }
@@ -75,6 +75,8 @@ const PHRASES = {
   game_fault: "saw the game fail",
 };
 
+const NAMES_ANOTHER = ["took_over", "inherited", "handing_off"];
+
 /** @type {(events: (Happening & {relay: string})[], ifEmpty: string) => Child} */
 export const eventTable = (events, ifEmpty) =>
   table(
@@ -83,7 +85,13 @@ export const eventTable = (events, ifEmpty) =>
       `${span(age_ms / 1000)} ago`,
       matchLink(match),
       amount(epoch),
-      html("span", {}, linkTo("relay", relay), ` ${PHRASES[kind] ?? kind} `, other && linkTo("relay", other)),
+      html(
+        "span",
+        {},
+        linkTo("relay", relay),
+        ` ${PHRASES[kind] ?? kind} `,
+        other ? linkTo("relay", other) : NAMES_ANOTHER.includes(kind) && "a relay that has left",
+      ),
     ]),
     ifEmpty,
   );

@@ -5,7 +5,7 @@ import { drain, inspect, status } from "./api.js";
 import { address, eventTable, heading, hearing, linkTo, matchLink, trouble } from "./parts.js";
 
 /** @import { Child } from "../shared/dom.js" */
-/** @import { Inspection, Status, Totals } from "./api.js" */
+/** @import { Inspection, Peer, Status, Totals } from "./api.js" */
 /** @import { Page } from "./parts.js" */
 /** @typedef {{atS: number, reading?: Inspection}} Sample */
 
@@ -121,18 +121,31 @@ function linkPressure({ use_bytes_per_s, limit_bytes_per_s, queueing_ms }) {
   return toned("warn", amount(used, "% used, "), amount(queueing_ms, " ms queue"));
 }
 
-/** @type {(relay: Inspection) => Child} */
-const headline = ({ busy, leading, standing_by, room, link, results, uptime_us }) =>
+/** @type {(relay: Inspection, hasDisk: boolean) => Child} */
+const headline = ({ busy, leading, standing_by, room, link, results, uptime_us }, hasDisk) =>
   figures({
     Busy: amount(100 * busy, "%"),
     Leading: amount(leading),
     "Standing by": amount(standing_by),
     "Room for": amount(room),
     Link: linkPressure(link),
-    "Results stored": amount(results.stored),
-    "Disk free": toned(results.disk_low ? "bad" : "", amount(results.disk_free_bytes / 1e9, " GB", 1)),
+    ...(hasDisk && {
+      "Results stored": amount(results.stored),
+      "Disk free": toned(results.disk_low ? "bad" : "", amount(results.disk_free_bytes / 1e9, " GB", 1)),
+    }),
     "Up for": span(uptime_us / 1e6),
   });
+
+/**
+ * What became of a relay that does not answer, if it was draining. The mesh forgets a joined one as it leaves.
+ * @type {(lastSeen: Peer | undefined, isForgotten: boolean) => Child}
+ */
+function departureCard(lastSeen, isForgotten) {
+  if (!lastSeen?.draining || (lastSeen.up && !isForgotten)) return null;
+  if (lastSeen.drained) return card("Drained", note("It owed nothing, and has exited."));
+  const advice = lastSeen.joined ? "" : " Keep its disk.";
+  return card("Last heard draining", note(`Its drain may have failed, or been cut short.${advice}`));
+}
 
 /** @type {(name: string, query: URLSearchParams) => Page} */
 export function relayPage(name, query) {
@@ -143,6 +156,8 @@ export function relayPage(name, query) {
   let drainOutcome;
   /** @type {Status | undefined} */
   let mesh;
+  /** @type {Peer | undefined} */
+  let lastSeen;
   const isAsked = () => drainOutcome?.failed === false;
   return {
     periodMs: 1000,
@@ -162,16 +177,15 @@ export function relayPage(name, query) {
       const atS = performance.now() / 1000;
       samples = [...samples.filter((sample) => sample.atS > atS - HISTORY_S), { atS, reading: body }];
       if (error || !mesh) mesh = (await status()).body;
+      const peer = mesh?.peers.find(({ relay }) => relay === name);
+      lastSeen = peer ?? lastSeen;
+      if (lastSeen && mesh?.departed.includes(lastSeen.id))
+        lastSeen = { ...lastSeen, up: false, draining: true, drained: true };
       // A notice is about one run of the relay.
       if (body && drainOutcome && atS - body.uptime_us / 1e6 > drainOutcome.atS) drainOutcome = undefined;
       const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome.text);
       if (error) {
-        const left = mesh?.peers.find((peer) => peer.relay === name && !peer.up && peer.draining);
-        if (!left) return [heading(`Relay ${name}`), outcome, trouble(error)];
-        const why = left.drained
-          ? card("Drained", note("It owed nothing, and has exited."))
-          : card("Last heard draining", note("Its drain may have failed, or been cut short. Keep its disk."));
-        return [heading(`Relay ${name}`), outcome, why];
+        return [heading(`Relay ${name}`), outcome, departureCard(lastSeen, !peer) ?? trouble(error)];
       }
       return [
         heading(
@@ -187,7 +201,7 @@ export function relayPage(name, query) {
         outcome,
         body.drain_waits_for && card("Its drain waits for", note(body.drain_waits_for)),
         body.results.trouble && card("Its disk is failing", note(body.results.trouble)),
-        headline(body),
+        headline(body, !lastSeen?.joined),
         timeCharts(samples),
         columns(
           depthCard(body),

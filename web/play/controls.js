@@ -33,6 +33,8 @@ export class Controls {
       if (event.code === "Space") event.preventDefault();
       this.#held.delete(event.code);
     });
+    // A slider keeps the arrow keys only if the keyboard brought the focus there.
+    addEventListener("pointerup", ({ target }) => target instanceof HTMLInputElement && target.blur());
     addEventListener("blur", () => this.#held.clear());
     arena.addEventListener("mousedown", (event) => this.#press(`Mouse${event.button}`));
     addEventListener("mouseup", (event) => this.#held.delete(`Mouse${event.button}`));

@@ -26,7 +26,10 @@ import { amount, byId, card, columns, figures, html, note, show, table, toned } 
  *   down_bytes_per_s: number}>} players
  * @property {Record<string, {on_time_pct: number, cpu_seconds: number, rss_mib_max: number,
  *   most_led: number}>} relays
- * @property {{kind: string, at_s: number, until_s?: number, relays: string[]}[]} [faults]
+ * @property {{kind: string, at_s: number, until_s?: number, relays: string[], peers?: string[], from?: string,
+ *   one_way?: boolean}[]} [faults]
+ * @property {Record<string, {sessions: number, served: number, saw_the_end: number, states_per_s: number,
+ *   behind_ms: Distribution, longest_wait_ms: Distribution, event_gaps: number}>} [spectators]
  * @property {Timeline} timeline
  * @property {Second[]} [seconds] This and `stalls` are in a trial across machines, which knows of no faults.
  * @property {{by_second: {unix_s: number, longest_ms: number}[]}} [stalls]
@@ -217,18 +220,34 @@ const tables = () => [
       ]),
     ),
   ),
+  report.spectators &&
+    card(
+      "Spectators",
+      table(
+        ["Kind", "Served", "Saw the end", "States a second", "Behind, median", "Longest wait", "Event gaps"],
+        Object.entries(report.spectators).map(([name, kind]) => [
+          name,
+          `${kind.served} of ${kind.sessions}`,
+          amount(kind.saw_the_end),
+          amount(kind.states_per_s, "", 1),
+          amount(kind.behind_ms.p50, " ms"),
+          amount(kind.longest_wait_ms.max, " ms"),
+          amount(kind.event_gaps),
+        ]),
+      ),
+    ),
   columns(
     report.faults !== undefined &&
       card(
         "Faults",
         table(
           ["Mark", "At", "Until", "Kind", "Relays"],
-          faults.map(({ at_s, until_s, kind, relays }, i) => [
+          faults.map(({ at_s, until_s, kind, relays, peers, from = peers?.join(", "), one_way }, i) => [
             `#${i + 1}`,
             amount(at_s, " s", 1),
-            until_s === undefined ? "the end" : amount(until_s, " s", 1),
+            kind === "grow" ? "" : until_s === undefined ? "the end" : amount(until_s, " s", 1),
             kind,
-            relays.join(", "),
+            `${relays.join(", ")}${from ? ` from ${from}` : ""}${one_way ? ", one way" : ""}`,
           ]),
         ),
       ),
