@@ -19,9 +19,25 @@ The window is 8 to 128 parts, since probes share the port. The hash is checked b
 
 **Cost.** A byte or two in each beacon. A build that is in play anywhere reaches every relay, also those that will never seat it. During a rolling reload, a relay may fetch the new build before its own file names it.
 
-**What it changes about trust.** Relays already trusted each other with every match and result. Now whoever has the mesh's secret can also have a module run in any relay's game processes.
+**What it changed about trust** was a hole: see [F720](F720-F721-what-the-secret-allows.md).
 
 **Not covered.** Libraries and assets are no part of a version, and do not travel. A build whose library is gone fails to load, which is logged and tried again ever less often.
 One whose assets were overwritten loads, and differs from the other seats.
 
-**Tests.** `Builds.*` on the mock mesh, and `Program.AMatchOutlivesTheRestartOfEveryRelayAfterItsModuleWasOverwritten` on real relays.
+**Tests.** `Builds.*` on the mock mesh, and `OverwrittenModule.*` on real relays.
+
+## Open: overwritten assets
+
+The plan was to hash the files that a module reads as it loads, and to refuse a fetched build whose hash differs. Before building it, we tried its outcome on three real relays, restarted 6 s apart, by making the module itself refuse. One run each:
+
+| A relay whose assets differ | The match |
+|---|---|
+| Loads the build, as now | Played on through two restarts. At the authority's it was saved as `nondeterministic`, with every tick. |
+| Refuses it | Stopped at the second restart, and was `presumed_lost` after the third. |
+
+So refusing is worse: a seat that replays wrongly still holds the log and a vote. Making assets part of the version refuses in the same way.
+
+Only the old assets would help. Relays would have to copy every file that a module reads, of any size, send those with the build, and redirect the module's own `open` calls and its helpers'. Nothing tells an asset from a machine's own file, such as a key, which must not travel.
+That needs a mesh file that names the assets, and a game ABI that hands them over.
+
+`OverwrittenModule.F238PlaysAlikeThoughItsAssetsWereOverwrittenToo` is marked as a known bug.

@@ -39,6 +39,13 @@ Trusting the next answer instead would have made the signature worthless against
 An operator who forgets the file must lose nothing. After the swap such a relay would be deaf, with its matches' results unsaved. So it tells every listed relay, `mesh check` shows it, the swap is refused, and after two minutes it drains while it is still heard.
 The refusal ends five minutes after step one, or a thief could hold the rotation up for good.
 
+## Confining a module while it loads
+
+A spawner first gives up every capability but root's access to files, such as those for AF_XDP, and enters a Landlock domain, which shuts it out of the relay's memory. Both `Refusal.F720*` failed without that.
+
+Sound games allow little more. They read assets from anywhere, write logs, and start helpers. Landlock can only allow, so hiding the mesh file would mean listing everything beside it and beside each folder above it, and no file made there later could be opened.
+So the signature is the boundary, and this only limits accidents.
+
 ## What is left
 
 - A holder of the secret can still read and forge matches and results, and make joined relays drain, until the old secret is removed.

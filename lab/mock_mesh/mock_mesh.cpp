@@ -117,7 +117,7 @@ void MockMesh::rewrite_mesh(const std::vector<SitePlan>& plan) {
       const Address address = Address::from_v4({10, 0, 0, 1}, static_cast<std::uint16_t>(number_of(id)));
       mesh->relays.push_back(
           {id, name, static_cast<SiteIndex>(mesh->sites.size()), site.threads, address, address});
-      mesh->relays.back().entry = nth >= site.relays && !joins;
+      mesh->relays.back().entry = nth >= site.relays && (!joins || site.joined_are_entries);
       if (!fresh) continue;
       hosts_[number_of(id)] = std::make_unique<Host>(*this, id, *city);
       machine(id).games = games_;

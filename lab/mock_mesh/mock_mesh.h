@@ -39,6 +39,7 @@ class MockMesh {
     std::uint8_t threads = 1;
     std::size_t entries = 0;  ///< Relays that hold no seats, after the others.
     std::size_t joined = 0;   ///< After those. They are in mesh(), but in no relay's file.
+    bool joined_are_entries = false;
   };
 
   /// One machine. Tests set its fields to inject faults.

@@ -1,40 +1,70 @@
-// A match outlives the file of its build.
+// Builds of a game that have left the mesh file.
+#include "tests/base/known_bug.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
 namespace {
 
-/// With whether the signing key changes too, so that each relay has only its own disk's word for the old
-/// build.
-class OverwrittenModule : public Program, public testing::WithParamInterface<bool> {};
-
-TEST_P(OverwrittenModule, LosesNoMatchAsEveryRelayRestarts) {
-  const fs::path module = folder_ / "game.so";
-  fs::copy_file(fs::path(TIDEWATER_PROGRAM).parent_path().parent_path() / "lib/skyline_brawl.so", module);
-  file_.games = {{module}};
-  write_mesh_file(file_, path_, IfExists::kReplace);
-  start_relays();
-  const std::string match = create();
-  std::ofstream(module, std::ios::app) << '\0';
-  if (GetParam()) file_.signing_key = fresh_secret();
-  write_mesh_file(file_, path_, IfExists::kReplace);
-
-  for (const std::string relay : {"frankfurt-1", "london-1", "paris-1"}) {
-    relays_.at(relay).signal(SIGKILL);
-    ASSERT_TRUE(eventually([&] { return relays_.at(relay).ending().has_value(); }));
-    relays_.erase(relay);
+class OverwrittenModule : public Program {
+ protected:
+  /// Starts a match, and then gives its module another version.
+  void overwrite(const fs::path& original, const std::string& options = "") {
+    const fs::path module = folder_ / "game.so";
+    fs::copy_file(original, module);
+    file_.games = {{module, options}};
+    write_mesh_file(file_, path_, IfExists::kReplace);
     start_relays();
-    ASSERT_TRUE(eventually([&] {
-      const Json peers = client(relay).status().body.at("peers");
-      const Json own =
-          *std::ranges::find_if(peers, [&](const Json& one) { return one.at("relay") == relay; });
-      return (own.at("standing_by") == 1 || own.at("leading") == 1) && look_up(match)["whole"] == true;
-    })) << relay;
+    match_ = create();
+    std::ofstream(module, std::ios::app) << '\0';
   }
-  EXPECT_EQ(finish(match).at("diverged"), false);
+
+  void restart(const std::vector<std::string>& relays) {
+    for (const std::string& relay : relays) {
+      relays_.at(relay).signal(SIGKILL);
+      ASSERT_TRUE(eventually([&] { return relays_.at(relay).ending().has_value(); }));
+      relays_.erase(relay);
+      start_relays();
+      ASSERT_TRUE(eventually([&] {
+        const Json peers = client(relay).status().body.at("peers");
+        const Json own =
+            *std::ranges::find_if(peers, [&](const Json& one) { return one.at("relay") == relay; });
+        return (own.at("standing_by") == 1 || own.at("leading") == 1) && look_up(match_)["whole"] == true;
+      })) << relay;
+    }
+  }
+
+  const fs::path brawl_ = fs::path(TIDEWATER_PROGRAM).parent_path().parent_path() / "lib/skyline_brawl.so";
+  const std::vector<std::string> all_{"frankfurt-1", "london-1", "paris-1"};
+  std::string match_;
+};
+
+TEST_F(OverwrittenModule, LosesNoMatchAsEveryRelayRestarts) {
+  overwrite(brawl_);
+  restart(all_);
+  EXPECT_EQ(finish(match_).at("diverged"), false);
 }
 
-INSTANTIATE_TEST_SUITE_P(, OverwrittenModule, testing::Bool());
+/// Each relay then has only its own disk's word for the old build.
+TEST_F(OverwrittenModule, LosesNoneThoughTheSigningKeyChangesToo) {
+  overwrite(brawl_);
+  file_.signing_key = fresh_secret();
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  restart(all_);
+  EXPECT_EQ(finish(match_).at("diverged"), false);
+}
+
+TEST_F(OverwrittenModule, F238PlaysAlikeThoughItsAssetsWereOverwrittenToo) {
+  std::ofstream(folder_ / "asset") << 1;
+  overwrite(TALLY_MODULE, folder_ / "asset");
+  std::ofstream(folder_ / "asset") << 2;
+  restart({"frankfurt-1"});
+  const auto differs = [&] {
+    return client("frankfurt-1").status().body.at("counters").at("divergences") != 0;
+  };
+  const bool has_differed = eventually(differs);
+  KNOWN_BUG("F238") EXPECT_FALSE(has_differed);
+  EXPECT_EQ(finish(match_).at("reason"), "ended_by_backend");
+}
 
 }  // namespace
 }  // namespace tw::cli

@@ -137,6 +137,21 @@ TEST(JoinedRelays, ThatAreForgottenProveNoLossAndComeBack) {
   EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{created.match})));
 }
 
+TEST(JoinedRelays, F951ThatAreEntryRelaysAreNotForgottenByAMinority) {
+  Plan plan = elastic(1);
+  for (MockMesh::SitePlan& site : plan) site.joined_are_entries = true;
+  World world(plan);
+  const RelayId entry = world.relay_at("paris", 1);
+  const RelayId listed = world.relay_at("london");
+  world.run_for(3s);
+  world.machine(listed).cut_off = true;
+  world.run_for(2 * kJoinedForgottenAfter);
+  world.machine(listed).cut_off = false;
+  EXPECT_FALSE(world.run_until([&] { return !knows(world, listed, entry); }, 5s));
+  world.kill(entry);
+  EXPECT_TRUE(world.run_until([&] { return !knows(world, listed, entry); }, kJoinedForgottenAfter + 5s));
+}
+
 TEST(JoinedRelays, FollowAMeshFileThatReplacesTheRelayTheyJoinedBy) {
   World world(elastic(1));
   const RelayId joined = world.relay_at("london", 1);

@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <linux/landlock.h>
+#include <sys/syscall.h>
 
 #include "game_host/build.h"
 #include "tests/base/scratch.h"
@@ -16,6 +18,16 @@ TEST(Refusal, AGameThatLackedAnAssetLoadsOnceItHasIt) {
   std::ofstream(late) << "an asset";
   const LoadedGame mended = load_build(FAULTY_MODULE, late);
   EXPECT_EQ(mended.error, "");
+}
+
+TEST(Refusal, F720AModuleLoadsWithoutTheRelaysCapabilities) {
+  EXPECT_NE(load_build(FAULTY_MODULE, "sniffs").error, "");
+}
+
+TEST(Refusal, F720AModuleLoadsWithNoWayIntoTheRelaysMemory) {
+  if (syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 2)
+    GTEST_SKIP() << "this kernel lacks Landlock";
+  EXPECT_NE(load_build(FAULTY_MODULE, "spies").error, "");
 }
 
 }  // namespace

@@ -364,11 +364,16 @@ void Directory::review_members(const Relay* source) {
   // our own pause is nobody else's silence.
   const bool keeps_all = (is_joined(context_.self) && (source == nullptr || is_joined(source->id))) ||
                          now > polled_at_ + kJoinedForgottenAfter / 2;
+  // The silence may be our own, and a mesh that seems to have no entry relay gives its seats away in tickets.
+  const auto is_up = [&](const Relay& relay) { return view.of(relay).up; };
+  const bool keeps_entries =
+      2 * std::ranges::count_if(view.mesh->listed(), is_up) <= std::ssize(view.mesh->listed());
   offered_ = {};
   if (source == nullptr) told_ = {};
   for (const Relay& relay : view.mesh->joined()) {
     if (view.of(relay).up) offered_[Page::number_for(relay.id)] += Page::digest_of(relay.id);
-    if (keeps_all || view.of(relay).up || is_told(relay.id)) members_.renew(relay.id, now);
+    if (keeps_all || (keeps_entries && relay.entry) || is_up(relay) || is_told(relay.id))
+      members_.renew(relay.id, now);
     had_members_at_ = now;
   }
   members_.expire(now);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <linux/landlock.h>
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <seccomp.h>
@@ -52,7 +53,32 @@ int fill_descriptors() {
   return filled;
 }
 
+/// No program that it starts gets the others back.
+void keep_capabilities(std::uint32_t mask) {
+  __user_cap_header_struct self{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  require(syscall(SYS_capget, &self, sets.data()) == 0, "cannot read its capabilities");
+  const std::uint32_t kept = sets[0].effective & mask;
+  sets = {{{.effective = kept, .permitted = kept}}};
+  require(syscall(SYS_capset, &self, sets.data()) == 0 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0,
+          "cannot give up capabilities");
+}
+
 }  // namespace
+
+void confine_for_loading() {
+  keep_capabilities(1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH);
+  // These rules forbid nothing. But no process under Landlock can mount, or inspect one that is outside.
+  const landlock_ruleset_attr handled{.handled_access_fs = LANDLOCK_ACCESS_FS_REFER};
+  const auto rules = static_cast<int>(syscall(SYS_landlock_create_ruleset, &handled, sizeof handled, 0));
+  if (rules < 0) return;
+  const landlock_path_beneath_attr everywhere{LANDLOCK_ACCESS_FS_REFER, open("/", O_PATH)};
+  require(syscall(SYS_landlock_add_rule, rules, LANDLOCK_RULE_PATH_BENEATH, &everywhere, 0) == 0 &&
+              syscall(SYS_landlock_restrict_self, rules, 0) == 0,
+          "cannot confine it with Landlock");
+  close(everywhere.parent_fd);
+  close(rules);
+}
 
 Filter::Filter() {
   scmp_filter_ctx rules = seccomp_init(SCMP_ACT_ERRNO(EPERM));
@@ -86,13 +112,10 @@ void Filter::apply() {
     if (instruction.k == kLastKeptFile) instruction.k = last_file;
     if (instruction.k == kOwnId) instruction.k = getpid();
   }
-  __user_cap_header_struct self{_LINUX_CAPABILITY_VERSION_3, 0};
-  const std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
-  require(syscall(SYS_capset, &self, none.data()) == 0, "cannot give up capabilities");
+  keep_capabilities(0);
   const sock_fprog program{static_cast<unsigned short>(program_.size()), program_.data()};
-  require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-              syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                      SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0,
+  require(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                  SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0,
           "cannot filter its system calls");
 }
 

@@ -290,6 +290,7 @@ int main(int argc, char** argv) {
   setvbuf(stdout, nullptr, _IONBF, 0);  // A buffer would be memory that outlasts a call.
   tw::fix_stack_sizes();
   try {
+    confine_for_loading();
     Spawner spawner(argv[1]);
     if (argc > 2) spawner.serve();
     spawner.load_and_serve();

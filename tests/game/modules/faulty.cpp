@@ -1,6 +1,7 @@
 // A tiny game with one fault, named by its options, that shows on tick 20.
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <bit>
@@ -10,6 +11,7 @@
 #include <cstring>
 #include <ctime>
 #include <stdexcept>
+#include <string>
 #include <string_view>
 
 #include "tidewater/game.h"
@@ -159,6 +161,9 @@ const tw_game* tw_game_entry(const char* options) {
       return step(state, tick, events);
     };
   }
+  if (fault == "spies" && open(("/proc/" + std::to_string(getppid()) + "/mem").c_str(), O_RDONLY) < 0)
+    return nullptr;
+  if (fault == "sniffs" && socket(AF_PACKET, SOCK_RAW, 0) < 0) return nullptr;
   if (fault.starts_with('/') && access(options, R_OK) != 0) return nullptr;  // It lacks that asset.
   return fault == "refuse" ? nullptr : &table;
 }
