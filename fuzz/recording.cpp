@@ -3,6 +3,7 @@
 #include "fuzz/fuzz.h"
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
+#include "recording/conclusion.h"
 #include "tests/recording/studio.h"
 
 namespace tw {
@@ -28,7 +29,7 @@ struct Sample {
     result = studio.finish();
     for (const Cut& cut : studio.cuts)
       sections.push_back(
-          encode(Section{Section::Kind::kItems, result.match, cut.label.span.first, cut.items}));
+          encode(Section{Section::Kind::kItems, result.match, cut.label.span.first, *cut.items}));
     sections.push_back(encode(Section{Section::Kind::kClosing, result.match, 0, encode(result)}));
   }
 };
@@ -50,7 +51,11 @@ void fuzz(FuzzedDataProvider& input) {
   while (input.ConsumeBool())
     splice(input, sections[input.ConsumeIntegralInRange<std::size_t>(0, sections.size() - 1)]);
   Bytes file = file_header();
-  for (const Bytes& section : sections) append_section(file, compress(ByteView{section}));
+  for (const Bytes& section : sections) {
+    const Bytes frame = compress(ByteView{section});
+    static_cast<void>(end_in(frame));
+    append_section(file, frame);
+  }
   while (input.ConsumeBool()) splice(input, file);
 
   try {

@@ -22,4 +22,8 @@ A tape ended when its log held the record that closes it, at whatever was commit
 | End the tape once the closing record is committed | It may never be: seats leave without that. |
 | **The record carries the commit index, and the log commits through it** | Built. "Closed" now implies "the conclusion is committed here" inside `Log`, for two or three bytes a match. |
 
-**Not covered.** A recording that 0.5.0 cut short keeps its wrong length.
+**Lengths that 0.5.0 had stored** were mended later. A record's entries can be walked without the game or earlier records, so the conclusion can be found in a piece alone (`end_in`). When a disk first verifies a recording after a start,
+it searches from the last piece back. A length before the conclusion is raised. If the pieces up to the length have no conclusion, the disk says so, and a search believes that length from nobody: the recording is `incomplete`, and no short file gets 200.
+
+Checking each download instead was dropped on paper, since by then the 200 has been sent. A wrong length still stands if no one disk has either the conclusion or every item before that length, and `tidewater replay` then refuses the file.
+The cost is one or two pieces decompressed for each recording, once a run. `EarlierEnds.F236OneBefore*` failed without it.

@@ -18,3 +18,17 @@ A file of 0.5.0 has no such note, and its lead is 0.
 A monotonic clock that is 3% off gives ages that are 3% off, well inside the eighth that [F115](F115-newest-recordings-taken-for-old.md) allows.
 
 **Tests.** `OnDisk.NoStepOfTheCalendarChangesAnAge`, `OnDisk.TheTimeThatARelayWasDownAgesOnlyWhatItHadBefore`, and the simulator's check of ages.
+
+## A step while the relay is down
+
+The calendar says for how long a file was closed, so a step in that time aged all of its recordings. Other relays know better: they have copies of the same recordings, aged by their monotonic clocks.
+
+**Fix.** Once its file has the date, a relay sweeps. If another's copy, which has the end as ours does, is younger by over an eighth and 10 s, the file takes the difference off the time for which it was closed, and never more than that time.
+
+Giving each recording the age of its youngest copy was dropped on paper. Those with no other copy in reach would have stayed old, and gone before older ones. One shift of all keeps their order.
+
+**Cost.** One more sweep after a start, if the mesh agrees on the date only after the first. One update of every row after such a step.
+
+**Not covered.** A relay that shares no recording with any that ran through the step has nothing to compare. If the whole mesh was down, all age alike, and no order changes.
+
+**Test.** `Ages.F241*` was a day off without the fix.

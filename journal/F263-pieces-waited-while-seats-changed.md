@@ -22,3 +22,22 @@ It costs each standby one more small piece for each new seat.
 **Left.** A piece is still lost if no disk takes it before all the seats that had it are dead.
 
 **Test.** `RecordedMatches.AreWholeThoughEachSeatCrashes...`. The seed itself has had other faults since the simulator last changed.
+
+## Unplaced pieces now go with the snapshot
+
+Each fix above, and [F350](F350-a-seat-that-skipped-records.md)'s, hurried a piece towards a disk, and so only shortened a race. The cause was that a seat could count as whole without having the records that no disk had.
+
+**Fix.** A snapshot carries the recording's pieces that it skips and that are not yet placed. The new seat's relay holds them as any standby's, and hands them on in turn. So every seat's relay has all that is on no disk,
+and whichever saves the match has the whole tail. The urgent cuts of F263 and F327, and F350's, are deleted.
+
+A tape must know which pieces are placed, and the outbox is on another thread. The outbox owns a piece's bytes and the tape has a weak pointer, which takes no message and no second copy.
+An epoch and an index name a snapshot, so a second one of the same index must have the same bytes, or parts of the two would mix. The tape therefore keeps the last that it gave.
+
+**Cost.** A recorded match's snapshot is larger by its unplaced pieces, uncompressed: usually one or two of at most 16 KiB, and the tape keeps that copy. Standbys no longer send theirs to two homes at each change of seats. Snapshots of other matches are the same, byte for byte.
+The outbox keeps a piece's items beside its frame, so its 64 MiB can take up to twice that.
+
+**Left.** A snapshot takes at most 1 MiB of pieces, since play may be waiting for it. Going past that takes minutes in which no disk takes a piece, and then the death of every seat that had the rest.
+
+**Changed check.** The simulator's `loses_cuts` dropped a cut, which a tape would now take for placed. It now keeps the cut unread until its process dies, as a real queue would. The cut still reaches no outbox.
+
+**Tests.** `RecordedMatches.AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPieces` and `RecordedMatches.F350*` failed without the fix. The earlier tests pass without the rules that they were written for.

@@ -12,7 +12,7 @@ A change of seats cuts them [at once](F263-pieces-waited-while-seats-changed.md)
 | Every seat cuts at each new epoch | Dropped on paper. It adds a piece for every match of a dead site, just when its heirs are busiest. |
 | Cut before recruits' snapshots too | No gain, since the change of seats follows. Every birth would send a piece more. |
 
-**Left.** As with F263, the piece is lost if no disk takes it before every seat that had it is dead.
+**Later.** The piece was still lost if no disk took it before every seat that had it was dead. It now [goes with the snapshot](F263-pieces-waited-while-seats-changed.md#unplaced-pieces-now-go-with-the-snapshot).
 
 **Test.** `RecordedMatches.AreWholeThoughASeatThatSkipped...`. Its first three versions passed without the fix: for 20 s after a birth, the authority keeps the log for its new seats, and sends no snapshot.
 

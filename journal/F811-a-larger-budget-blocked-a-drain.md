@@ -6,8 +6,8 @@
 
 **Fix.** A drain does not wait for a relay that is draining too, nor for one of its own site that has drained. It still waits for a drained relay of another site, which can return meanwhile.
 
-**Open.** The only large relay still waits for a dead small one, and exits with 1. Nothing is lost. The sweep cannot tell a dead relay's budget: `Relay` would have to carry the mesh file's `recordings_mib`.
-Waiting for no dead relay would bring F741 back. `DrainProof.WaitsForNoDeadRelayWithASmallBudget` is marked as a known bug.
+**A dead relay with a small budget** was still waited for at first, since a sweep could not tell its budget. `Relay` now has the mesh file's, and a drain waits only for one that is larger than the best on offer.
+Waiting for no dead relay would bring F741 back, and the budget that it last reported is unknown after a restart. `DrainProof.WaitsForNoDeadRelayWithASmallBudget` failed without that.
 
 **Cost.** When all the large relays leave together, their recordings go to small ones, which evict them sooner.
 

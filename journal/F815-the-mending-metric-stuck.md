@@ -6,6 +6,6 @@
 
 **Fix.** A recording that will be checked again awaits nobody. If that check finds it short with nowhere to go, it does. This costs nothing.
 
-**Left.** As in 0.6.0, the metric is 0 for the first five minutes after a plain death, before mending begins.
+**The first five minutes.** The metric was also 0 after a plain death, until mending began. It now counts a relay that is lost and still waited for, so it is 1 during any restart too. `Mending.F815*` failed without that.
 
 **Test.** `Mending.IsNoLongerReportedOnceAHomeThatStaysDownIsMadeUpFor` failed without the fix.

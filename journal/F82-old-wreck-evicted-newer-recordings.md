@@ -8,6 +8,7 @@
 
 **Fix.** Such counts are moved below zero, in their order. Dates by the calendar (F70) are kept. Nothing else was tried, and it costs nothing.
 
-**Still open.** A recording's length is only in its row of the table `recordings`. If that page is lost and no other home has the length, the recording is incomplete though all its pieces were saved.
+**Lost lengths.** If every row with a recording's length was lost, it was incomplete though all its pieces were saved. The length is now [found in the pieces](F236-F240-reordering.md#f236), after a salvage or a start.
+Only the last nine are searched, since a match that is being played has no length either. `EarlierEnds.F82*` failed without that.
 
 **Test.** `Recordings.ThoseOfAnEarlierReleasesWreckAreEvictedBeforeAnyMadeSince`.

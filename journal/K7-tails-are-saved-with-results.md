@@ -33,3 +33,16 @@ There is no new timer.
   They now come with the unfinished matches, which needs no second rule for retries. But those stories hold only on their own seeds.
 
 **Changed check.** `DeafHome.SendsTheLastPieceToHomesThatOnlySeemLost` tested spares. `Tails.GoToHomesThatOnlySeemLost` holds the same case to a whole recording.
+
+## No tail is cut or skipped
+
+Two exceptions lost a recording to crashes alone, with no disk lost: a tail over 768 KiB was cut, and a home whose outbox was half full took the result without it. Both are deleted.
+A tail that is too long, or whose sender is short of memory too, goes whole to the sender's own `results.db` at once, and the result follows at the next attempt. A home that cannot hold a tail does not take its result,
+so the sender's disk takes the tail after the usual second. A joined relay's memory no longer passes for a disk.
+
+**Cost.** While no file of recordings takes pieces, a recorded match's result can take 150 ms longer, or 2 s if only its homes are short of memory.
+
+**Left, and why no fix is possible.** A result must be saved even if its tail cannot reach a second disk. That tail is then on one disk and in the seats' memory, so that disk's loss together with every seat's crash loses it.
+Only a result that waits without limit would not. `Tails.OutliveTheirOnlyDiskAndEverySeat` is expected to fail.
+
+**Tests.** `Tails.K7*`. Both failed without the fix.

@@ -377,7 +377,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
     if (process_.ended) return;
     machine_.around_.observer.reported(machine_, report);
     if (const auto* const load = std::get_if<report::Load>(&report)) machine_.weigh_memory(port_, *load);
-    if (machine_.loses_cuts && std::holds_alternative<recording::Cut>(report)) return;
+    if (machine_.loses_cuts && std::holds_alternative<recording::Cut>(report))
+      return stuck_cuts_.push_back(std::move(report));
     after_work([this, news = std::move(report)] {
       process_.control->post(
           [this, news](ControlPlane& plane, Instant now) { plane.hear(port_, news, now); });
@@ -387,6 +388,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   Trap trap_;
   Company company_;
   std::vector<Order> orders_;
+  std::vector<Report> stuck_cuts_;
   Instant finished_ = kLongAgo;
   Duration meant_to_sleep_{};
   std::vector<std::byte> will_memory_ = std::vector<std::byte>(Wills::bytes_for(kWillsMax));

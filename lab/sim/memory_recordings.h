@@ -16,7 +16,7 @@ class MemoryRecordings {
       std::ranges::transform(tasks, std::back_inserter(refused.answers), recording::refusal_of);
       return refused;
     }
-    if (!file_) file_.emplace(":memory:", usage);
+    if (!file_) file_.emplace(path, usage);
     return {file_->execute(tasks, time), usage};
   }
 
@@ -25,6 +25,13 @@ class MemoryRecordings {
     usage.recordings = 0;
   }
 
+  /// As at a restart. It needs a real `path`.
+  void reopen() {
+    file_.reset();
+    time.calendar_offset_us.reset();
+  }
+
+  std::filesystem::path path = ":memory:";
   recording::TaskTime time;
   Duration extra_latency{};
   bool unreadable = false;

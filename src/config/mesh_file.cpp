@@ -61,7 +61,8 @@ Mesh MeshFile::mesh() const {
                            .trunk_address = entry.trunk_address,
                            .entry = entry.entry,
                            .is_private = entry.is_private,
-                           .by_name = !entry.address_name.empty()});
+                           .by_name = !entry.address_name.empty(),
+                           .recordings_bytes = std::uint64_t{entry.recordings_mib} << 20});
     if (entry.gateway) mesh.relays.back().gateway = entry.gateway->url();
     mesh.sites[mesh.relays.back().site].holds_seats |= !entry.entry;
   }

@@ -24,7 +24,10 @@ void Recorder::on(RelayId from, recording::Message message) {
                           reads.on(from, pulled);
                           tell_sweeps(pulled);
                         },
-                        [&](recording::Listed& listed) { tell_sweeps(listed); }},
+                        [&](recording::Listed& listed) {
+                          tell_sweeps(listed);
+                          hand_over.evicted_ids.on(from, listed);
+                        }},
              std::get<recording::Answer>(message.body));
 }
 

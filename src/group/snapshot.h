@@ -13,9 +13,13 @@ struct Snapshot {
   Epoch epoch;     ///< That record's.
   Seating seating;
   Bytes content;
+  Bytes pieces{};  ///< Those of the match's recording that have such records, and may be on no disk.
 
   void fields(auto& io) {
     io(index, epoch, seating, content);
+    ByteView rest = pieces;
+    io(Rest{rest});
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) pieces.assign(rest.begin(), rest.end());
     io.require(seating.revision <= index);
   }
 };

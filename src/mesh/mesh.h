@@ -52,6 +52,8 @@ struct Relay {
   std::string gateway{};     ///< Its URL for players without UDP, or empty.
   /// If it is joined: when it started, by its own wall clock. It is sent with a joining::Member.
   std::int64_t started_ms = 0;
+  /// Its budget by our own mesh file. It is not sent.
+  std::uint64_t recordings_bytes = UINT64_MAX;
 
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const { return port_for_lane(match.lane()); }

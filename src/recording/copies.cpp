@@ -8,6 +8,8 @@ namespace {
 
 /// With this much, thousands of matches in play leave many seconds to pass a recording on.
 constexpr std::uint64_t kAmpleBytes = 256U << 20;
+/// Two answers to a sweep can be given so far apart.
+constexpr std::uint64_t kAnswersApartUs = 10'000'000;
 
 }  // namespace
 
@@ -61,6 +63,11 @@ bool is_full_on_a_like_budget(const Holdings& theirs, const Holdings& ours) {
 
 bool shows_age(const Holdings& theirs, const Holdings& ours) {
   return is_too_old_for(theirs, ours) && is_full_on_a_like_budget(theirs, ours);
+}
+
+bool is_dated_later(const Holdings& theirs, const Holdings& ours) {
+  return theirs.dated && theirs.length && ours.length &&
+         ours.age_us > theirs.age_us + theirs.age_us / 8 + kAnswersApartUs;
 }
 
 std::uint64_t as_good_as(std::uint64_t budget_bytes) {

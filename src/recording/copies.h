@@ -17,6 +17,8 @@ bool is_too_old_for(const Holdings& theirs, const Holdings& ours);
 bool is_full_on_a_like_budget(const Holdings& theirs, const Holdings& ours);
 /// It is full, has about as much room as we have, and evicted the recording for its age.
 bool shows_age(const Holdings& theirs, const Holdings& ours);
+/// Both have the recording's end, yet ours seems older by more than late pieces and clocks' drift explain.
+bool is_dated_later(const Holdings& theirs, const Holdings& ours);
 
 /// The least budget that serves as well as this one to keep a last copy. A relay passes on what it is about
 /// to evict, but a burst of matches can outrun that on a small one.

@@ -29,6 +29,7 @@ Debt HandOver::beat(bool alone) {
     outbox_.drop_mends();
   } else {
     sweep_on();
+    evicted_ids.advance();
   }
   question_witnesses();
   note_progress();
@@ -113,7 +114,8 @@ void HandOver::on(RelayId from, const Holdings& holdings) {
 
 void HandOver::note_progress() {
   if (fruitful_sweeps_ >= kFruitfulSweepsMax) return;
-  debt_.progress = figures_.pieces_kept + safe_before_ + (sweep ? sweep->tally().safe : 0);
+  debt_.progress =
+      figures_.pieces_kept + evicted_ids.pages_noted() + safe_before_ + (sweep ? sweep->tally().safe : 0);
 }
 
 std::string HandOver::owed(bool alone) const {
@@ -123,6 +125,7 @@ std::string HandOver::owed(bool alone) const {
     return count > 0 ? fmt::format("another relay to take {} of its recordings", count)
                      : "a check that other relays have its recordings";
   }
+  if (!alone && !evicted_ids.is_done()) return "another relay to note which recordings it has evicted";
   return figures_.usage.salvaging ? "its own disk, to read the rest of a damaged file of recordings" : "";
 }
 

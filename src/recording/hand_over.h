@@ -5,6 +5,7 @@
 #pragma once
 
 #include "recording/debt.h"
+#include "recording/evicted_ids.h"
 #include "recording/keeper.h"
 #include "recording/sweep.h"
 
@@ -13,13 +14,14 @@ namespace tw::recording {
 class HandOver {
  public:
   HandOver(Host& host, Outbox& outbox, Keeper& keeper, Figures& figures)
-      : host_(host), outbox_(outbox), keeper_(keeper), figures_(figures) {}
+      : evicted_ids(host), host_(host), outbox_(outbox), keeper_(keeper), figures_(figures) {}
 
   /// Once the relay has no seat left. It is `alone` if every other relay has drained or is draining.
   Debt beat(bool alone);
   void on(RelayId from, const Holdings& holdings);
 
   std::optional<Sweep> sweep;
+  EvictedIds evicted_ids;
 
  private:
   /// A relay that we count on, or we ourselves.

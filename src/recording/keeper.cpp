@@ -24,6 +24,9 @@ void Keeper::on(RelayId from, Task task) {
     if (closed_ && from != host_.self()) return answer(job, refusal_of(task), true);
   } else if (const auto* const seek = std::get_if<Seek>(&task)) {
     job.match = seek->match;
+  } else if (const auto* const note = std::get_if<NoteEvicted>(&task)) {
+    job.cost_bytes += note->matches.size() * sizeof(MatchId);
+    if (closed_) return answer(job, refusal_of(task), true);
   }
   if (queued_bytes_ + job.cost_bytes > kQueuedBytesMax) return answer(job, refusal_of(task), true);
   queued_bytes_ += job.cost_bytes;
@@ -62,7 +65,7 @@ void Keeper::answer(const Job& job, Answer answer, bool busy) {
   } else if (auto* const holdings = std::get_if<Holdings>(&answer)) {
     holdings->growing = growing_[0].contains(job.match) || growing_[1].contains(job.match) ||
                         !outbox_.unplaced(job.match).empty();
-    holdings->partial = !outbox_.has_recalled();
+    holdings->partial = !outbox_.has_recalled() || figures_.usage.salvaging;
     holdings->room = figures_.usage.room();
     holdings->leaving = leaving;
   }

@@ -75,11 +75,14 @@ void Mender::beat() {
   if (host_.now() >= count_at_) count_absences();
   // A salvage numbers the recordings anew, so a sweep under way may have missed some.
   if (std::exchange(own_losses_, figures_.usage.losses) != figures_.usage.losses && sweep) doubt_all();
+  // Only now can a sweep compare our ages with others'.
+  if (!std::exchange(dated_, figures_.usage.dated) && dated_) doubt_all();
   const bool holds_any = figures_.usage.recordings > 0;
   if (!sweep && holds_any) begin_sweep();
   if (sweep) sweep->advance();
   if (sweep && sweep->is_done()) end_sweep();
-  const bool has_work = !doubted_.empty() || !unfinished_.empty() || !awaited_.empty();
+  const bool awaits_a_relay = !awaited_.empty() || lost_since_.size() > gone_.size();
+  const bool has_work = !doubted_.empty() || !unfinished_.empty() || awaits_a_relay;
   figures_.mending = confessions_owed_ > 0 || sweep || (holds_any && has_work);
 }
 

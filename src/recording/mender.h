@@ -43,6 +43,7 @@ class Mender {
   Instant retry_at_ = kNever;
   std::set<RelayId> awaited_;  ///< As in Sweep::Tally.
   std::uint64_t own_losses_ = 0;
+  bool dated_ = false;
 
   std::map<RelayId, Instant> lost_since_;
   std::set<RelayId> gone_;

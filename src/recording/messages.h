@@ -50,8 +50,10 @@ struct Seek {
   MatchId match;
   /// Set by a relay that is about to leave its own copy behind. Pieces are checked once for each such number.
   std::uint64_t audit = 0;
+  /// From the relay to its own disk: another's whole copy is only so old.
+  std::optional<std::uint64_t> age_us{};
 
-  void fields(auto& io) { io(question, match, audit); }
+  void fields(auto& io) { io(question, match, audit, age_us); }
 };
 
 /// Every way in which a relay's recordings go. The counts are those of Usage, and begin anew with each run.
@@ -78,16 +80,20 @@ struct Holdings {
   std::uint64_t kept_age_us = 0;
   Room room;
   bool leaving = false;             ///< As in Offered.
-  bool partial = false;             ///< Its relay has yet to read the pieces that it saved with results.
+  bool partial = false;             ///< Pieces that were saved with results, or are in a wreck, are unread.
   std::uint64_t oldest_age_us = 0;  ///< Among all that its relay holds.
   std::int64_t written = 0;         ///< Its place in the order of evictions there.
   Attrition attrition{};
+  std::int64_t eviction = 0;       ///< Differs each time that the recording is evicted there.
+  bool evicted_elsewhere = false;  ///< By a relay that has drained since. It says nothing of age or room.
+  bool dated = false;              ///< Its ages include the time for which it was last down.
+  Position unconcluded = 0;        ///< No length up to this is right, whoever gives it.
 
   [[nodiscard]] bool is_empty() const { return spans.empty() && !length; }
 
   void fields(auto& io) {
     io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving, partial,
-       oldest_age_us, written, attrition);
+       oldest_age_us, written, attrition, eviction, evicted_elsewhere, dated, unconcluded);
   }
 };
 
@@ -115,12 +121,16 @@ struct Pulled {
 struct List {
   static constexpr std::uint16_t kOldestMax = 2048;
 
+  /// Evictions are listed from the latest back.
+  enum class Of : std::uint8_t { kHeld, kEvicted, kEvictedElsewhere, kLast = kEvictedElsewhere };
+
   Question question = 0;
   std::uint64_t after = 0;
   std::uint16_t oldest = 0;  ///< If set, the only page has so many of the next to be evicted.
+  Of of = Of::kHeld;
 
   void fields(auto& io) {
-    io(question, after, oldest);
+    io(question, after, oldest, of);
     io.require(oldest <= kOldestMax);
   }
 };
@@ -136,8 +146,16 @@ struct Listed {
   void fields(auto& io) { io(question, readable, matches, next); }
 };
 
+/// These recordings were evicted. The answer is an empty Listed, which is `readable` if they were noted.
+struct NoteEvicted {
+  Question question = 0;
+  std::vector<MatchId> matches;
+
+  void fields(auto& io) { io(question, matches); }
+};
+
 /// What a home's disk is asked, and what it answers.
-using Task = std::variant<Offer, Seek, Pull, List>;
+using Task = std::variant<Offer, Seek, Pull, List, NoteEvicted>;
 using Answer = std::variant<Offered, Holdings, Pulled, Listed>;
 
 /// The sender may lack pieces, and cannot say which. It repeats this under the same number.
@@ -158,7 +176,8 @@ inline Answer refusal_of(const Task& task) {
   return std::visit(Overloaded{[](const Offer& offer) -> Answer { return Offered{offer.question}; },
                                [](const Seek& seek) -> Answer { return Holdings{seek.question}; },
                                [](const Pull& pull) -> Answer { return Pulled{pull.question}; },
-                               [](const List& list) -> Answer { return Listed{list.question}; }},
+                               [](const List& list) -> Answer { return Listed{list.question}; },
+                               [](const NoteEvicted& note) -> Answer { return Listed{note.question}; }},
                     task);
 }
 

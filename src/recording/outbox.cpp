@@ -12,8 +12,6 @@ constexpr Duration kDiskPatience = 500ms;
 constexpr int kUnansweredMax = 3;
 constexpr Duration kRoundPause = 1s;
 constexpr Duration kPacedPause = 100ms;
-/// As long as a group that is cut apart waits.
-constexpr Duration kLife = 5min;
 constexpr Duration kLifeWithOneCopy = 30s;
 /// Probes and results share the port, and must not queue behind a backlog of pieces.
 constexpr Rate kSendRate{32'000'000, 1'000'000};
@@ -25,15 +23,7 @@ constexpr std::size_t kParcelBytes = 512;
 }  // namespace
 
 void Outbox::add(Cut cut) {
-  if (cut.urgent) {
-    // The match can now outlive every seat that has these.
-    for (auto held = unplaced_.lower_bound({Label{cut.label.match}, 0});
-         held != unplaced_.end() && held->first.match == cut.label.match; ++held) {
-      if (const auto entry = parcels_.find(held->second); entry->second.attempts.empty())
-        schedule(entry, host_.now());
-    }
-  }
-  const bool waits = !cut.leading && !cut.urgent && !hurried_;
+  const bool waits = !cut.leading && !hurried_;
   const auto entry = open({.cut = std::move(cut)});
   if (waits) return schedule(entry, host_.now() + kStandbyWait);
   pursue(entry);
@@ -76,8 +66,8 @@ bool Outbox::may_send(std::size_t bytes) {
 const Bytes& Outbox::frame_of(Parcel& parcel) {
   const Label& label = parcel.cut.label;
   if (parcel.frame.empty()) {
-    parcel.frame = compress_(
-        Section{Section::Kind::kItems, label.match, label.span.first, std::exchange(parcel.cut.items, {})});
+    const ByteView items = parcel.cut.items ? ByteView{*parcel.cut.items} : ByteView{};
+    parcel.frame = compress_(Section{Section::Kind::kItems, label.match, label.span.first, items});
   }
   return parcel.frame;
 }
@@ -118,7 +108,7 @@ bool Outbox::has_unsafe_piece_of(const MatchId& match) const {
 
 Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
   parcel.since = host_.now();
-  parcel.cost_bytes = parcel.cut.items.size() + parcel.frame.size() + kParcelBytes;
+  parcel.cost_bytes = (parcel.cut.items ? parcel.cut.items->size() : 0) + parcel.frame.size() + kParcelBytes;
   figures_.waiting_bytes += parcel.cost_bytes;
   if (parcel.errand) mending_bytes_ += parcel.cost_bytes;
   while (figures_.waiting_bytes > kWaitingBytesMax) close(parcels_.begin(), false);
@@ -213,9 +203,9 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
   Offer offer{entry->first, label};
   if (parcel.errand) offer.age_us = parcel.errand->age_us;
   // A repeat only asks: the home may be slow rather than deaf, and another copy would make it slower.
-  const bool with_frame = attempt.unanswered == 0 &&
-                          (parcel.cut.leading || parcel.cut.urgent || attempt.heard == State::kLacking ||
-                           (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
+  const bool with_frame =
+      attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking ||
+                                  (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
   if (with_frame) {
     if (!may_send(frame_of(parcel).size())) {
       attempt.again_at = host_.now() + kPacedPause;

@@ -2,8 +2,8 @@
 //
 // The authority's relay sends a piece at once. A standby's waits, then asks the homes whether they have it,
 // and nearly always drops it without ever compressing it. Nothing has to be handed over when an authority
-// fails, because nobody was relying on it. A new seat ends the wait. Pieces that come with a result are held
-// as a standby's are.
+// fails, because nobody was relying on it. Pieces that come with a snapshot or a result are held as a
+// standby's are.
 #pragma once
 
 #include <map>
@@ -19,6 +19,8 @@ class Outbox {
  public:
   /// Past this, the oldest pieces are given up.
   static constexpr std::size_t kWaitingBytesMax = 64U << 20;
+  /// Of a piece that no disk takes. As long as a group that is cut apart waits.
+  static constexpr Duration kLife = 5min;
 
   /// Where a piece from our own disk is to go.
   struct Errand {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "recording/outbox.h"
+
 namespace tw::recording {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration kSearchRepeatPeriod = 200ms;
 constexpr Duration kSearchTimeMax = 3s;
 /// Counted in relays asked.
 constexpr Rate kWideRate{1000, 4000};
+constexpr int kRoundsMax = 4;
+/// For a piece to fill, and for a standby to offer it.
+constexpr Duration kPieceTimeMax = 30s;
 
 /// What all who answered hold between them.
 struct Sum {
@@ -19,12 +24,17 @@ struct Sum {
   std::optional<Position> length;
   bool evicted = false;
   bool growing = false;
+  std::uint64_t age_us = UINT64_MAX;
 
   explicit Sum(const std::vector<std::pair<RelayId, Holdings>>& heard) {
+    Position unconcluded = 0;
+    for (const auto& [relay, holdings] : heard) unconcluded = std::max(unconcluded, holdings.unconcluded);
     for (const auto& [relay, holdings] : heard) {
       spans.insert(spans.end(), holdings.spans.begin(), holdings.spans.end());
-      if (holdings.length) length = std::min(*holdings.length, length.value_or(*holdings.length));
-      evicted |= holdings.evicted;
+      if (holdings.length && *holdings.length > unconcluded)
+        length = std::min(*holdings.length, length.value_or(*holdings.length));
+      if (!holdings.is_empty()) age_us = std::min(age_us, holdings.age_us);
+      evicted |= holdings.evicted || holdings.evicted_elsewhere;
       growing |= holdings.growing && !(holdings.evicted && holdings.spans.empty());
     }
   }
@@ -34,7 +44,19 @@ auto find_relay(auto& heard, RelayId relay) {
   return std::ranges::find(heard, relay, &std::pair<RelayId, Holdings>::first);
 }
 
-Missing incomplete(const Sum& sum) {
+/// A piece that came and went between the two answers would have left one of these traces.
+bool is_unchanged(const Holdings& before, const Holdings& after) {
+  const auto traces = [](const Holdings& each) {
+    return std::tie(each.spans, each.length, each.eviction, each.attrition.run, each.attrition.losses);
+  };
+  return traces(before) == traces(after);
+}
+
+Missing verdict_on(const Sum& sum, const Mesh& mesh) {
+  if (sum.evicted) return {Why::kEvicted, "the recording was evicted to make room for newer ones"};
+  // Joined relays are not asked, and one that is cut off is soon forgotten.
+  if (!mesh.joined().empty() && std::cmp_less(sum.age_us, to_us(Outbox::kLife + kPieceTimeMax)))
+    return {Why::kUnavailable, "a joined relay may yet bring the rest of the recording"};
   if (sum.spans.empty()) {
     return {Why::kIncomplete,
             "no relay holds any of the recording: no disk took it, it was lost, or it was "
@@ -81,7 +103,7 @@ std::vector<RelayId> Searches::asked_in(const Search& search) const {
 
 std::optional<Located> Searches::whole_in(const Search& search) const {
   const Sum sum(search.heard);
-  if (!sum.length || *sum.length == 0 || reach(sum.spans, 0) < *sum.length) return std::nullopt;
+  if (!sum.length || reach(sum.spans, 0) < *sum.length) return std::nullopt;
   Cursor cursor{.match = search.match, .length = *sum.length};
   for (const auto& [relay, holdings] : search.heard) {
     if (!holdings.spans.empty()) cursor.sources.push_back(relay);
@@ -134,10 +156,21 @@ void Searches::judge(Open::iterator entry) {
   if (std::ranges::any_of(host_.mesh().listed(), may_hold_some)) return finish(entry, out_of_reach);
   if (!host_.knows_every_relay())
     return finish(entry, Missing{Why::kUnavailable, "the relays do not all have the same mesh file"});
-  const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};
-  if (sum.evicted) return finish(entry, evicted);
-  if (std::exchange(search.repeated, true)) return finish(entry, incomplete(sum));
-  // A piece that moved between two relays' answers is in neither.
+  end_round(entry);
+}
+
+void Searches::end_round(Open::iterator entry) {
+  Search& search = entry->second;
+  const bool proven = std::ranges::all_of(host_.mesh().listed(), [&](const Relay& relay) {
+    const auto before = search.last_round.find(relay.id);
+    return relay.entry || (before != search.last_round.end() &&
+                           is_unchanged(before->second, find_relay(search.heard, relay.id)->second));
+  });
+  if (proven) return finish(entry, verdict_on(Sum(search.heard), host_.mesh()));
+  if (++search.rounds == kRoundsMax)
+    return finish(entry, Missing{Why::kUnavailable, "the recording's pieces may be moving between relays"});
+  const Instant now = host_.now();
+  search.last_round = {search.heard.begin(), search.heard.end()};
   search.heard.clear();
   search.deadline = now + kSearchTimeMax;
   search.ask_at = now;

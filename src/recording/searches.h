@@ -1,4 +1,7 @@
 // Finds out whether a whole recording can be had, before a download promises one.
+//
+// Relays answer at different times, and pieces move between them. So it is called gone only after two rounds
+// of questions between which nothing changed at any relay: then there was a moment when none had the rest.
 #pragma once
 
 #include <map>
@@ -25,7 +28,8 @@ class Searches {
     Instant deadline;
     Instant ask_at = kLongAgo;
     bool wide = false;  ///< Every relay is asked: a change of the mesh file may have moved the homes.
-    bool repeated = false;
+    int rounds = 0;     ///< In which every relay has answered.
+    std::map<RelayId, Holdings> last_round;
     std::vector<std::pair<RelayId, Holdings>> heard;  ///< The quickest first.
   };
   using Open = std::map<Question, Search>;
@@ -33,6 +37,8 @@ class Searches {
   [[nodiscard]] std::vector<RelayId> asked_in(const Search& search) const;
   [[nodiscard]] std::optional<Located> whole_in(const Search& search) const;
   void judge(Open::iterator entry);
+  /// Every relay has answered, and they do not have it all.
+  void end_round(Open::iterator entry);
   void finish(Open::iterator entry, Reply reply);
 
   Host& host_;

@@ -160,11 +160,21 @@ void Sweep::on(RelayId from, const Holdings& holdings) {
   const auto entry = checks_.find(holdings.question);
   if (entry == checks_.end()) return;
   last_heard_[from] = entry->second.heard[from] = holdings;
+  compare_ages(entry->second);
   if (!conclude(entry->second)) return;
   checks_.erase(entry);
   if (!checks_.empty()) return;
   ask_at_ = kLongAgo;
   advance();
+}
+
+/// Our disk knows only from the calendar for how long we were down, and the calendar may have stepped.
+void Sweep::compare_ages(const Check& check) {
+  if (!check.heard.contains(host_.self())) return;
+  for (const auto& [relay, theirs] : check.heard) {
+    if (is_dated_later(theirs, ours_in(check)))
+      host_.send(host_.self(), {Task{Seek{.match = check.match, .age_us = theirs.age_us}}});
+  }
 }
 
 bool Sweep::awaits_answers(const Check& check) const {
@@ -249,14 +259,17 @@ bool Sweep::conclude_leaving(Check& check) {
   if (copy(check, lasts, lasts)) return true;
 
   // No relay as large as we are would keep it. If no wait could bring one, the largest that would has to do.
-  const bool none_is_missing =
-      silent_in(check).empty() && std::ranges::none_of(host_.mesh().listed(), [&](const Relay& relay) {
-        return may_return(host_, relay);
-      });
-  if (const std::vector<RelayId> smaller = those_in(check, keeps); none_is_missing && !smaller.empty()) {
+  if (const std::vector<RelayId> smaller = those_in(check, keeps);
+      silent_in(check).empty() && !smaller.empty()) {
     const auto budget_of = [&](RelayId relay) { return check.heard.at(relay).room.allowed_bytes; };
-    budget_min = std::min(budget_min, as_good_as(budget_of(std::ranges::max(smaller, {}, budget_of))));
-    if (find_safe(check, lasts) || copy(check, lasts, lasts)) return true;
+    const std::uint64_t largest = budget_of(std::ranges::max(smaller, {}, budget_of));
+    const auto is_worth_a_wait = [&](const Relay& relay) {
+      return may_return(host_, relay) && as_good_as(relay.recordings_bytes) > largest;
+    };
+    if (std::ranges::none_of(host_.mesh().listed(), is_worth_a_wait)) {
+      budget_min = std::min(budget_min, as_good_as(largest));
+      if (find_safe(check, lasts) || copy(check, lasts, lasts)) return true;
+    }
   }
 
   // It is among the oldest of every relay. It still goes to one that holds older ones.

@@ -89,6 +89,7 @@ class Sweep {
   [[nodiscard]] std::vector<Span> short_in(const Check& check, const Test& counts, std::size_t wanted) const;
   [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, const Test& takes) const;
   void begin_checks();
+  void compare_ages(const Check& check);
   void seek(RelayId relay, Question question, const MatchId& match);
   void ask_about_checks();
   /// Those that were added after the first so many.

@@ -10,18 +10,11 @@ constexpr std::int64_t kRecordsPerBatch = 16;
 /// Room for an item's length, and for what a Writer claims ahead.
 constexpr std::size_t kSlackBytes = 128;
 
-/// To a group that had standbys already.
-bool adds_a_seat(const Log& log, LogIndex change) {
-  const Seating& before = log.seating_at(change - 1);
-  return before.seats.size() > 1 &&
-         !std::ranges::all_of(log.seating_at(change).seats, [&](SeatId seat) { return before.has(seat); });
-}
-
 }  // namespace
 
 Tape::Tape(const MatchId& match, const Opening& opening, const Log& log, bool leading,
            std::function<void(Cut)> deliver)
-    : deliver_(std::move(deliver)), open_{{match}, leading} {
+    : deliver_(std::move(deliver)), open_{{match}}, leading_(leading) {
   add(encode(opening));
   cut();
   follow(log, leading);
@@ -32,30 +25,42 @@ void Tape::follow(const Log& log, bool leading) {
   // Seats change just when some are failing or new, so that is no time to keep records in memory.
   const bool reseated = log.seating().revision.value >= span.end;
   const bool wanted = log.committed() - LogIndex{span.end} >= kRecordsPerBatch || reseated || log.closed();
-  open_.leading = leading;
-  if (ended_ || !wanted) return;
-  take(log);
-  // Our acknowledgement may commit a new seat, and we may die before we learn of that.
-  const LogIndex change{log.seating().revision.value};
-  if (leading || ended_ || change <= log.committed() || std::exchange(hurried_for_, change) == change) return;
-  if (!adds_a_seat(log, change)) return;
-  open_.urgent = true;
-  cut();
+  leading_ = leading;
+  if (!ended_ && wanted) take(log);
+}
+
+const Bytes& Tape::unplaced_through(LogIndex index, const Log& log) {
+  if (std::exchange(handed_through_, index) == index) return handed_;
+  if (open_.label.span.first <= index.value) flush(log);
+  handed_ = Bytes{};
+  for (const auto& [label, weak] : unplaced_) {
+    const std::shared_ptr<const Bytes> items = weak.lock();
+    const bool skipped = label.span.first > 0 && label.span.first <= index.value;
+    if (items && skipped && handed_.size() < kHandedBytesMax) Writer{handed_}(label, *items);
+  }
+  return handed_;
+}
+
+void Tape::inherit(ByteView pieces) {
+  for (Reader reader(pieces); !reader.empty();) {
+    const auto label = reader.read<Label>();
+    const auto items = reader.read<ByteView>();
+    if (!reader.ok() || label.match != open_.label.match || items.size() > Piece::kFrameBytesMax) return;
+    if (unplaced_[label].expired()) deliver(label, items, false);
+  }
 }
 
 void Tape::take(const Log& log) {
   Span& span = open_.label.span;
   if (log.base().value >= span.end) {
-    // A snapshot stands for the records between. The seats that committed them have them on tape.
+    // A snapshot stands for the records between. It brought those that may be on no disk.
     cut();
     span = {log.base().value + 1, log.base().value + 1};
   }
   while (span.end <= log.committed().value) {
     const Record record = log.record(LogIndex{span.end});
     add(record.kind == Record::Kind::kPlay ? record.payload : ByteView{});
-    const bool reseated = record.kind == Record::Kind::kSeats;
-    open_.urgent = reseated && adds_a_seat(log, LogIndex{span.end} - 1);
-    if (span.end % kBlockItems == 0 || reseated) cut();
+    if (span.end % kBlockItems == 0 || record.kind == Record::Kind::kSeats) cut();
   }
   ended_ = log.closed();
   if (ended_) cut(true);
@@ -83,10 +88,16 @@ void Tape::cut(bool last) {
   Span& span = open_.label.span;
   if (span.first == span.end && !last) return;
   open_.label.last = last;
-  deliver_(open_);  // A copy, of just the size, so that the buffer stays.
+  deliver(open_.label, open_.items, leading_);
   open_.items.clear();
-  open_.urgent = false;
   span.first = span.end;
+}
+
+void Tape::deliver(const Label& label, ByteView items, bool leading) {
+  std::erase_if(unplaced_, [](const auto& piece) { return piece.second.expired(); });
+  auto copy = std::make_shared<const Bytes>(items.begin(), items.end());
+  unplaced_[label] = copy;
+  deliver_({label, leading, std::move(copy)});
 }
 
 }  // namespace tw::recording

@@ -2,17 +2,22 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "group/log.h"
 #include "recording/format.h"
 
 namespace tw::recording {
 
-/// Every seat of a recorded match has one, so whatever is committed is on as many tapes as logs.
+/// Every seat of a recorded match has one, so whatever is committed is on as many tapes as logs. A seat that
+/// begins at a snapshot gets the earlier pieces with it, unless they are placed. So every seat's relay has
+/// all of the recording that is on no disk.
 class Tape {
  public:
   /// A piece is cut before it would pass this. Only a single record can make a longer one.
   static constexpr std::size_t kPieceBytesMax = 16 * 1024;
+  /// With one snapshot, which the match may be waiting for. It is four minutes of ten players' inputs.
+  static constexpr std::size_t kHandedBytesMax = 1U << 20;
 
   /// Cuts the opening at once.
   Tape(const MatchId& match, const Opening& opening, const Log& log, bool leading,
@@ -22,18 +27,30 @@ class Tape {
   void follow(const Log& log, bool leading);
   /// The end is committed, and the record that closes the log may never come.
   void conclude(const Log& log);
-  /// The match may now be saved without this tape: its seat is going, or another will skip these records.
+  /// The match may now be saved without this tape: its seat is going.
   void flush(const Log& log);
+
+  /// For a snapshot of that record. Asked again, it gives the same bytes, since an index names a snapshot.
+  const Bytes& unplaced_through(LogIndex index, const Log& log);
+  /// Takes what that gave another seat.
+  void inherit(ByteView pieces);
 
  private:
   void take(const Log& log);
   void add(ByteView item);
   void cut(bool last = false);
+  void deliver(const Label& label, ByteView items, bool leading);
 
   std::function<void(Cut)> deliver_;
-  Cut open_;
-  LogIndex hurried_for_;  ///< The newest change of seats that was seen before its commit.
+  struct {
+    Label label;
+    Bytes items;
+  } open_;
+  bool leading_;
   bool ended_ = false;
+  std::map<Label, std::weak_ptr<const Bytes>> unplaced_;
+  LogIndex handed_through_;
+  Bytes handed_;
 };
 
 }  // namespace tw::recording

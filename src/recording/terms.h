@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -79,8 +80,8 @@ struct Label {
 struct Cut {
   Label label;
   bool leading = false;  ///< Its seat is the authority, whose relay sends it first.
-  Bytes items;           ///< Each after its length.
-  bool urgent = false;   ///< It ends where a seat came, which may have none of the pieces so far.
+  /// Each after its length. The outbox lets go of them once the piece is placed, which its tape can see.
+  std::shared_ptr<const Bytes> items;
 };
 
 /// A piece as it is sent and stored.
@@ -128,6 +129,7 @@ struct Usage {
   bool salvaging = false;    ///< A damaged file has pages that could not be read yet.
   /// The latest Holdings::written among the evictions.
   std::int64_t evicted_through = INT64_MIN;
+  bool dated = false;  ///< As in Holdings.
 
   [[nodiscard]] Room room() const { return {bytes, allowed_bytes}; }
   /// Why it stores nothing, for an operator. Empty if it does, or is not meant to.

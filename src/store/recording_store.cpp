@@ -26,9 +26,9 @@ Answer answer_when_bare(const Task& task, bool has_room) {
   return offer != nullptr && has_room ? Offered{offer->question, Offered::State::kLacking} : refusal_of(task);
 }
 
-bool brings_a_piece(const Task& task) {
+bool needs_a_file(const Task& task) {
   const auto* const offer = std::get_if<Offer>(&task);
-  return offer != nullptr && !offer->frame.empty();
+  return (offer != nullptr && !offer->frame.empty()) || std::holds_alternative<NoteEvicted>(task);
 }
 
 }  // namespace
@@ -82,7 +82,7 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
 
   const bool has_room = usage_.allowed_bytes >= RecordingsFile::kUsefulBytesMin;
   usage_.crowded_out = !has_room && usage_.allowed_bytes < budget_bytes_;
-  if (!exists && !(has_room && std::ranges::any_of(tasks, brings_a_piece))) {
+  if (!exists && !(has_room && std::ranges::any_of(tasks, needs_a_file))) {
     std::vector<Answer> answers;
     for (const Task& task : tasks) answers.push_back(answer_when_bare(task, has_room));
     return answers;

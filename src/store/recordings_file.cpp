@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/wire.h"
+#include "recording/conclusion.h"
 #include "recording/format.h"
 
 namespace tw {
@@ -29,9 +30,8 @@ constexpr std::int64_t kDatedMin = 1'577'836'800'000'000;
 /// Below this, `written` is an earlier release's count of writes. Each is taken to have lasted a second.
 constexpr std::int64_t kCountMax = std::int64_t{1} << 40;
 constexpr std::int64_t kCountedWriteUs = 1'000'000;
-/// Evicted matches are remembered in about a sixteenth of the room, the latest first.
-constexpr std::uint64_t kBytesPerEvictedId = 1024;
-constexpr std::uint64_t kEvictedIdsMin = 1024;
+/// Seats go on for a few records after the conclusion. A match that is being played is searched no further.
+constexpr int kPiecesAfterConclusionMax = 8;
 /// Two relays read the ages that a sweep compares at different moments.
 constexpr std::uint64_t kAgeSkewUs = 2'000'000;
 
@@ -111,6 +111,8 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
   database_.watch_log();
   guard_bare_lengths();
+  closed_at_us_ = now_us_;
+  usage_.dated = false;
   usage_.bytes = database_.integer("PRAGMA page_count") * kPageBytes;
 }
 
@@ -140,7 +142,9 @@ void RecordingsFile::keep_time(const TaskTime& time) {
            rows.next();)
         written_early_.insert(rows.integer(0));
     }
+    closed_for_us_ = date_us + lead_us - now_us_;
     skip_to(date_us + lead_us);
+    usage_.dated = true;
     written_early_.clear();
     lead_us_ = lead_us;
   }
@@ -159,6 +163,16 @@ void RecordingsFile::skip_to(std::int64_t now_us) {
     has_written_ = true;
   }
   now_us_ = now_us;
+}
+
+void RecordingsFile::shorten_closure(std::int64_t by_us) {
+  by_us = std::min(by_us, closed_for_us_);
+  if (by_us <= static_cast<std::int64_t>(kAgeSkewUs)) return;
+  database_.run("UPDATE recordings SET written = written + ? WHERE written BETWEEN 1 AND ? AND number <= ?",
+                by_us, closed_at_us_, last_inherited_);
+  has_written_ = true;
+  closed_at_us_ += by_us;
+  closed_for_us_ -= by_us;
 }
 
 /// `guarded` holds the latest date that we gave. A later one is an earlier release's, with a bare length.
@@ -230,7 +244,7 @@ Answer RecordingsFile::perform(const Offer& offer) {
   const std::optional<Entry> entry = find(offer.label.match);
   if (entry && holds(*entry, offer.label)) return Offered{offer.question, State::kHeld};
   if (!usage_.room().takes_pieces()) return Offered{offer.question, State::kRefused};
-  if (!entry && is_evicted(offer.label.match) && !usage_.room().has_spare() &&
+  if (!entry && evictions_.number_of(offer.label.match) != 0 && !usage_.room().has_spare() &&
       !(offer.age_us && *offer.age_us < kept_age_us()))
     return Offered{offer.question, State::kEvicted};
   if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
@@ -240,17 +254,27 @@ Answer RecordingsFile::perform(const Offer& offer) {
 
 Answer RecordingsFile::perform(const Seek& seek) {
   if (seek.audit != 0 && audits_.insert(seek.audit).second) database_.drop_caches();
-  const std::optional<Entry> entry = find(seek.match);
+  std::optional<Entry> entry = find(seek.match);
+  if (entry && entry->written > 0 && entry->written <= closed_at_us_ && seek.age_us &&
+      *seek.age_us < age_of(entry->written)) {
+    shorten_closure(static_cast<std::int64_t>(age_of(entry->written) - *seek.age_us));
+    entry = find(seek.match);
+  }
   Holdings holdings{.question = seek.question,
                     .readable = true,
-                    .evicted = is_evicted(seek.match),
                     .kept_age_us = kept_age_us(),
-                    .oldest_age_us = oldest_age_us()};
+                    .oldest_age_us = oldest_age_us(),
+                    .eviction = evictions_.number_of(seek.match),
+                    .evicted_elsewhere = evictions_.is_evicted_elsewhere(seek.match),
+                    .dated = usage_.dated};
+  holdings.evicted = holdings.eviction != 0;
   if (!entry) return holdings;
   verify(seek, *entry);
   holdings.spans = spans(*entry, {0, std::numeric_limits<Position>::max()});
   holdings.spans.resize(std::min(holdings.spans.size(), Holdings::kSpansMax));
-  holdings.length = entry->length;
+  if (const auto known = unconcluded_.find(entry->number); known != unconcluded_.end())
+    holdings.unconcluded = known->second;
+  if (entry->length > holdings.unconcluded) holdings.length = entry->length;
   holdings.age_us = age_of(entry->written);
   holdings.written = entry->written;
   return holdings;
@@ -289,7 +313,7 @@ Pulled RecordingsFile::piece_for(const Pull& pull) {
   return Pulled{pull.question};
 }
 
-void RecordingsFile::verify(const Seek& seek, const Entry& entry) {
+void RecordingsFile::verify(const Seek& seek, Entry& entry) {
   if (seek.audit == 0 && entry.number > last_inherited_) return;
   const auto [last, first_time] = verified_.try_emplace(entry.number, seek.audit);
   if (!first_time && (seek.audit == 0 || std::exchange(last->second, seek.audit) == seek.audit)) return;
@@ -301,6 +325,35 @@ void RecordingsFile::verify(const Seek& seek, const Entry& entry) {
       damaged.push_back(rows.integer(4));
   }
   for (const std::int64_t row : damaged) drop_damaged(row);
+  if (first_time) check_length(seek.match, entry);
+}
+
+void RecordingsFile::check_length(const MatchId& match, Entry& entry) {
+  Position end = 0;
+  int pieces = 0;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT frame FROM pieces WHERE recording = ? AND after > first ORDER BY first DESC",
+           entry.number);
+       end == 0 && (entry.length || pieces++ <= kPiecesAfterConclusionMax) && rows.next();) {
+    const std::optional<Position> found = end_in(rows.blob(0));
+    if (!found) return;
+    end = *found;
+  }
+  if (end == 0) {
+    if (entry.length) unconcluded_[entry.number] = reach(spans(entry, {0, *entry.length}), 0);
+    return;
+  }
+  unconcluded_[entry.number] = end - 1;
+  if (entry.length >= end) return;
+  entry.length = end;
+  database_.run("UPDATE recordings SET length = ? WHERE number = ?", length_column(match, end), entry.number);
+  add_end(match, entry);
+}
+
+bool RecordingsFile::ends_sooner(const Entry& entry, const Label& label) const {
+  const auto known = unconcluded_.find(entry.number);
+  return label.last && (!entry.length || label.span.end < *entry.length) &&
+         (known == unconcluded_.end() || label.span.end > known->second);
 }
 
 void RecordingsFile::drop_damaged(std::int64_t row) {
@@ -309,7 +362,14 @@ void RecordingsFile::drop_damaged(std::int64_t row) {
   database_.run("DELETE FROM pieces WHERE rowid = ?", row);
 }
 
+Answer RecordingsFile::perform(const NoteEvicted& note) {
+  if (!usage_.room().takes_pieces()) return Listed{note.question};
+  evictions_.add_others(note.matches, usage_.allowed_bytes);
+  return Listed{note.question, true};
+}
+
 Answer RecordingsFile::perform(const List& list) {
+  if (list.of != List::Of::kHeld) return evictions_.list(list);
   Listed listed{list.question, true};
   if (list.oldest > 0) {
     for (sqlite::Rows rows = database_.query("SELECT number, id FROM recordings ORDER BY written LIMIT ?",
@@ -358,10 +418,6 @@ RecordingsFile::Entry RecordingsFile::find_or_add(const MatchId& match) {
   return {database_.last_rowid()};
 }
 
-bool RecordingsFile::is_evicted(const MatchId& match) {
-  return database_.query("SELECT 1 FROM evicted WHERE id = ?", ByteView{match.bytes}).next();
-}
-
 std::uint64_t RecordingsFile::age_of(std::int64_t written) const {
   return static_cast<std::uint64_t>(now_us_ - std::clamp<std::int64_t>(written, 0, now_us_));
 }
@@ -380,7 +436,7 @@ std::uint64_t RecordingsFile::kept_age_us() {
 
 /// Seats cut differently when they come or go, so it is the items that count, not the piece.
 bool RecordingsFile::holds(const Entry& entry, const Label& label) {
-  if (label.last && (!entry.length || label.span.end < *entry.length)) return false;
+  if (ends_sooner(entry, label)) return false;
   const Position end = std::min(label.span.end, entry.length.value_or(label.span.end));
   return reach(spans(entry, {block_of(label.span.first), end}), label.span.first) >= end;
 }
@@ -391,7 +447,7 @@ void RecordingsFile::add(const Offer& offer) {
   has_written_ = true;
   const auto age = static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), now_us_ - 1));
   Entry entry = find_or_add(label.match);
-  const bool ends = label.last && (!entry.length || label.span.end < *entry.length);
+  const bool ends = ends_sooner(entry, label);
   if (ends) entry.length = label.span.end;
   if (!lead_us_ && now_us_ - age > entry.written) written_early_.insert(entry.number);
   entry.written = std::max(entry.written, now_us_ - age);
@@ -415,18 +471,17 @@ std::vector<bool> RecordingsFile::take_in(std::span<const LooseRow> rows) {
   std::vector<bool> taken;
   begin();
   for (const LooseRow& row : rows) taken.push_back(take_in(row));
+  last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
+  verified_.clear();
   has_written_ = true;
   commit();
   give_back();
   return taken;
 }
 
-/// The three tables' rows have different numbers of columns, and may come in any order.
+/// The tables' rows have different numbers of columns, and may come in any order.
 bool RecordingsFile::take_in(const LooseRow& row) {
-  if (row.columns.size() == 1 && decode<MatchId>(row.blob(0))) {
-    database_.run("INSERT OR IGNORE INTO evicted VALUES(?)", row.blob(0));
-    return true;
-  }
+  if (evictions_.take_in(row)) return true;
   if (const std::optional<MatchId> match = decode<MatchId>(row.blob(1)); match && row.columns.size() == 4) {
     const std::int64_t column = row.integer(2);
     restore(*match, is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column),
@@ -499,12 +554,10 @@ bool RecordingsFile::evict_oldest() {
   if (oldest == 0) return false;
   usage_.evicted_through =
       std::max(usage_.evicted_through, database_.integer("SELECT min(written) FROM recordings"));
-  database_.run("INSERT OR IGNORE INTO evicted SELECT id FROM recordings WHERE number = ?", oldest);
+  evictions_.add_own(oldest, usage_.allowed_bytes);
   database_.run("DELETE FROM pieces WHERE recording = ?", oldest);
   database_.run("DELETE FROM recordings WHERE number = ?", oldest);
-  database_.run(
-      "DELETE FROM evicted WHERE rowid <= (SELECT max(rowid) FROM evicted) - ?",
-      static_cast<std::int64_t>(std::max(kEvictedIdsMin, usage_.allowed_bytes / kBytesPerEvictedId)));
+  unconcluded_.erase(oldest);
   verified_.erase(oldest);
   written_early_.erase(oldest);
   --usage_.recordings;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "recording/messages.h"
+#include "store/evictions_tables.h"
 #include "store/salvager.h"
 
 namespace tw {
@@ -45,6 +46,8 @@ class RecordingsFile : public Refuge {
   void keep_time(const recording::TaskTime& time);
   /// So much time had passed before the file was opened. What it has taken since gets no older by that.
   void skip_to(std::int64_t now_us);
+  /// Takes back so much of the time for which the file seemed to be closed. No two recordings change places.
+  void shorten_closure(std::int64_t by_us);
   void guard_bare_lengths();
   void begin();
   void commit();
@@ -53,18 +56,21 @@ class RecordingsFile : public Refuge {
   recording::Answer perform(const recording::Seek& seek);
   recording::Answer perform(const recording::Pull& pull);
   recording::Answer perform(const recording::List& list);
+  recording::Answer perform(const recording::NoteEvicted& note);
 
   std::optional<Entry> find(const MatchId& match);
   /// Takes a row's number and id. The file is corrupt unless its index has the same.
   MatchId listed_in(const sqlite::Rows& row);
   recording::Pulled piece_for(const recording::Pull& pull);
   /// Drops the damaged pieces, once for each audit, and once if it was in the file when that was opened.
-  void verify(const recording::Seek& seek, const Entry& entry);
+  void verify(const recording::Seek& seek, Entry& entry);
+  /// Finds the length in the pieces, if it was lost or is too short, as 0.5.0 could make it.
+  void check_length(const MatchId& match, Entry& entry);
   void drop_damaged(std::int64_t row);
-  bool is_evicted(const MatchId& match);
   [[nodiscard]] std::uint64_t age_of(std::int64_t written) const;
   std::uint64_t oldest_age_us();
   std::uint64_t kept_age_us();
+  [[nodiscard]] bool ends_sooner(const Entry& entry, const recording::Label& label) const;
   bool holds(const Entry& entry, const recording::Label& label);
   Entry find_or_add(const MatchId& match);
   void add(const recording::Offer& offer);
@@ -77,13 +83,17 @@ class RecordingsFile : public Refuge {
   bool evict_oldest();
 
   sqlite::Database database_;
+  EvictionsTables evictions_{database_};
   recording::Usage& usage_;
   std::int64_t last_inherited_ = 0;
-  std::map<std::int64_t, std::uint64_t> verified_;  ///< By number: for which audit it last was.
-  std::set<std::uint64_t> audits_;                  ///< For which the caches have been dropped.
+  std::map<std::int64_t, std::uint64_t> verified_;           ///< By number: for which audit it last was.
+  std::set<std::uint64_t> audits_;                           ///< For which the caches have been dropped.
+  std::map<std::int64_t, recording::Position> unconcluded_;  ///< By number, as in Holdings.
   /// The file's own time, which dates pieces and so orders recordings. It runs with the monotonic clock, so
   /// no step of a calendar ages anything. Only the time for which the file was closed is read from one.
   std::int64_t now_us_ = 0;
+  std::int64_t closed_at_us_ = 0;  ///< The latest date that it had when it was opened.
+  std::int64_t closed_for_us_ = 0;
   std::optional<std::int64_t> clock_us_;  ///< At the last tasks.
   std::optional<std::int64_t>
       lead_us_;  ///< Over the mesh's calendar, as the file has it. Set once that is agreed.

@@ -1,5 +1,4 @@
 // A drain exits with 0 only if relays that stay have all that its disk holds, at that moment.
-#include "tests/base/known_bug.h"
 #include "tests/recording/stocked.h"
 
 namespace tw::sim {
@@ -187,11 +186,14 @@ TEST(DrainProof, WaitsForNoLargeBudgetThatLeavesWithIt) {
 TEST(DrainProof, WaitsForNoDeadRelayWithASmallBudget) {
   Stocked story({1, 1, 1, 1});
   for (Node relay = 1; relay < story.count(); ++relay) story.usage(relay).allowed_bytes = 1U << 20;
-  story.plant(kRecording, 30);
+  const auto file = std::make_shared<Mesh>(*story.mesh);
+  file->relays[3].recordings_bytes = 1U << 20;
+  story.machines[0]->reload(file);
+  const Stocked::Items recordings = story.plant(kRecording, 30);
   fault::crash(story, 3, kForGood);
   story.run_for(3s);
-  const std::optional<int> status = story.drain(0, 5s);
-  KNOWN_BUG("F811") EXPECT_EQ(status, 0);
+  EXPECT_EQ(story.drain(0, 5s), 0);
+  EXPECT_THAT(story.missing(recordings, true), IsEmpty());
 }
 
 TEST(DrainProof, LetsNoRecordingGoWhileAFullRelayKeepsOlderOnes) {

@@ -1,5 +1,4 @@
 // A copy is owed until a home says that it has one: in a drain, and after an eviction.
-#include "tests/base/known_bug.h"
 #include "tests/recording/recorded.h"
 
 namespace tw::sim {
@@ -137,7 +136,7 @@ TEST(HandOver, PassesOnThatARecordingWasEvicted) {
     story.run_for(5s);
   }
   const auto why = story.verify(match, story.home(match, 2));
-  KNOWN_BUG("F215") EXPECT_EQ(why, recording::Missing::Why::kEvicted);
+  EXPECT_EQ(why, recording::Missing::Why::kEvicted);
 }
 
 TEST(HandOver, GoesOnToALargerHomeIfTheFirstEvictsWhatItWasGiven) {

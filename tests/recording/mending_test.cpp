@@ -1,4 +1,5 @@
 // Recordings keep two copies beside relays with little room, none, or a dead disk.
+#include "tests/base/scratch.h"
 #include "tests/recording/stocked.h"
 
 namespace tw::sim {
@@ -100,6 +101,41 @@ TEST(HomesWithNoRoom, AreMadeUpForAfterEachLossOfASite) {
     story.lose_with_its_disk(relay, 1s);
     EXPECT_EQ(story.missing(recordings).size(), 0);
   }
+}
+
+TEST(Mending, F815IsReportedAsSoonAsARelayIsLost) {
+  Stocked story({1, 1, 1, 1});
+  story.plant(kRecording, 60);
+  story.let_disks_report();
+  story.run_for(5s);
+  fault::crash(story, 3, 1min);
+  story.run_for(5s);
+  EXPECT_TRUE(story.figures(1).mending);
+  story.run_for(70s);
+  EXPECT_FALSE(story.figures(1).mending);
+}
+
+TEST(Ages, F241AreRightThoughEveryCalendarStepsWhileARelayIsDown) {
+  const ScratchFolder scratch;
+  Stocked story({1, 1, 1});
+  MemoryRecordings& disk = story.machines[0]->recording_store;
+  disk.path = scratch.path / "recordings.db";
+  disk.reopen();
+  for (const auto& machine : story.machines) machine->calendar_offset = 1'800'000'000s;
+  story.run_for(30s);
+  story.plant(kRecording, 3, {0, 1});
+  const recording::Task seek = recording::Seek{0, story.plant(kRecording, 1, {0}).begin()->second};
+  story.let_disks_report();
+  story.run_for(10s);
+  fault::crash(story, 0, 100s);
+  disk.reopen();
+  for (Node relay = 0; relay < story.count(); ++relay) fault::step_calendar(story, relay, 24h, kForGood);
+  story.run_for(101s);
+  story.let_disks_report();
+  story.run_for(189s);
+  ASSERT_TRUE(disk.time.calendar_offset_us);
+  const recording::Answer held = disk.execute({&seek, 1}, story.machines[0]->now()).answers[0];
+  EXPECT_NEAR(static_cast<double>(std::get<recording::Holdings>(held).age_us), 300e6, 5e6);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <fstream>
 #include <thread>
 
+#include "game/module.h"
+#include "games/skyline_brawl/brawl.h"
 #include "store/directory.h"
 #include "tests/base/scratch.h"
 #include "tests/recording/studio.h"
@@ -370,6 +372,63 @@ TEST_F(OnDisk, ANewerReleasesFileIsLeftAlone) {
   EXPECT_THAT(usage.trouble, HasSubstr("version 2"));
   tamper("PRAGMA user_version = 1");
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 1}));
+}
+
+class EarlierEnds : public OnDisk {
+ protected:
+  EarlierEnds() {
+    studio.play(600);
+    studio.finish();
+  }
+
+  /// With no word of where the recording ends.
+  void store_pieces(std::size_t count) {
+    for (const Cut& cut : std::span(studio.cuts).first(count))
+      ask<Offered>(Offer{0, {cut.label.match, cut.label.span}, frame_of(cut)});
+  }
+
+  std::shared_ptr<const Game> game = adopt_game(brawl::table()).game;
+  Studio studio{*game, 2};
+};
+
+TEST_F(EarlierEnds, F82OneThatWasLostIsFoundInThePieces) {
+  store_pieces(studio.cuts.size() - 1);
+  reopen();
+  EXPECT_EQ(seek(1).length, std::nullopt);
+  store_pieces(studio.cuts.size());
+  reopen();
+  EXPECT_EQ(seek(1).length, studio.cuts.back().label.span.end - 1);
+}
+
+TEST_F(EarlierEnds, F236OneBeforeTheConclusionIsNotBelieved) {
+  store_pieces(studio.cuts.size());
+  put(1, {512, 512}, 1, true);
+  ASSERT_EQ(seek(1).length, 512);
+  reopen();
+  EXPECT_EQ(seek(1).length, studio.cuts.back().label.span.end - 1);
+  put(1, {512, 512}, 1, true);
+  EXPECT_GT(seek(1).length, 512);
+}
+
+TEST_F(EarlierEnds, F236ARecordingWithoutItsConclusionHasNone) {
+  store_pieces(3);
+  put(1, {512, 512}, 1, true);
+  reopen();
+  EXPECT_EQ(seek(1).length, std::nullopt);
+  EXPECT_EQ(seek(1).unconcluded, 512);
+}
+
+TEST_F(OnDisk, F215OthersEvictionsNeedNoNewFormatRefuseNoPieceAndAreSalvaged) {
+  for (std::uint8_t match = 1; match < 9; ++match) fill(match);
+  reopen();
+  EXPECT_FALSE(seek(9).evicted_elsewhere);
+  ASSERT_TRUE(ask<Listed>(NoteEvicted{0, {recorded_id(9)}}).readable);
+  EXPECT_FALSE(seek(9).evicted);
+  EXPECT_EQ(put(9, {0, 1}), State::kHeld);
+  tamper("DROP TABLE recordings");
+  seek(9);
+  EXPECT_TRUE(seek(9).evicted_elsewhere);
+  EXPECT_TRUE(fs::exists(wreck));
 }
 
 }  // namespace

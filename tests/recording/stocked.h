@@ -45,6 +45,16 @@ class Stocked : public Recorded {
     return items;
   }
 
+  void put(const Item& item, Node relay) {
+    const auto& [kind, match] = item;
+    MemoryStore& disk = machines[relay]->disk;
+    if (kind == Kind::kRow) disk.execute({{0, store::Put{{match, control::pack_result({match}), true}}}});
+    // As that of a result which has expired.
+    if (kind == Kind::kEnding) disk.execute({{0, store::LogEndings{{MatchEnding{match}}}}});
+    for (recording::Position first = 0; kind == Kind::kRecording && first < kPieces; ++first)
+      perform(relay, recording::Offer{0, {match, {first, first + 1}, first + 1 == kPieces}, Bytes(4000, 1)});
+  }
+
   /// A simulated disk reports only when it is asked.
   void let_disks_report() {
     for (const auto& machine : machines) machine->ask(recording::Locate{new_match()}, [](const Reply&) {});
@@ -159,16 +169,6 @@ class Stocked : public Recorded {
       matches.insert(matches.end(), page.matches.begin(), page.matches.end());
       after = page.next;
     }
-  }
-
-  void put(const Item& item, Node relay) {
-    const auto& [kind, match] = item;
-    MemoryStore& disk = machines[relay]->disk;
-    if (kind == Kind::kRow) disk.execute({{0, store::Put{{match, control::pack_result({match}), true}}}});
-    // As that of a result which has expired.
-    if (kind == Kind::kEnding) disk.execute({{0, store::LogEndings{{MatchEnding{match}}}}});
-    for (recording::Position first = 0; kind == Kind::kRecording && first < kPieces; ++first)
-      perform(relay, recording::Offer{0, {match, {first, first + 1}, first + 1 == kPieces}, Bytes(4000, 1)});
   }
 
   Homes homes_{*mesh};

@@ -94,7 +94,7 @@ class Studio {
 };
 
 inline Bytes frame_of(const Cut& cut) {
-  return Compressor{}(Section{Section::Kind::kItems, cut.label.match, cut.label.span.first, cut.items});
+  return Compressor{}(Section{Section::Kind::kItems, cut.label.match, cut.label.span.first, *cut.items});
 }
 
 inline Bytes file_of(const std::vector<Cut>& cuts, const MatchResult& result) {

@@ -69,7 +69,7 @@ TEST_F(Taping, CutsWhenTheSeatsChangeAndKeepsTheirTokensOut) {
   append(log, Record::Kind::kSeats, encode(Seating{log.last() + 1, {{RelayId{1}, SeatToken{0xabcdef}}}}));
   tape.follow(log, true);
   EXPECT_EQ(spans().back(), (Span{1, 5}));
-  EXPECT_EQ(cuts.back().items, Bytes(4));
+  EXPECT_EQ(*cuts.back().items, Bytes(4));
   EXPECT_TRUE(cuts.back().leading);
 }
 
@@ -88,8 +88,19 @@ TEST_F(Taping, BoundsAPieceWhateverTheRecordsHold) {
   EXPECT_EQ(reach(spans(), 0), 204U);
   for (const Cut& cut : cuts) {
     const bool single = cut.label.span.end - cut.label.span.first == 1;
-    EXPECT_LE(cut.items.size(), single ? kSectionBytesMax : Tape::kPieceBytesMax + 3);
+    EXPECT_LE(cut.items->size(), single ? kSectionBytesMax : Tape::kPieceBytesMax + 3);
   }
+}
+
+TEST_F(Taping, GivesANewSeatOnlyWhatItSkipsAndIsNotPlaced) {
+  play(600);
+  cuts.erase(cuts.begin() + 1);
+  const Bytes handed = tape.unplaced_through(LogIndex{590}, log);
+  cuts.clear();
+  EXPECT_EQ(tape.unplaced_through(LogIndex{590}, log), handed);
+  Tape heir(recorded_id(1), {}, Log{}, false, [this](Cut cut) { cuts.push_back(std::move(cut)); });
+  for (int copy = 0; copy < 2; ++copy) heir.inherit(handed);
+  EXPECT_THAT(spans(), ElementsAre(Span{0, 1}, Span{256, 512}, Span{512, 601}));
 }
 
 }  // namespace

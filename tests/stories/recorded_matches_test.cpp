@@ -1,6 +1,5 @@
 // Whether a recording is whole after faults, and what a download is told if it is not to be had.
 #include "control/results/homes.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -260,7 +259,28 @@ TEST(RecordedMatches, AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPiece
   ASSERT_TRUE(story.saves(0, story.match));
   story.run_for(1min);
   const std::optional<Why> why = story.why_missing(0);
-  KNOWN_BUG("F263") EXPECT_EQ(why, std::nullopt);
+  EXPECT_EQ(why, std::nullopt);
+}
+
+TEST(RecordedMatches, F350AreWholeThoughNoDiskTookWhatTheSeatThatSavesThemSkipped) {
+  Recording story(3);
+  story.begin();
+  const Node laggard = story.seat(story.match, 1);
+  const std::array others{story.seat(story.match, 0), story.seat(story.match, 2)};
+  story.run_for(24s);
+  for (const auto& machine : story.machines) machine->recording_store.extra_latency = kForGood;
+  fault::isolate(story, laggard, 7s);
+  story.run_for(8s);
+  for (const Node seat : others) fault::cut(story, story.guests[0].node(), seat, kForGood);
+  ASSERT_TRUE(story.run_until([&] { return story.seat(story.match, 0) == laggard; }, 3s));
+  story.machines[laggard]->ask(request::End{story.match}, [](const Reply& /*reply*/) {});
+  ASSERT_TRUE(story.run_until([&] { return story.sites_that_stored(story.match) >= 2; }, 2s));
+  for (const auto& machine : story.machines) {
+    fault::crash(story, machine->node(), 1s);
+    machine->recording_store.extra_latency = {};
+  }
+  story.run_for(60s);
+  EXPECT_EQ(story.why_missing(0), std::nullopt);
 }
 
 }  // namespace

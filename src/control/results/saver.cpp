@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kBackoffFirst = 150ms;
 constexpr Duration kBackoffMax = 1s;
+/// The next is two seconds after the first.
+constexpr int kAttemptsWithTail = 4;
 /// Two homes must hold the result at one time, so an old word does not count. Until it is saved, homes
 /// that have it are asked again.
 constexpr Duration kKeptLife = 3s;
@@ -58,18 +60,21 @@ bool Saver::send(Saving& saving) {
   // The date is for homes that cannot tell it, and those that take the result only after it was saved.
   if (!saving.copy.settled && !saving.copy.date_fixed)
     saving.copy.stored_at_s = context_.calendar.date_s(context_.now);
+  std::vector<RelayId> homes = stand_ins_.with_homes(slot_of(saving.copy.match));
+  // Attempts that no home could hear do not show that the tail holds the result up.
+  const auto may_hear = [&](RelayId home) { return home != context_.self && !watch_.is_lost(home); };
+  saving.attempts = std::ranges::any_of(homes, may_hear) ? saving.attempts + 1 : 0;
+  if (saving.copy.settled)
+    std::erase_if(homes, [&](RelayId home) { return saving.kept.contains(home) || watch_.is_lost(home); });
+  using enum Tails::Haste;
   const bool overdue = context_.now >= saving.go_round_at;
-  const std::vector<recording::Piece> tail =
-      overdue ? tails_.leave_here(saving.copy.match) : tails_.of(saving.copy.match);
-  bool sent = false;
-  for (const RelayId home : stand_ins_.with_homes(slot_of(saving.copy.match))) {
-    if (saving.copy.settled && (saving.kept.contains(home) || watch_.is_lost(home))) continue;
-    tails_.send(home, saving.copy, tail, overdue);
-    sent = true;
-  }
+  tails_.send(homes, saving.copy,
+              saving.attempts > kAttemptsWithTail ? kResultFirst
+              : overdue                           ? kOverdue
+                                                  : kNone);
   saving.send_at = context_.now + saving.backoff;
   saving.backoff = std::min(2 * saving.backoff, kBackoffMax);
-  return sent;
+  return !homes.empty();
 }
 
 void Saver::on(RelayId from, const Kept& kept) {

@@ -40,6 +40,7 @@ class Saver {
 
   struct Saving {
     store::Copy copy;                             ///< Settled once it is saved.
+    int attempts = 0;                             ///< In a row, while some other home was in reach.
     bool ours = false;                            ///< A shard is waiting.
     std::shared_ptr<const MatchResult> before{};  ///< A page's: the result that waits for it.
     std::map<RelayId, Word> kept;

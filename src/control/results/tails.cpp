@@ -13,31 +13,44 @@ std::vector<Label> labels_of(const std::vector<Piece>& tail) {
   return labels;
 }
 
+bool is_too_long(const std::vector<Piece>& tail) {
+  std::size_t bytes = 0;
+  for (const Piece& piece : tail) bytes += piece.frame.size();
+  return bytes > Tails::kBytesMax;
+}
+
 }  // namespace
 
 std::vector<Piece> Tails::of(const MatchId& match) {
   std::vector<Piece> tail;
-  std::size_t bytes = 0;
-  for (const Label& label : outbox_.unplaced(match)) {
-    if (bytes >= kBytesMax) break;
-    bytes += tail.emplace_back(outbox_.find(label).value()).frame.size();
-  }
+  for (const Label& label : outbox_.unplaced(match)) tail.push_back(outbox_.find(label).value());
   return tail;
 }
 
-std::vector<Piece> Tails::leave_here(const MatchId& match) {
-  std::vector<Piece> tail = of(match);
+void Tails::leave_here(std::vector<Piece>& tail) {
+  if (tail.empty() || is_joined(context_.self)) return;
+  const MatchId match = tail.front().label.match;
   if (const auto written = written_.find(match); written != written_.end())
     std::erase_if(tail, [&](const Piece& piece) { return written->second.contains(piece.label); });
-  if (!tail.empty()) write(store::PutAll{{}, tail}, [](const store::Answer&) {});
-  return tail;
+  if (!tail.empty() && leaving_.insert(match).second)
+    write(store::PutAll{{}, tail}, [this, match](const store::Answer&) { leaving_.erase(match); });
 }
 
-void Tails::send(RelayId home, const store::Copy& copy, const std::vector<Piece>& tail, bool also_round) {
-  for (const Piece& piece : tail) {
-    if (home == context_.self || outbox_.may_send(piece.frame.size())) detours_.ask(home, piece, also_round);
+void Tails::send(const std::vector<RelayId>& homes, const store::Copy& copy, Haste haste) {
+  std::vector<Piece> tail = of(copy.match);
+  const bool overdue = haste != Haste::kNone;
+  if (overdue || is_too_long(tail) || !outbox_.has_room_to_hold()) leave_here(tail);
+  if (is_too_long(tail)) {
+    if (haste != Haste::kResultFirst) return;
+    tail.clear();
   }
-  detours_.ask(home, Keep{copy, labels_of(tail)}, also_round);
+  const Keep keep{copy, haste == Haste::kResultFirst ? std::vector<Label>{} : labels_of(tail)};
+  for (const RelayId home : homes) {
+    for (const Piece& piece : tail) {
+      if (home == context_.self || outbox_.may_send(piece.frame.size())) detours_.ask(home, piece, overdue);
+    }
+    detours_.ask(home, keep, overdue);
+  }
 }
 
 void Tails::on(Piece piece) {
@@ -55,9 +68,7 @@ void Tails::on(RelayId from, Keep keep) {
   for (const Label& label : keep.tail) {
     if (std::optional<Piece> piece = outbox_.find(label)) tail.push_back(*std::move(piece));
   }
-  // Where memory is short, recordings give way to results, as they do on a disk.
-  if (tail.size() == keep.tail.size() || !outbox_.has_room_to_hold())
-    return take_(from, {std::move(keep.copy), std::move(tail)});
+  if (tail.size() == keep.tail.size()) return take_(from, {std::move(keep.copy), std::move(tail)});
   if (early_.size() == kEarlyMax) early_.pop_front();
   early_.emplace_back(from, std::move(keep));
 }

@@ -14,10 +14,17 @@ namespace tw::control {
 
 class Tails {
  public:
-  /// Over two seconds of the busiest match. No disk is taking the pieces of a longer one.
+  /// Of one that travels. It is over two seconds of the busiest match.
   static constexpr std::size_t kBytesMax = 768U << 10;
   /// Of results that wait for their tails. One that is dropped will be sent again.
   static constexpr std::size_t kEarlyMax = 256;
+
+  /// A tail may never arrive: trunks can lose what is as large as a piece, and homes can be short of memory.
+  enum class Haste : std::uint8_t {
+    kNone,
+    kOverdue,      ///< Our own disk takes the tail. Once it has, the result goes alone.
+    kResultFirst,  ///< It has had its time, so homes take the result whatever became of the tail.
+  };
 
   /// Gets a result that another relay wants kept, with its tail.
   using Take = std::function<void(RelayId from, store::Put put)>;
@@ -26,11 +33,7 @@ class Tails {
       : context_(context), detours_(detours), outbox_(outbox), take_(std::move(take)) {}
 
   [[nodiscard]] std::vector<recording::Piece> of(const MatchId& match);
-  /// For a result that is overdue, perhaps because the trunks lose what is as large as a piece. Our own disk
-  /// takes the tail instead. Returns those of its pieces that are not there yet.
-  [[nodiscard]] std::vector<recording::Piece> leave_here(const MatchId& match);
-  void send(RelayId home, const store::Copy& copy, const std::vector<recording::Piece>& tail,
-            bool also_round);
+  void send(const std::vector<RelayId>& homes, const store::Copy& copy, Haste haste);
 
   void on(recording::Piece piece);
   void on(RelayId from, Keep keep);
@@ -48,6 +51,8 @@ class Tails {
   [[nodiscard]] bool may_have_last_copy() const;
 
  private:
+  /// Has our own disk take the pieces, and removes those that it has.
+  void leave_here(std::vector<recording::Piece>& tail);
   [[nodiscard]] Context::Then noting(const std::vector<recording::Piece>& tail, Context::Then then);
 
   Context& context_;
@@ -57,6 +62,7 @@ class Tails {
   std::deque<std::pair<RelayId, Keep>> early_;
   /// The matches that may have a tail on our disk, and the pieces that are known to be there.
   std::map<MatchId, std::set<recording::Label>> written_;
+  std::set<MatchId> leaving_;  ///< Those that leave_here() is writing.
 };
 
 }  // namespace tw::control

@@ -16,9 +16,8 @@ void Seeder::pack(Instant now) {
   std::optional<Snapshot> snapshot = office_.state.snapshot(office_.leader.saw_divergence());
   if (!snapshot) return;
   ++context_.counters.snapshots_sent;
-  const auto skips = [](const Leader::Standby& one) { return one.needs_snapshot && one.is_member(); };
-  if (office_.tape != nullptr && std::ranges::any_of(office_.leader.standbys(), skips))
-    office_.tape->flush(office_.group.log());
+  if (office_.tape != nullptr)
+    snapshot->pieces = office_.tape->unplaced_through(snapshot->index, office_.group.log());
   office_.leader.send_snapshot(*std::move(snapshot), now);
 }
 
