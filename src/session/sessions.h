@@ -91,6 +91,12 @@ class Sessions {
              counts(session.path.via);
     });
   }
+  /// Whether some player has been heard since an instant, of those whose way in `counts`.
+  [[nodiscard]] bool has_one_heard(Instant since, const auto& counts) const {
+    return std::ranges::any_of(sessions_, [&](const Session& session) {
+      return session.streaming && session.heard > since && counts(session.path.via);
+    });
+  }
   /// The players heard since an instant, by whether they have acknowledged a new frame since.
   struct Service {
     std::size_t served = 0;

@@ -207,7 +207,7 @@ TEST(Entries, AMatchWhosePlayersAllTakeADetourStaysPut) {
   story.expect_smooth_play(*match.players[0]);
 }
 
-TEST(Entries, ThatAreStarvedDoNotHaveTheMatchHandedAround) {
+TEST(Entries, F632ThatAreStarvedDoNotHaveTheMatchHandedAround) {
   Layout layout = with_entries();
   layout.sites[1] = region().sites[1];
   Story story(layout);
@@ -218,7 +218,7 @@ TEST(Entries, ThatAreStarvedDoNotHaveTheMatchHandedAround) {
     story.excuse_fault();
     story.run_for(pause + 5ms);
   }
-  KNOWN_BUG("F632") EXPECT_EQ(story.tally.handoffs, 0);
+  EXPECT_EQ(story.tally.handoffs, 0);
 }
 
 TEST(Entries, DrainThoughTheTicketOfAFinishedMatchKeepsALinkOpen) {

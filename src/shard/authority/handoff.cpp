@@ -124,9 +124,7 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
   return failing && 2 * heard > members ? best : Line::kGood;
 }
 
-/// One trunk and one player have lately fallen silent, and another trunk still offers a way out. A
-/// player behind an entry relay is no witness: that relay is the likelier cause, and any heir would need it
-/// too.
+/// One trunk and one player have lately fallen silent, and another trunk still offers a way out.
 bool HandoffPolicy::is_line_stalling() const {
   bool stalled = false;
   bool sound = false;
@@ -135,12 +133,8 @@ bool HandoffPolicy::is_line_stalling() const {
     stalled = stalled || standby.peer->is_line_delayed() || is_cut_off(standby);
     sound = sound || (standby.peer->state() == PeerHealth::State::kSound && !is_cut_off(standby));
   }
-  const auto is_no_entry = [&](RelayId via) {
-    const Relay* const relay = context_.mesh().find(via);
-    return relay == nullptr || !relay->entry;
-  };
   return stalled && sound &&
-         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter, is_no_entry);
+         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter, witnesses());
 }
 
 /// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
@@ -151,8 +145,9 @@ bool HandoffPolicy::starves_players(const Sessions::Service& service) {
   const bool in_doubt = line_doubted_at_ > now_ - timing::kTenureMin;
   const Duration starved =
       starving_.note(in_doubt ? service.served < service.heard : service.starving > 0, now_);
-  return starved > timing::kTenureMin &&
-         (service.served == 0 || line_doubted_at_ > now_ - starved - timing::kTenureMin);
+  if (starved <= timing::kTenureMin) return false;
+  return line_doubted_at_ > now_ - starved - timing::kTenureMin ||
+         (service.served == 0 && sessions_.has_one_heard(now_ - timing::kTenureMin, witnesses()));
 }
 
 /// A large frame is lost with any of its datagrams, so loss that spares the trunks can keep players waiting

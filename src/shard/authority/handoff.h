@@ -52,6 +52,14 @@ class HandoffPolicy {
   enum class Line : std::uint8_t { kGood, kPoor, kBad };
 
   [[nodiscard]] Line grade_line() const;
+  /// Whether a wait of the players who come by that way says anything against us. An entry relay is the
+  /// likelier cause, and any heir would need it too.
+  [[nodiscard]] auto witnesses() const {
+    return [this](RelayId via) {
+      const Relay* const relay = context_.mesh().find(via);
+      return relay == nullptr || !relay->entry;
+    };
+  }
   [[nodiscard]] bool is_line_stalling() const;
   [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
   /// Its trunk is dead, though a courier may stand in.
