@@ -8,6 +8,19 @@ namespace tw {
 
 using namespace control;
 
+namespace {
+
+/// With status 0.
+std::set<RelayId> drained_in(const MeshView& view) {
+  std::set<RelayId> drained;
+  for (const Relay& relay : view.mesh->listed()) {
+    if (view.of(relay).drain_end == DrainEnd::kDone) drained.insert(relay.id);
+  }
+  return drained;
+}
+
+}  // namespace
+
 ControlPlane::ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
                            ControlHost& host, Instant now)
     : parts_(std::make_unique<Parts>(settings, std::move(mesh), std::move(games), host, now)) {}
@@ -92,7 +105,8 @@ std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, Ga
     return Refusal{*std::move(why)};
   Custody& custody = parts_->context.custody;
   std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up);
-  const std::optional<std::string> loss = custody.objection_to(*mesh);
+  std::optional<std::string> loss = custody.objection_to(*mesh);
+  if (!loss) loss = custody.objection_for_old_marks(*mesh, drained_in(*view()));
   // One deletion of `layout` overrules both, so the operator must hear of both.
   if (loss && !given_up)
     return Refusal{refusal ? fmt::format("{}. Also, {}", refusal->why, *loss) : *loss, true};

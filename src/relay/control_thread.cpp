@@ -93,6 +93,12 @@ void ControlThread::use_addresses(std::shared_ptr<const Mesh> mesh, GameList gam
   });
 }
 
+void ControlThread::write_layout_again() {
+  post([this](bool running) {
+    if (running && layout_) layout_->write_again();
+  });
+}
+
 void ControlThread::drain() {
   post([this](bool running) {
     if (running) plane_.drain(net::now());

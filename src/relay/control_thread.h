@@ -43,6 +43,7 @@ class ControlThread final : private ControlHost {
   void ask(Request request, std::function<void(Reply)> done);
   std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, bool given_up = false);
   void use_addresses(std::shared_ptr<const Mesh> mesh, GameList games);
+  void write_layout_again();
   void drain();
   void set_join_addresses(std::vector<Address> addresses);
   void take_secret(const Secret& secret);

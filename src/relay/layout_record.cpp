@@ -23,6 +23,7 @@
 #include <functional>
 #include <iomanip>
 
+#include "store/commit_count.h"
 #include "store/directory.h"
 #include "store/sqlite_store.h"
 
@@ -92,11 +93,11 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   return lineage;
 }
 
-/// Not if the file has been deleted, cut to nothing or wiped.
+/// Not if the file has been deleted, cut to nothing, wiped or replaced by an older one.
 bool has_results(const fs::path& folder) {
   std::string word;
   std::ifstream(results_in(folder)) >> std::setw(7) >> word;
-  return word == "SQLite";
+  return word == "SQLite" && !may_be_outdated(results_in(folder));
 }
 
 std::string text_of(const Roster& roster) {
@@ -223,7 +224,14 @@ std::string LayoutRecord::doubt_about_entries() const {
 
 void LayoutWriter::submit(Lineage lineage) {
   const std::scoped_lock lock(worker_->mutex);
-  worker_->waiting = std::move(lineage);
+  worker_->waiting = worker_->newest = std::move(lineage);
+  worker_->submitted.notify_one();
+}
+
+void LayoutWriter::write_again() {
+  const std::scoped_lock lock(worker_->mutex);
+  worker_->waiting = worker_->newest;
+  worker_->forced = true;
   worker_->submitted.notify_one();
 }
 
@@ -234,6 +242,7 @@ void LayoutWriter::run(DiskWorker<State>::Shared& state, const std::stop_token& 
   Lineage last;
   for (bool failing = false; state.submitted.wait(lock, stop, is_waiting);) {
     Lineage lineage = *std::exchange(state.waiting, std::nullopt);
+    if (std::exchange(state.forced, false)) last = {};
     lock.unlock();
     // The expiry moves all the time, and the operator needs a moment between deleting the file and reloading.
     const bool expiry_alone = std::exchange(last.expiry, lineage.expiry) != lineage.expiry && last == lineage;

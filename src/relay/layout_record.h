@@ -22,7 +22,7 @@ class LayoutRecord {
   [[nodiscard]] bool write(const Lineage& lineage) const;
   /// By the operator.
   [[nodiscard]] bool is_deleted() const;
-  /// Before the store is opened, which makes a file of results if there is none. If none is left, the record
+  /// Before the store is opened, which makes a file of results if there is none. If any may be gone, the record
   /// stops saying that the disk is whole. Returns false if it should, and cannot be written.
   [[nodiscard]] bool note_lost_results(const Mesh& mesh) const;
   /// If there is no record here: the folder beside ours in which the relay kept one under another name.
@@ -51,13 +51,17 @@ class LayoutWriter {
   explicit LayoutWriter(const LayoutRecord& record) : worker_(run, record) {}
 
   void submit(Lineage lineage);
+  /// Undoes a deletion of the file.
+  void write_again();
 
  private:
   struct State {
     explicit State(LayoutRecord its_record) : record(std::move(its_record)) {}
 
     LayoutRecord record;
+    std::optional<Lineage> newest;
     std::optional<Lineage> waiting;
+    bool forced = false;
   };
 
   static void run(DiskWorker<State>::Shared& state, const std::stop_token& stop);

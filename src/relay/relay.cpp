@@ -11,6 +11,7 @@
 #include "relay/layout_record.h"
 #include "relay/shard_ports.h"
 #include "store/memory_store.h"
+#include "store/results_format.h"
 #include "store/sqlite_store.h"
 
 namespace tw {
@@ -37,6 +38,12 @@ void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& set
   setup.lineage.refilling |= !up_to_date;
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
     throw std::runtime_error(layout.refusal_to_start(*objection));
+  for (const bool reading_rows : {false, true}) {
+    setup.lineage.old_marks = results_format::may_have_old_marks(results_in(settings.data), reading_rows);
+    const auto objection = objection_for_old_marks(*setup.mesh, setup.lineage, {settings.self});
+    if (!objection) break;
+    if (reading_rows) throw std::runtime_error(layout.refusal_for(*objection));
+  }
   const std::int64_t date_s = std::time(nullptr);
   if (setup.mesh->expired_through_s > std::max(date_s, setup.lineage.expiry.through_s))
     throw std::runtime_error("expired_through is in the future, or this machine's calendar is behind");
@@ -54,6 +61,14 @@ class DisklessStore final : public MemoryStore {
   }
 };
 
+/// What the operator was told would go if `layout` were deleted.
+struct Stake {
+  std::optional<std::uint64_t> roster;  ///< Roster::key() of the file that would leave results behind.
+  std::uint32_t retention_s = 0;
+
+  bool operator==(const Stake&) const = default;
+};
+
 }  // namespace
 
 struct RelayProcess::Parts {
@@ -63,6 +78,7 @@ struct RelayProcess::Parts {
   const Io io;
   const LayoutRecord layout;
   ControlThread control;
+  std::optional<Stake> stake;  ///< Of the last such refusal, until a file is taken.
 };
 
 RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games) {
@@ -117,10 +133,18 @@ Reply RelayProcess::ask(Request request) {
 
 std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameList games) {
   std::optional<Refusal> refusal = parts_->control.reload(mesh, games);
-  // Only now do we turn to the disk, so one that hangs holds up no file that can be taken.
-  if (refusal && (refusal->for_results || refusal->for_expiry) && parts_->layout.is_deleted())
-    refusal = parts_->control.reload(mesh, std::move(games), true);
-  if (!refusal) return std::nullopt;
+  if (refusal && (refusal->for_results || refusal->for_expiry)) {
+    const Stake stake{refusal->for_results ? std::optional(Roster::of(*mesh).key()) : std::nullopt, mesh->retention_s};
+    const bool was_told = std::exchange(parts_->stake, stake) == stake;
+    // Only now do we turn to the disk, so one that hangs holds up no file that can be taken.
+    const bool deleted = parts_->layout.is_deleted();
+    if (deleted && was_told) refusal = parts_->control.reload(mesh, std::move(games), true);
+    if (deleted && !was_told) parts_->control.write_layout_again();
+  }
+  if (!refusal) {
+    parts_->stake.reset();
+    return std::nullopt;
+  }
   if (refusal->for_expiry) return parts_->layout.refusal_for_expiry(refusal->why);
   return refusal->for_results ? parts_->layout.refusal_for(refusal->why) : refusal->why;
 }

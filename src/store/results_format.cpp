@@ -129,6 +129,19 @@ void bring_up_to_date(sqlite::Database& database) {
                   kApplicationId, kFormatVersion));
 }
 
+bool may_have_old_marks(const std::filesystem::path& file, bool reading_rows) {
+  try {
+    sqlite::Database database(file, SQLITE_OPEN_READONLY);
+    if (!reading_rows) return database.query("SELECT 1 FROM blocks WHERE oldest = 0").next();
+    return database
+        .query("SELECT 1 FROM blocks CROSS JOIN results WHERE oldest = 0 AND results.rowid BETWEEN number * ?1 "
+               "AND (number + 1) * ?1 - 1 AND length(result) = 0 AND settled & ?2 = 0", kRowsPerBlock, kDateFixedFlag)
+        .next();
+  } catch (const sqlite::Error&) {
+    return false;
+  }
+}
+
 std::int64_t flags_of(const store::Copy& copy) {
   return (copy.settled ? kSettledFlag : 0) | (copy.date_fixed ? kDateFixedFlag : 0);
 }

@@ -24,6 +24,10 @@ inline constexpr std::int64_t kDateFixedFlag = 2;
 /// Makes the tables in an empty file, and migrates those of an earlier version.
 void bring_up_to_date(sqlite::Database& database);
 
+/// As in store::Summary, of a file that is up to date. Unless `reading_rows`, which can take long, it says yes if
+/// any row may be open. It says no if the file cannot be read.
+bool may_have_old_marks(const std::filesystem::path& file, bool reading_rows);
+
 /// For the column `settled`.
 std::int64_t flags_of(const store::Copy& copy);
 /// For the column `stored_at`. A copy that was emptied by a fixed date has its game there.

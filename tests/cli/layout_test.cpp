@@ -1,4 +1,5 @@
 // The file `layout` speaks for the operator and for the results beside it only when it can.
+#include "store/sqlite_store.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -60,6 +61,55 @@ TEST_F(Program, ARemovedRelayThatMissedLaterEditsAsksForANewIdAndReturnsWithIt) 
   const std::vector<std::string> words{TIDEWATER_PROGRAM, "relay", "--mesh", path_, "--name", spare.name};
   relays_.try_emplace(spare.name, words, folder_ / spare.name);
   EXPECT_TRUE(catches_up(spare.name));
+}
+
+TEST_F(Program, F103OldResultsBesideANewerLayoutAreNoCopy) {
+  const fs::path data = file_.find("paris-1")->data;
+  start_relays();
+  ASSERT_TRUE(eventually([&] { return contents(data / "layout").starts_with("layout 2 known whole"); }));
+  sqlite::Database(data / "results.db", SQLITE_OPEN_READONLY)
+      .run_script("VACUUM INTO '" + (folder_ / "backup").string() + "'");
+  finish(create());
+  ASSERT_TRUE(eventually([&] { return client("paris-1").status().body["results"]["stored"] == 1; }));
+  relays_.clear();
+  fs::remove(data / "results.db-wal");
+  fs::rename(folder_ / "backup", data / "results.db");
+  file_.relays.pop_back();
+  file_.sites = {"paris", "london"};
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  const Outcome outcome = run({"relay", "--name", "paris-1"});
+  ASSERT_EQ(outcome.ending, kFailure);
+  EXPECT_THAT(outcome.output, HasSubstr("may still be only on relays that the mesh file leaves out"));
+}
+
+TEST_F(Program, F611ARelayWithOldMarksDoesNotStartWithoutADeadOneUntilThatIsGivenUp) {
+  const fs::path data = file_.find("paris-1")->data;
+  fs::create_directories(data);
+  std::ofstream(data / "layout") << "layout 2 known whole\nroster 2\n1 paris-1 paris\n2 london-1 london\n"
+                                    "3 frankfurt-1 frankfurt\n4 milan-1 milan\nend\n";
+  std::get<std::unique_ptr<Store>>(open_sqlite_store(data))->execute({{0, store::Put{{.settled = true}}}});
+  const Outcome outcome = run({"relay", "--name", "paris-1"});
+  ASSERT_EQ(outcome.ending, kFailure);
+  EXPECT_THAT(outcome.output, testing::ContainsRegex("wrongly emptied.*milan-1.*delete"));
+  fs::remove(data / "layout");
+  start_relays();
+}
+
+TEST_F(Program, F705ADeletedLayoutOverrulesOnlyTheRefusalThatCameBefore) {
+  start_relays();
+  const fs::path layout = file_.find("paris-1")->data / "layout";
+  ASSERT_TRUE(eventually([&] { return contents(layout).starts_with("layout 2 known whole"); }));
+  fs::remove(layout);
+  MeshFile smaller = file_;
+  smaller.relays = {*file_.find("paris-1")};
+  smaller.sites = {"paris"};
+  write_mesh_file(smaller, path_, IfExists::kReplace);
+  for (int reloads = 0; reloads < 2; ++reloads) {
+    ASSERT_THAT(reload("paris-1"), HasSubstr("every relay that holds some results"));
+    ASSERT_TRUE(eventually([&] { return fs::exists(layout); }));
+  }
+  fs::remove(layout);
+  EXPECT_EQ(reload("paris-1"), "");
 }
 
 }  // namespace

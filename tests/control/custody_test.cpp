@@ -210,18 +210,13 @@ TEST(Guard, NoSavedResultIsDeniedOrLostUnderRandomEdits) {
   EXPECT_GT(removals, 12);
 }
 
-TEST(Guard, OldResultsBesideANewerLayoutAreNoCopy) {
-  Operator world(cities(0, 2));
-  const RelayId amsterdam = world.relay_at("amsterdam");
-  world.save(5);
-  MemoryStore restored = world.machine(amsterdam).disk;
-  world.save(20);
-  world.stop({"london", "amsterdam"});
-  restored.lineage = world.machine(amsterdam).disk.lineage;
-  world.machine(amsterdam).disk = restored;
-  world.rewrite_mesh(cities(1, 2));
-  const bool refused = world.objection_of(amsterdam).has_value();
-  KNOWN_BUG("F103") EXPECT_TRUE(refused);
+TEST(Guard, RelaysThatAllStartWithEmptyFoldersDenyNoResultOfTheOldOnes) {
+  Operator world(cities(0, 3));
+  const MatchId match = world.play();
+  for (const RelayId id : world.running()) world.restart(id, {});
+  world.run_for(5s);
+  const bool denied = is<reply::NoSuchMatch>(world.ask(world.any(), request::ReadResult{match}));
+  KNOWN_BUG("F1") EXPECT_FALSE(denied) << "Or F61, if the old folders are still there";
 }
 
 }  // namespace

@@ -942,6 +942,7 @@ class Marked : public Aging {
     for (const RelayId id : running()) {
       MemoryStore disk;
       disk.lineage = machine(id).disk.lineage;
+      disk.lineage.old_marks = marked.contains(id);  // As a start finds.
       disk.witness = store::witness_from(site_of(id));
       for (const auto& [match, copy] : machine(id).disk.copies()) {
         disk.execute({{0, store::Put{{match, copy.result, true, copy.stored_at_s}}}});
@@ -1051,10 +1052,22 @@ TEST(OldMarks, NorWhenTheyAreRemovedBeforeTheDatesAreFixed) {
 TEST(OldMarks, NorWhenADeadOneIsRemovedThen) {
   Marked world({kFirst}, 2);
   world.kill(kSecond);
-  const bool refused = world.roll_out(cities(0, 1)) > 0;
-  world.run_for(5s);
-  const std::ptrdiff_t given = world.answered<reply::Saved>();
-  KNOWN_BUG("F611") EXPECT_TRUE(refused || given == Marked::kResults);
+  for (const Duration gap : {5s, 0s}) ASSERT_EQ(world.roll_out(cities(0, 1), gap), 1);
+  world.rewrite_mesh(cities(0, 2));
+  world.start(kSecond);
+  world.run_for(10s);
+  world.kill(kSecond);
+  ASSERT_EQ(world.roll_out(cities(0, 1), 5s), 0);
+  EXPECT_EQ(world.answered<reply::Saved>(), Marked::kResults);
+}
+
+TEST(OldMarks, HoldUpNoRemovalOfARelayThatHasDrained) {
+  Marked world({kFirst, kSecond, kThird}, 4);
+  world.kill(RelayId{4});
+  ASSERT_TRUE(world.drain(kFirst, 3s));
+  world.run_for(20s);
+  ASSERT_GT(world.copies_that_are(store::Dating::kOldMark), 0);
+  EXPECT_EQ(world.roll_out(cities(1, 4)), 0);
 }
 
 TEST(OldMarks, ADrainFailsIfItWouldLeaveOnlyAWrongOneAndNoDateCanBeFixed) {

@@ -98,6 +98,20 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
   return names.empty() ? std::nullopt : std::optional(still_only_on(names));
 }
 
+std::optional<std::string> objection_for_old_marks(const Mesh& next, const Lineage& lineage,
+                                                   const std::set<RelayId>& drained) {
+  Names leaving;
+  for (const auto& [id, name] : lineage.current.members()) {
+    if (!holds_results(next, id) && !drained.contains(id)) leaving.push_back(name);
+  }
+  if (!lineage.old_marks || leaving.empty()) return std::nullopt;
+  return fmt::format(
+      "release 0.5 or earlier may have wrongly emptied results on this disk, and their last copies may be on "
+      "relays that the mesh file leaves out ({}). Go back to the last file on every relay, start those, and "
+      "drain them or wait until tidewater_results_dates_fixed is 1 here",
+      fmt::join(leaving, ", "));
+}
+
 Names departed_fellows(const Lineage& lineage, RelayId self) {
   std::map<RelayId, std::string> departed;
   for (const Roster& roster : lineage.former) {

@@ -36,6 +36,7 @@ struct Lineage {
   std::vector<GameVersion> builds{};
   /// Not stored. Each has the record written, so that its deletion overrules the guards of no later reload.
   std::uint64_t reloads = 0;
+  bool old_marks = false;  ///< Not stored. As in store::Summary.
 
   bool operator==(const Lineage&) const = default;
 };
@@ -44,6 +45,11 @@ struct Lineage {
 /// results `self` has fetched since they last started or changed their homes.
 [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage, RelayId self,
                                                       const std::set<RelayId>& compared = {});
+
+/// Likewise, while our disk may have old marks: each passes for a copy, and the only true one may be on any
+/// other relay. `drained`: those that have proved that it is not on theirs.
+[[nodiscard]] std::optional<std::string> objection_for_old_marks(const Mesh& next, const Lineage& lineage,
+                                                                 const std::set<RelayId>& drained = {});
 
 /// The names of the relays that shared a slot with `self` under a former roster, and are not in the present.
 [[nodiscard]] std::vector<std::string> departed_fellows(const Lineage& lineage, RelayId self);

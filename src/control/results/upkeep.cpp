@@ -89,6 +89,7 @@ void Upkeep::take_stock() {
     if (summary == nullptr) return;
     count_ = summary->count;
     dates_fixed_ = !summary->may_have_open;
+    context_.custody.note_old_marks(summary->may_have_old_marks);
     if (summary->space.low && !space_.low) {
       context_.host.log(ControlHost::Severity::kWarning,
                         fmt::format("disk_low free_bytes={}", summary->space.free_bytes));
