@@ -68,7 +68,7 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"matches_refused", "Creations that its API refused.", own.matches_refused},
       {"matches_spilled", "Matches created away from their first choice of relay.", own.matches_spilled},
       {"results_saved", "Results saved for matches that it led.", own.results_saved},
-      {"results_repaired", "Lost copies of results that were made again.", own.results_repaired},
+      {"results_repaired", "Copies of results that this home had lost or missed, and fetched.", own.results_repaired},
       {"store_failures", "Requests that its disk failed, or was too slow to take.", own.store_failures},
       {"store_damages", "Times that it found its stored results corrupt.", own.store_damages},
       {"recording_bytes_sent", "Compressed recordings sent to homes.", taped.bytes_sent},

@@ -321,8 +321,7 @@ TEST(KeyedCreation, GoesOnWhileOneHomeIsDeadAndOthersRestartInTurn) {
     world.run_for(15s);
   }
   ASSERT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
-  const bool created = world.match_at(world.any()).has_value();
-  KNOWN_BUG("F729") EXPECT_TRUE(created);
+  EXPECT_TRUE(world.match_at(world.any()));
 }
 
 TEST(KeyedCreation, GoesOnWhileTwoEntryRelaysAreOffAndTheHomesRestartInTurn) {
@@ -336,8 +335,39 @@ TEST(KeyedCreation, GoesOnWhileTwoEntryRelaysAreOffAndTheHomesRestartInTurn) {
     world.run_for(15s);
   }
   ASSERT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
+  EXPECT_TRUE(world.match_at(world.any()));
+}
+
+TEST(KeyedCreation, GoesOnWhileOneOfThreeHomesIsDeadAndAnotherRestarts) {
+  Keyed world(cities(0, 3));
+  world.kill(world.homes[0]);
+  world.kill(world.homes[1]);
+  world.start(world.homes[1]);
+  world.run_for(15s);
   const bool created = world.match_at(world.any()).has_value();
   KNOWN_BUG("F729") EXPECT_TRUE(created);
+}
+
+TEST(KeyedCreation, NoKeyGetsASecondMatchFromAnOldFolderOrEmptyDisksWhileAHomeIsDead) {
+  for (const std::size_t sites : {3, 4, 5}) {
+    for (const bool emptied : {false, true}) {
+      SCOPED_TRACE(testing::Message() << sites << " sites, emptied: " << emptied);
+      Keyed world(cities(0, sites));
+      const auto most = std::span(world.homes).first(sites / 2 + 1);
+      const MemoryStore old_folder = world.machine(most[1]).disk;
+      world.part({most.begin(), most.end()});
+      const MatchId match = world.match_at(most[0]).value();
+      world.kill(most[0]);
+      world.restart(most[1], old_folder);
+      for (const RelayId home : most.subspan(emptied ? 1 : most.size())) world.restart(home, {});
+      // First without the other homes that have the key.
+      for (const auto apart : {most.subspan(2), most.first(0)}) {
+        world.part({apart.begin(), apart.end()});
+        world.run_for(5s);
+        EXPECT_EQ(world.match_at(most[1]).value_or(match), match);
+      }
+    }
+  }
 }
 
 }  // namespace

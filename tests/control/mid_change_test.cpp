@@ -27,6 +27,26 @@ TEST(MidChange, ANewcomerThatLosesItsDiskKeepsTheRelayThatHasTheOtherCopy) {
   EXPECT_EQ(world.roll_out(cities(1, 4)), 1);
 }
 
+TEST(MidChange, F102OneThatLearnsOfItsLostDiskOnlyAfterTheRemovalDeniesNothing) {
+  Operator world(cities(0, 3));
+  world.stop({"paris"});
+  ASSERT_EQ(world.roll_out(cities(0, 4)), 0);
+  world.run_for(3s);
+  world.stop({"amsterdam"});
+  world.save(20);
+  ASSERT_EQ(world.shards().saved().size(), 20);
+  world.stop({"london"});
+  const RelayId frankfurt = world.relay_at("frankfurt");
+  world.restart(frankfurt, {});
+  world.start(world.relay_at("paris"));
+  world.run_for(3s);
+  if (world.roll_out(cities(1, 4)) > 0) world.rewrite_mesh(cities(0, 4));
+  world.start(world.relay_at("amsterdam"));
+  world.run_for(10s);
+  for (const MatchId& match : world.shards().saved())
+    EXPECT_FALSE(is<reply::NoSuchMatch>(world.ask(frankfurt, request::ReadResult{match})));
+}
+
 TEST(MidChange, AFormerHomeThatLosesItsDiskKeepsTheRelayThatHasTheOtherCopy) {
   Operator world(cities(0, 2));
   world.save(50);

@@ -1,4 +1,3 @@
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -217,7 +216,20 @@ TEST_F(Repair, CountsNoCopyAsLostThatItsRelayNeverHad) {
   for (const Relay& relay : earlier) world.reload(relay.id);
   ASSERT_TRUE(world.run_until([&] { return every_home_has_its_copies(); }, 20s));
   const std::uint64_t repaired = world.status(world.relay_at("stockholm")).counters.results_repaired;
-  KNOWN_BUG("F739") EXPECT_EQ(repaired, 0U);
+  EXPECT_EQ(repaired, 0U);
+}
+
+TEST_F(Repair, CountsEachLostCopyOnceAndNoneWhoseDateItOnlyCompared) {
+  world.shards().dates_results = false;
+  world.kill(world.relay_at("milan"));  // So no date is fixed.
+  const RelayId home = world.relay_at("paris");
+  world.play();
+  MemoryStore backup = world.machine(home).disk;
+  backup.lineage = {};
+  world.play();
+  world.restart(home, backup);
+  world.run_for(10s);
+  EXPECT_EQ(world.status(home).counters.results_repaired, 1U);
 }
 
 }  // namespace

@@ -139,6 +139,10 @@ class Custody {
   /// Two homes' copies save a result if this is equal for the layouts that they go by. One that has moved on
   /// to a file which we lack may have been compared with for good, and that file may leave the other out.
   [[nodiscard]] std::uint64_t party_of(std::uint64_t layout) const;
+  /// We were not its home under some former roster.
+  [[nodiscard]] bool has_gained(Slot slot) const {
+    return std::ranges::any_of(formers_, [&](const Homes& former) { return !former.includes(slot, self_); });
+  }
   /// Those that are its homes no longer.
   [[nodiscard]] std::vector<RelayId> former_homes_of(Slot slot) const;
   /// The slot's former homes that may still go by their old file.

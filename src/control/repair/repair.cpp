@@ -68,6 +68,7 @@ void Repair::start_over() {
     hurry(relay.id);
   }
   passed_settled_.clear();
+  gained_.reset();
   said_caught_up_ = second_passes_due_ = false;
   note_former_homes();
   count_stragglers();
@@ -114,6 +115,10 @@ bool Repair::is_caught_up(Slot slot) const {
 void Repair::note_former_homes() {
   if (context_.custody.former_keys().empty()) return;
   had_former_homes_ = true;
+  if (!gained_) {
+    gained_.emplace();
+    for (Slot slot = 0; slot < kSlotCount; ++slot) gained_->set(slot, context_.custody.has_gained(slot));
+  }
   second_passes_due_ = false;
   passed_settled_.clear();
   for (auto& [peer, pass] : passes_) pass.settled = false;
@@ -126,8 +131,15 @@ bool Repair::needs_second_pass(RelayId peer) const {
 }
 
 bool Repair::may_vote(Slot slot) const {
-  return is_caught_up(slot) &&
-         std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return needs_second_pass(home); });
+  const std::span<const RelayId> homes = context_.homes.of(slot);
+  const auto unmet = static_cast<std::size_t>(std::ranges::count_if(
+      homes, [&](RelayId home) { return behind_.contains(home) || needs_second_pass(home); }));
+  if (unmet == 0 && lacks_only_what_homes_hold()) return true;
+  const Custody& custody = context_.custody;
+  if (custody.is_refilling() || !custody.is_settled() || custody.absences().is_away(context_.self)) return false;
+  if (had_former_homes_ && unmet > 0) return false;
+  // Our whole folder may be an old one. So of any majority that we were in, we must have met another.
+  return unmet < homes.size() / 2 && few_behind_ && !watch_.layouts_differ() && custody.is_agreed();
 }
 
 bool Repair::is_refilling() const {
@@ -149,9 +161,10 @@ std::vector<RelayId> Repair::awaited() const {
   std::vector<RelayId> relays;
   if (!has_done_what_it_can()) return relays;
   for (const Relay& peer : context_.mesh->listed()) {
+    if (peer.entry) continue;
     const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id) ||
-                                                      (context_.custody.has_seen_absences() && !peer.entry));
-    if (needed || (!context_.custody.is_settled() && !peer.entry && watch_.is_lost(peer.id)))
+                                                      context_.custody.has_seen_absences());
+    if (needed || (!context_.custody.is_settled() && watch_.is_lost(peer.id)))
       relays.push_back(peer.id);
   }
   return relays;
@@ -162,8 +175,10 @@ void Repair::count_stragglers() {
   const Mesh& mesh = *context_.mesh;
   // Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere. Custody waits
   // for every relay once it knows of one, and to learn of it we need not hear from them all.
-  few_behind_ = are_few(mesh, behind_);
-  holders_behind_ = std::ranges::any_of(behind_, [&](RelayId id) { return holds_results(mesh, id); });
+  std::vector<RelayId> holders;
+  std::ranges::copy_if(behind_, std::back_inserter(holders), [&](RelayId id) { return holds_results(mesh, id); });
+  few_behind_ = are_few(mesh, holders);
+  holders_behind_ = !holders.empty();
   if (holders_behind_ && context_.custody.has_seen_absences()) return;
   if (std::ranges::none_of(fellow_homes_, [&](RelayId home) { return behind_.contains(home); }))
     context_.custody.refilled();
@@ -195,7 +210,9 @@ void Repair::beat() {
 void Repair::say_if_caught_up() {
   review_at_ = context_.now + kRepairRetryPeriod;
   said_caught_up_ = is_caught_up();
-  if (said_caught_up_) context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
+  if (!said_caught_up_) return;
+  gained_.reset();
+  context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
 }
 
 void Repair::begin_due_passes() {
@@ -371,7 +388,7 @@ void Repair::on(RelayId from, const Compared& compared, Instant arrival) {
   std::vector<Chore> next;
   for (const MatchId& id : compared.ids) {
     if (std::ranges::binary_search(done.ids, id)) continue;
-    if (next.empty() || next.back().ids.size() == Fetch::kIdsMax) next.push_back({done.claim});
+    if (next.empty() || next.back().ids.size() == Fetch::kIdsMax) next.push_back({.claim = done.claim, .lacking = true});
     next.back().ids.push_back(id);
   }
   for (const std::uint8_t part : compared.crowded_parts) {
@@ -388,8 +405,10 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
   if (!answered<Fetch>(from, fetched, arrival)) return;
   Claim claim = errands_.at(fetched.question).chore.claim;
   const bool marked = errands_.at(fetched.question).chore.marked;
+  const bool lacking = errands_.at(fetched.question).chore.lacking;
+  if (lacking && !(gained_ && gained_->test(claim->slot))) batch_.lost += fetched.copies.size();
   if (!fetched.copies.empty() && !fetched.left_out.empty())
-    passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out), marked});
+    passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out), marked, lacking});
   for (store::Copy& copy : fetched.copies) {
     if (marked && store::dating_of(copy) == store::Dating::kOpen) passes_.at(from).disputed = true;
     // Only homes' copies count: it is they who could deny the result.
@@ -419,11 +438,12 @@ void Repair::write_batch() {
   const std::size_t count = batch.copies.size();
   writing_ = true;
   context_.on_disk(store::PutAll{std::move(batch.copies)},
-                   [this, count, claims = std::move(batch.claims)](const store::Answer& answer) mutable {
+                   [this, count, lost = batch.lost, claims = std::move(batch.claims)](const store::Answer& answer) mutable {
                      writing_ = false;
                      claims.clear();
                      if (std::holds_alternative<store::Done>(answer)) {
-                       context_.counters.results_repaired += count;
+                       fetched_ += count;
+context_.counters.results_repaired += lost;
                      } else {
                        while (!passes_.empty()) end_pass(passes_.begin()->first, false);
                      }
@@ -528,7 +548,7 @@ const std::vector<store::SlotDigest>* Repair::taken_from(RelayId peer) const {
 std::uint64_t Repair::progress_with(RelayId peer) const {
   // To fetch the same again is no progress.
   const bool fetching = is_taking_over(peer) && takes_.at(peer).disputed != takes_.at(peer).question;
-  return fetching || is_refilling() ? context_.counters.results_repaired : 0;
+  return fetching || is_refilling() ? fetched_ : 0;
 }
 
 }  // namespace tw::control

@@ -8,6 +8,7 @@
 // sorted batches. So no result is fetched twice, and each page of an index is written about once.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 #include <set>
@@ -54,7 +55,8 @@ class Repair {
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
   /// And all that its other homes took over from former ones. A change of homes ends once two of them have
-  /// that, which is enough for a result, but not for a row that any majority must know.
+  /// that, which is enough for a result, but not for a row that any majority must know. As such a row is on
+  /// most homes, a disk that is not known to have lost any need not wait for them all.
   [[nodiscard]] bool may_vote(Slot slot) const;
   /// Whether whatever we lack of any slot is with that slot's other homes.
   [[nodiscard]] bool lacks_only_what_homes_hold() const;
@@ -76,6 +78,7 @@ class Repair {
         range;  ///< To compare, with `ids` as ours in it. If none, `ids` are to be fetched.
     std::vector<MatchId> ids;
     bool marked = false;  ///< We have only old marks of them.
+    bool lacking = false;  ///< We have nothing of them.
   };
 
   struct Pass {
@@ -118,6 +121,7 @@ class Repair {
     std::vector<store::Copy> copies;
     std::vector<Claim> claims;
     std::size_t bytes = 0;
+    std::size_t lost = 0;  ///< Those that we lacked though we were their home.
     Instant due_at = kNever;
   };
 
@@ -171,6 +175,8 @@ class Repair {
   std::set<Slot> claimed_;
   std::set<std::pair<RelayId, Slot>> wanted_;  ///< By fetch_open_again().
   std::size_t listing_ = 0;                    ///< Slots whose ids our disk is reading.
+  std::optional<std::bitset<kSlotCount>> gained_;  ///< By Custody::has_gained(), until we have caught up.
+  std::uint64_t fetched_ = 0;
   Batch batch_;
   bool writing_ = false;
   Instant scheduled_at_ = kLongAgo;
