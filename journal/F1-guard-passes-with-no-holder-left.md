@@ -31,3 +31,18 @@ down. Two relays that are dead for good, and share a slot, can be removed only b
 guard lived outside the control plane, where the mock mesh could not reach it, so I saw these (but for the one of F2) fail with its rules put back into the new code: one home is
 enough, and nothing is inherited or forgotten. The longer beacon also tipped `Links.ALimitGoesSoonAfterItsCause...`, which held only on its own seed (W8). Two older tests
 allowed what is now refused, and were made stricter: `LayoutRecord.*` (now `LayoutFile.*`) and `Program.TheLastOfSomeRelays...`.
+
+## Every folder empty at once, tried again (with [F61](F61-renaming-leaves-results-behind.md))
+
+Such relays have exactly the inputs of a new mesh: a mesh file, and empty folders. A new mesh must start, and deny unknown ids. So something else would have to remember, and each candidate was worked through on paper.
+
+| What remembers | What breaks it |
+|---|---|
+| A flag or a command for the first start | Every documented first start, unit and chart would stop working. Left in a unit, it guards nothing. |
+| The mesh file, rewritten by the first start | Relays cannot write it under systemd or in a container, and the next roll-out overwrites it. |
+| A date in the file, after which no mesh is new | A file may be written long before its first start, or serve a test mesh that is wiped daily. |
+| A pointer outside `data` | The unit can write nowhere else, and a container that lost its volume has lost that too. |
+| The default folder, when `data` is set | It catches one mistake of many. Two files in one folder, made by the same `mesh new`, would be told to delete each other's `layout`. |
+| The match's id, with a check that tells a real one from a random one, and a mark of its mesh | Old ids have none. A recorded match's id has no bits to spare (see [limited tokens](tokens-limited-to-games.md)). A mesh that was wiped on purpose would say `unavailable` for ever. |
+
+Nothing is deleted in this case, and the old folders answer again once they are put back. `Guard.RelaysThatAllStartWithEmptyFolders...` shows the denial, and is expected to fail.

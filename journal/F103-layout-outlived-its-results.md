@@ -15,3 +15,14 @@
 **Test.** `Program.ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom`.
 
 The independent test of the operator's tools found the same on real relays ([F106](F106-deleted-results-passed-the-guard.md)): 50 of 50 results were denied. Its script now has the edit refused.
+
+## An older `results.db`
+
+A start now also compares the file's [count of commits](F855-a-bad-frame-hid-the-log.md) with the note beside it. If the file is behind, or has a count and no note, `layout` says `refilling` before the store is opened.
+The relay then refuses to lose those that have yet to refill it. The restore itself is not refused, since repair makes it good.
+
+The count is not in `layout`, which would have to be synced after every save. A file that was behind counts on from the note, so a second, newer backup is caught too.
+
+**Not covered.** A whole folder that is put back, note and all. Nothing on the machine then knows better.
+
+**Tests.** `Program.F103...` and `SqliteStore.F103...` failed without the fix. They replace `Guard.OldResultsBesideANewerLayoutAreNoCopy`, whose mock disk has no files to compare.

@@ -78,3 +78,14 @@ Writing the relay's id into the file was dropped on paper. The backup that the m
 **Left, and no fix is possible.** If an earlier release ran on both disks after the restore, or they got backups of different days, their random bytes differ. Files of 0.4 have none. Their marks are then just those of two disks that rightly emptied the result.
 
 **Tests.** `OldMarks.NorWhenThatIsDoneBefore...` and `SqliteStore.F612...` failed without the fix. `OldMarks.NorWhenRelease050RanOnBoth...` is expected to fail.
+
+## Removing a dead relay (the last of F611)
+
+Refusal had been dropped because a dead relay would stay in the file for good. But every other guard has that case too, and an override for it: deleting `layout`.
+So a relay whose disk may have an old mark now refuses a file that leaves out any relay that has not drained with status 0. Open results alone cause no refusal, since they are true copies.
+
+The store answers from a cursor over its open blocks, 16 at a time, and says "may" until it has seen them all. A start must know at once, so it reads the open rows, but only if the file leaves a relay out.
+
+**Cost.** A right mark looks like a wrong one. So if 0.5 expired anything, and a relay dies for good before the dates are fixed, the operator must delete `layout` on the others. That gives up no more than the removal used to.
+
+**Tests.** `OldMarks.NorWhenADeadOneIsRemovedThen` was expected to fail until now, and `Program.F611...` failed without the fix. `OldMarks.HoldUpNoRemoval...` guards the drained case.

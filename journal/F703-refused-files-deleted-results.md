@@ -25,3 +25,16 @@ Looking for more of the kind found one. A file that both lengthened the retentio
 **Cost.** One write of `layout` for each reload, as before.
 
 **Tests.** `Expiry.F703...`, `F704...` and `F705...` failed without the fixes. `LayoutFile.F705...` uses the new count, so it could not be run without it.
+
+## A deletion with no reload
+
+The missing file was consent to whatever the next reload would lose, however much later. Now it overrules only the refusal that this run last gave: the same homes, and the same retention.
+Any other file is refused as usual, and `layout` is written again, so that reloading twice is no consent either.
+
+Letting the deletion lapse after some minutes was dropped on paper. It would be too long for a mistaken file that follows at once, and too short for a slow operator.
+
+To delete `layout` and *start* remains the documented override, which needs no earlier refusal: a relay that never ran cannot have recorded one.
+
+**Cost.** A script that deletes first and reloads once must now reload, delete, and reload.
+
+**Test.** `Program.F705...` failed without the fix.

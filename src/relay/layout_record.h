@@ -22,8 +22,8 @@ class LayoutRecord {
   [[nodiscard]] bool write(const Lineage& lineage) const;
   /// By the operator.
   [[nodiscard]] bool is_deleted() const;
-  /// Before the store is opened, which makes a file of results if there is none. If any may be gone, the record
-  /// stops saying that the disk is whole. Returns false if it should, and cannot be written.
+  /// Before the store is opened, which makes a file of results if there is none. If any may be gone, the
+  /// record stops saying that the disk is whole. Returns false if it should, and cannot be written.
   [[nodiscard]] bool note_lost_results(const Mesh& mesh) const;
   /// If there is no record here: the folder beside ours in which the relay kept one under another name.
   [[nodiscard]] std::optional<std::filesystem::path> folder_before_renaming(const Mesh& mesh,

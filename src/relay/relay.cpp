@@ -134,7 +134,8 @@ Reply RelayProcess::ask(Request request) {
 std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameList games) {
   std::optional<Refusal> refusal = parts_->control.reload(mesh, games);
   if (refusal && (refusal->for_results || refusal->for_expiry)) {
-    const Stake stake{refusal->for_results ? std::optional(Roster::of(*mesh).key()) : std::nullopt, mesh->retention_s};
+    const Stake stake{refusal->for_results ? std::optional(Roster::of(*mesh).key()) : std::nullopt,
+                      mesh->retention_s};
     const bool was_told = std::exchange(parts_->stake, stake) == stake;
     // Only now do we turn to the disk, so one that hangs holds up no file that can be taken.
     const bool deleted = parts_->layout.is_deleted();

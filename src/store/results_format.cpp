@@ -134,8 +134,10 @@ bool may_have_old_marks(const std::filesystem::path& file, bool reading_rows) {
     sqlite::Database database(file, SQLITE_OPEN_READONLY);
     if (!reading_rows) return database.query("SELECT 1 FROM blocks WHERE oldest = 0").next();
     return database
-        .query("SELECT 1 FROM blocks CROSS JOIN results WHERE oldest = 0 AND results.rowid BETWEEN number * ?1 "
-               "AND (number + 1) * ?1 - 1 AND length(result) = 0 AND settled & ?2 = 0", kRowsPerBlock, kDateFixedFlag)
+        .query(
+            "SELECT 1 FROM blocks CROSS JOIN results WHERE oldest = 0 AND results.rowid BETWEEN number * ?1 "
+            "AND (number + 1) * ?1 - 1 AND length(result) = 0 AND settled & ?2 = 0",
+            kRowsPerBlock, kDateFixedFlag)
         .next();
   } catch (const sqlite::Error&) {
     return false;

@@ -24,8 +24,8 @@ inline constexpr std::int64_t kDateFixedFlag = 2;
 /// Makes the tables in an empty file, and migrates those of an earlier version.
 void bring_up_to_date(sqlite::Database& database);
 
-/// As in store::Summary, of a file that is up to date. Unless `reading_rows`, which can take long, it says yes if
-/// any row may be open. It says no if the file cannot be read.
+/// As in store::Summary, of a file that is up to date. Unless `reading_rows`, which can take long, it says
+/// yes if any row may be open. It says no if the file cannot be read.
 bool may_have_old_marks(const std::filesystem::path& file, bool reading_rows);
 
 /// For the column `settled`.

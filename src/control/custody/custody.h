@@ -56,7 +56,8 @@ class Custody {
   Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first);
 
   [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next) const;
-  [[nodiscard]] std::optional<std::string> objection_for_old_marks(const Mesh& next, const std::set<RelayId>& drained) const {
+  [[nodiscard]] std::optional<std::string> objection_for_old_marks(const Mesh& next,
+                                                                   const std::set<RelayId>& drained) const {
     return tw::objection_for_old_marks(next, lineage_, drained);
   }
   void note_old_marks(bool any) { lineage_.old_marks = any; }

@@ -136,7 +136,8 @@ bool Repair::may_vote(Slot slot) const {
       homes, [&](RelayId home) { return behind_.contains(home) || needs_second_pass(home); }));
   if (unmet == 0 && lacks_only_what_homes_hold()) return true;
   const Custody& custody = context_.custody;
-  if (custody.is_refilling() || !custody.is_settled() || custody.absences().is_away(context_.self)) return false;
+  if (custody.is_refilling() || !custody.is_settled() || custody.absences().is_away(context_.self))
+    return false;
   if (had_former_homes_ && unmet > 0) return false;
   // Our whole folder may be an old one. So of any majority that we were in, we must have met another.
   return unmet < homes.size() / 2 && few_behind_ && !watch_.layouts_differ() && custody.is_agreed();
@@ -164,8 +165,7 @@ std::vector<RelayId> Repair::awaited() const {
     if (peer.entry) continue;
     const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id) ||
                                                       context_.custody.has_seen_absences());
-    if (needed || (!context_.custody.is_settled() && watch_.is_lost(peer.id)))
-      relays.push_back(peer.id);
+    if (needed || (!context_.custody.is_settled() && watch_.is_lost(peer.id))) relays.push_back(peer.id);
   }
   return relays;
 }
@@ -176,7 +176,8 @@ void Repair::count_stragglers() {
   // Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere. Custody waits
   // for every relay once it knows of one, and to learn of it we need not hear from them all.
   std::vector<RelayId> holders;
-  std::ranges::copy_if(behind_, std::back_inserter(holders), [&](RelayId id) { return holds_results(mesh, id); });
+  std::ranges::copy_if(behind_, std::back_inserter(holders),
+                       [&](RelayId id) { return holds_results(mesh, id); });
   few_behind_ = are_few(mesh, holders);
   holders_behind_ = !holders.empty();
   if (holders_behind_ && context_.custody.has_seen_absences()) return;
@@ -388,7 +389,8 @@ void Repair::on(RelayId from, const Compared& compared, Instant arrival) {
   std::vector<Chore> next;
   for (const MatchId& id : compared.ids) {
     if (std::ranges::binary_search(done.ids, id)) continue;
-    if (next.empty() || next.back().ids.size() == Fetch::kIdsMax) next.push_back({.claim = done.claim, .lacking = true});
+    if (next.empty() || next.back().ids.size() == Fetch::kIdsMax)
+      next.push_back({.claim = done.claim, .lacking = true});
     next.back().ids.push_back(id);
   }
   for (const std::uint8_t part : compared.crowded_parts) {
@@ -438,12 +440,13 @@ void Repair::write_batch() {
   const std::size_t count = batch.copies.size();
   writing_ = true;
   context_.on_disk(store::PutAll{std::move(batch.copies)},
-                   [this, count, lost = batch.lost, claims = std::move(batch.claims)](const store::Answer& answer) mutable {
+                   [this, count, lost = batch.lost,
+                    claims = std::move(batch.claims)](const store::Answer& answer) mutable {
                      writing_ = false;
                      claims.clear();
                      if (std::holds_alternative<store::Done>(answer)) {
                        fetched_ += count;
-context_.counters.results_repaired += lost;
+                       context_.counters.results_repaired += lost;
                      } else {
                        while (!passes_.empty()) end_pass(passes_.begin()->first, false);
                      }

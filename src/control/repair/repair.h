@@ -77,7 +77,7 @@ class Repair {
     std::optional<IdRange>
         range;  ///< To compare, with `ids` as ours in it. If none, `ids` are to be fetched.
     std::vector<MatchId> ids;
-    bool marked = false;  ///< We have only old marks of them.
+    bool marked = false;   ///< We have only old marks of them.
     bool lacking = false;  ///< We have nothing of them.
   };
 
@@ -173,8 +173,8 @@ class Repair {
   bool took_strays_ = false;  ///< Some pass that was Pass::only_taking has brought a copy.
   std::map<Question, Errand> errands_;
   std::set<Slot> claimed_;
-  std::set<std::pair<RelayId, Slot>> wanted_;  ///< By fetch_open_again().
-  std::size_t listing_ = 0;                    ///< Slots whose ids our disk is reading.
+  std::set<std::pair<RelayId, Slot>> wanted_;      ///< By fetch_open_again().
+  std::size_t listing_ = 0;                        ///< Slots whose ids our disk is reading.
   std::optional<std::bitset<kSlotCount>> gained_;  ///< By Custody::has_gained(), until we have caught up.
   std::uint64_t fetched_ = 0;
   Batch batch_;

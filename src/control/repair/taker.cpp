@@ -48,6 +48,7 @@ void Taker::confirm(RelayId relay, const Take& take) {
     taken.clock_us = take.clock_us;
     // A disk that only lacks room keeps what it has.
     const auto* const summary = std::get_if<store::Summary>(&answer);
+    if (summary != nullptr) context_.custody.note_old_marks(summary->may_have_old_marks);
     if (summary == nullptr || !(context_.store_trouble().empty() || summary->space.low))
       taken.has_results = taken.has_log = false;
     context_.send(relay, taken);
