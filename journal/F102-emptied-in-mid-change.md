@@ -18,3 +18,13 @@ any relay says that it met an earlier run. And a relay stays `refilling` until t
 **Cost.** A new relay that restarts before any other has answered its first comparison counts as emptied.
 
 **Tests.** `MidChange.ANewcomerThatLosesItsDisk...` and `MidChange.AFormerHomeThatLosesItsDisk...`.
+
+## Word that comes after the removal
+
+The case that was not covered does deny results. On the mock mesh a newcomer lost its disk while both relays that had met it were down, and let one of them go. When the other returned, it only called itself `refilling` again. The change ended, and saved results answered `no_such_match`.
+
+It now also reviews whether it is stranded, as a disk that is found damaged does. The mesh then waits for the removed relay, and `mesh check` names it.
+
+**Still not covered.** If only the removed relay met the earlier run, every disk that is left is as if the newcomer were new. Nor is it told if it restarts once more first, since it cannot tell which of its runs was meant, or if the others end the change before it has asked the relay that knows.
+
+**Test.** `MidChange.F102...` failed without the fix.

@@ -12,3 +12,11 @@ It now moves at most a quarter of what is free, so steps grow as room comes back
 **Cost.** 16 MiB of disk.
 
 **Tests.** `SmallDisk.F765...` makes SQLite's writes fail by the size of its folder. It failed without the fix. `OnDisk.AWriteThatFindsNoRoom...` demanded the deletion, and now forbids it.
+
+## A wreck that has yet to be salvaged
+
+It is no longer given up: a full disk proves nothing about other copies. The salvage waits for room, and meanwhile this store answers nothing.
+
+**Cost.** On a disk that stays full, the wreck's room is not freed for results or recordings until an operator frees some, or deletes it. Both go to other homes meanwhile.
+
+**Test.** `SmallDisk.F765ThatStaysFull...` failed without the fix.

@@ -112,7 +112,7 @@ void RecordingStore::recover_from(const sqlite::Error& error) {
       close_and_inspect();
     } else if (error.code() == SQLITE_FULL && measure_(path_.parent_path()).available < kWorkingBytes &&
                !for_evictions_.release()) {
-      give_up_a_wreck();
+      delete_oldest_wreck(path_);
     }
   } catch (const fs::filesystem_error& failure) {
     usage_.trouble = failure.what();
@@ -124,13 +124,6 @@ void RecordingStore::close_and_inspect() {
   if (!salvager_.set_aside_if_damaged()) return;
   ++usage_.damages;
   count_as_lost();
-}
-
-/// For a disk that is full, on which even a salvage cannot go on.
-void RecordingStore::give_up_a_wreck() {
-  if (delete_oldest_wreck(path_)) return;
-  const std::vector<fs::path> wrecks = unsalvaged_wrecks(path_);
-  if (!wrecks.empty()) delete_database(wrecks.front());
 }
 
 /// The other relays then make second copies again.

@@ -26,7 +26,6 @@ class RecordingStore {
   std::filesystem::space_info tend_reserve();
   void recover_from(const sqlite::Error& error);
   void close_and_inspect();
-  void give_up_a_wreck();
   void count_as_lost();
 
   DataFolder folder_;

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "recording/format.h"
 #include "store/recording_store.h"
+#include "store/wrecks.h"
 #include "tests/base/scratch.h"
 #include "tests/recording/studio.h"
 
@@ -36,9 +38,11 @@ class SmallDisk : public testing::Test {
   ScratchFolder scratch;
   std::uint64_t room = kDiskBytes;
   TaskTime time;
-  RecordingStore recordings{scratch.path, kDiskBytes, [this](const std::filesystem::path& /*directory*/) {
-                              return std::filesystem::space_info{kDiskBytes, available(), available()};
-                            }};
+  const DataFolder folder{scratch.path};
+  const MeasureDisk measure = [this](const std::filesystem::path& /*directory*/) {
+    return std::filesystem::space_info{kDiskBytes, available(), available()};
+  };
+  RecordingStore recordings{folder, kDiskBytes, measure};
 
  private:
   static void replace_writes(sqlite3_syscall_ptr call) {
@@ -67,6 +71,25 @@ TEST_F(SmallDisk, F765ThatFillsAtOneStrokeGivesUpOnlyItsOldestRecordings) {
   EXPECT_TRUE(std::get<Holdings>(ask(Seek{0, recorded_id(1)})).evicted);
   for (std::uint8_t match = kCount - 40; match <= kCount; ++match)
     EXPECT_THAT(std::get<Holdings>(ask(Seek{0, recorded_id(match)})).spans, testing::SizeIs(1)) << +match;
+}
+
+TEST_F(SmallDisk, F765ThatStaysFullKeepsADamagedFileUntilItIsSalvaged) {
+  constexpr std::uint8_t kCount = 20;
+  for (std::uint8_t match = 1; match <= kCount; ++match) {
+    const Bytes frame =
+        Compressor{}(Section{Section::Kind::kItems, recorded_id(match), 0, Bytes(100, match)});
+    ask(Offer{0, {recorded_id(match), {0, 2}, true}, frame});
+  }
+  set_aside(scratch.path / "recordings.db");
+  RecordingStore restarted(folder, kDiskBytes, measure);
+  const auto holds = [&](std::uint8_t match) {
+    const Task seek = Seek{0, recorded_id(match)};
+    return !std::get<Holdings>(restarted.execute({&seek, 1}, time).answers.at(0)).spans.empty();
+  };
+  room = 0;
+  for (int tries = 0; tries < 5; ++tries) ASSERT_FALSE(holds(1));
+  room = kDiskBytes;
+  for (std::uint8_t match = 1; match <= kCount; ++match) EXPECT_TRUE(holds(match)) << +match;
 }
 
 }  // namespace

@@ -199,7 +199,10 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
   for (const Absences::Entry& entry : legacy.absences) learn_absence(entry);
-  if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
+  if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) {
+    set_refilling(true);
+    review_stranding();
+  }
   // Otherwise the peer is about to forget it too.
   if (legacy.former && !enough_are_thorough()) {
     for (Roster::Site& site : legacy.former->sites) {
