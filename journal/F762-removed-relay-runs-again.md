@@ -11,8 +11,10 @@ It then admits nobody, founds no match, keeps no result, denies nothing, and tel
 
 A no at first stood for good. A tester ran one relay for 3 s with an older file and stopped it, and every newer relay stayed unready. It now lapses unless it is repeated within 5 s. `AnOlderFile.KeepsNoNewer...` failed without that.
 
-**Left.** The same tester had two relays that knew of their removal answer 200 for matches that ended afterwards. By reading, a seat's copy and repair do not ask whether the relay is removed. No fix has been tried.
- Removed relays that reach no present one cannot tell removal from a partition. One with an empty disk finds out only a second after its start.
+The same tester had two relays that knew of their removal answer 200 for matches that ended afterwards (`removed-relays-still-save`). Each seat had put a copy on its own disk, and two copies were enough by the old file. Repair could make the second too.
+A removed relay now takes no seat's copy, and hands none to repair. `F762SaveNoneBy...` failed without either.
+
+**Left.** Removed relays that reach no present one cannot tell removal from a partition. One with an empty disk finds out only a second after its start.
 
 **Cost.** Up to 12 small datagrams a second while a listed relay is silent. A relay that one other's file lacks by mistake is no home until that is mended. A relay that has restarted admits nobody and keeps no result until it has tried every peer, which takes 0.65 s if one is down. Without that wait, two removed relays saved a result in their first 250 ms.
 

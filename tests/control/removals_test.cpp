@@ -51,6 +51,32 @@ TEST(RemovedRelays, F762SaveNoResult) {
   EXPECT_TRUE(world.status(world.relay_at("paris")).ready);
 }
 
+TEST(RemovedRelays, F762SaveNoneByTheirSeatsCopies) {
+  Operator world(cities(0, 3));
+  replace_two(world);
+  world.rewrite_mesh(cities(0, 3));
+  const std::vector<RelayId> removed{world.relay_at("london"), world.relay_at("amsterdam")};
+  for (const RelayId relay : removed) world.start(relay);
+  for (int repeat = 0; repeat < 50; ++repeat) {
+    for (const RelayId relay : removed)
+      world.report(relay, 1, report::Unsaved{lab::MockShards::result_of(numbered_match(1)), removed});
+    world.run_for(100ms);
+  }
+  EXPECT_FALSE(is<reply::Saved>(world.ask(removed[0], request::LookUp{numbered_match(1)})));
+}
+
+TEST(RemovedRelays, F762SaveNoneByRepair) {
+  Operator world(cities(0, 3));
+  replace_two(world);
+  world.rewrite_mesh(cities(0, 3));
+  const RelayId removed = world.relay_at("london");
+  const store::Copy copy{numbered_match(1), control::pack_result(lab::MockShards::result_of(numbered_match(1)))};
+  world.machine(removed).disk.execute({{0, store::PutAll{{copy}}}});
+  for (const char* city : {"london", "amsterdam"}) world.start(world.relay_at(city));
+  world.run_for(30s);
+  EXPECT_FALSE(is<reply::Saved>(world.ask(removed, request::LookUp{numbered_match(1)})));
+}
+
 TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceListed) {
   Plan plan = cities(0, 3);
   plan[0].relays = 2;

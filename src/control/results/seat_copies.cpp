@@ -13,7 +13,8 @@ constexpr Duration kWaitForOthers = 1500ms;
 }  // namespace
 
 void SeatCopies::on(const report::Unsaved& unsaved) {
-  if (open_.size() >= kOpenMax) return;
+  // Copies on two removed relays would make it saved by their old file.
+  if (open_.size() >= kOpenMax || context_.removed || context_.listing_in_doubt) return;
   const MatchId& match = unsaved.result.match;
   const Question question = context_.new_question();
   open_.emplace(question, Guest{match});
