@@ -16,6 +16,7 @@ struct GameProcesses {
   Duration hand_over{};       ///< What a batch takes, beside its jobs.
   double for_seats = std::numeric_limits<double>::max();  ///< As of the relay's next start.
   int waits = 0;                                          ///< How often a thread has waited for a job.
+  std::function<void()> on_conviction = [] {};
 };
 
 class FallibleHost final : public GameHost {
@@ -83,6 +84,7 @@ class FallibleHost final : public GameHost {
    private:
     void take(const Reply& given) override {
       if (rehearsals_ > 0) return void(--rehearsals_);
+      if (given.fate == Fate::kConvicted) host_.processes_.on_conviction();
       Reply reply = given;
       reply.memory = is_memory_known_ ? memory_ : 0;
       receiver_->take(reply);

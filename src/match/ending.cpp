@@ -58,6 +58,8 @@ void Referee::abort(EndReason reason, std::string outcome) {
     fit_ = false;
     return;
   }
+  unplayed_fault_.reset();
+  auto before = std::tuple{ledger_, draft_, deferral_};
   // If not, a late input has sent the game back into that history, and the rest must be stepped without it.
   const bool has_head = fit_ && rollback_.first_wrong() > ledger_.head();
   const Tick final_tick = has_head ? rollback_.first_wrong() - 1 : ledger_.head();
@@ -73,9 +75,23 @@ void Referee::abort(EndReason reason, std::string outcome) {
   if (fit_) {
     if (!has_head) rollback_.change(ledger_.sealed() + 1);
     fit_ = rollback_.replay(ledger_, final_tick) && overrule_late_commands(final_tick);
+    if (!fit_ && rollback_.take_failure().kind == HostedStates::Failure::Kind::kUnavailable) {
+      std::tie(ledger_, draft_, deferral_) = std::move(before);
+      fit_ = rewinding_ = true;
+      unplayed_fault_ = std::make_unique<std::string>(std::move(outcome));
+      return rollback_.queue_restoration(ledger_.sealed());
+    }
     seal_through(rollback_.first_wrong() - 1);
   }
   conclude({reason, final_tick}, std::move(outcome));
+}
+
+/// A restoration that is lost again and again sends the match to another relay, as any other job would.
+void Referee::retry_abort() {
+  if (!rollback_.poll()) return;
+  if (rollback_.is_lost()) return rollback_.queue_restoration(ledger_.sealed());
+  static_cast<void>(rollback_.take_failure());
+  abort(EndReason::kGameFault, *unplayed_fault_);
 }
 
 InputSeq Referee::first_unstepped(PlayerIndex player) const {

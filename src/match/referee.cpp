@@ -209,7 +209,7 @@ bool Referee::begin_turn(Instant heard_until) {
   if (rollback_.keeps_every_state()) note_divergence();
   if (has_backlog()) admit_backlog();
   // A later successor would take the windows that a new head had ended for closed.
-  const bool plays = fit_ && !has_backlog();
+  const bool plays = fit_ && !has_backlog() && !unplayed_fault_;
   if (has_backlog()) due_in_backlog_ = clock_.tick_at(heard_until);
   if (plays) {
     due_ = std::max(due_, clock_.tick_at(heard_until));
@@ -244,7 +244,11 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   const bool plays = begin_turn(heard_until) && !waits;
   const Tick first_wrong = rollback_.first_wrong();
   const Tick old_head = ledger_.head();
-  if (plays) simulate(has_time);
+  if (plays) {
+    simulate(has_time);
+  } else if (unplayed_fault_) {
+    retry_abort();
+  }
   if (fit_ && !plays) log_deferrals(false);
   const std::int64_t steps = std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));

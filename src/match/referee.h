@@ -104,7 +104,7 @@ class Referee {
   }
   void end(EndReason reason);
   /// Ends the match on what the game has stepped, and refuses the rest. If the result is fixed already, the
-  /// game is called no more.
+  /// game is called no more. If no process can step that history just now, later turns try again.
   void abort(EndReason reason, std::string outcome = {});
   /// After the states have failed to give something. If that was the game's fault, it aborts.
   void handle_failure();
@@ -239,6 +239,7 @@ class Referee {
   /// the states fail.
   [[nodiscard]] bool overrule_late_commands(Tick seal);
   // ending.cpp
+  void retry_abort();
   void compare_outcome(const std::string& outcome);
   void date_the_start();
   /// No later than the record that seals a tick in which the game hid something.
@@ -284,6 +285,7 @@ class Referee {
   std::optional<Tick> corrected_from_;
   std::int64_t seal_gain_max_ = Ledger::kOpenTicksMax;
   std::optional<std::uint64_t> others_outcome_;
+  std::unique_ptr<std::string> unplayed_fault_;  ///< The outcome of an abort() that waits for a process.
   const WallClock* wall_clock_ = nullptr;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 

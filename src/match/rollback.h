@@ -44,6 +44,12 @@ class Rollback {
   /// Puts the steps of a replay, and the views that frames will want of them, in the host's next batch.
   /// If the caller `will_seal` that head, it can become slow to ask for any earlier state but its view.
   void queue_replay(const Ledger& ledger, Tick head, bool will_seal = false);
+  /// Drops all states after that tick's, and has the next batch make the rest again if they were lost.
+  void queue_restoration(Tick tick) {
+    change(tick + 1);
+    states_.drop_after(place(tick));
+    states_.queue_steps({});
+  }
   /// The batch has run, but the host is still at work on that replay or has lost it.
   [[nodiscard]] bool is_delayed() const { return states_.is_busy() || states_.losses() > 0; }
   [[nodiscard]] bool is_lost() const { return !states_.is_busy() && states_.losses() > 0; }

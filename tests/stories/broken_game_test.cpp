@@ -53,6 +53,28 @@ TEST(BrokenGame, RefusesALateInputThatBreaksItAndKeepsTheTicksThatWereShown) {
   }
 }
 
+TEST(BrokenGame, F910KeepsThemThoughItsNextProcessIsSlowToStartOrCannot) {
+  const QuirkyGame game({.events_per_tick = 1, .poison = {{1, 150}}});
+  for (const Duration start : {Duration{200ms}, Duration{700ms}, kForGood}) {
+    SCOPED_TRACE(to_ms(start));
+    Story story;
+    MatchPlan plan = with_an_idle_player();
+    plan.entrants[1].habits.late_by = 110ms;
+    Fixture& match = story.play(plan);
+    story.game_trusted = false;
+    GameProcesses& processes = story.machines[match.authority()]->game_processes;
+    processes.on_conviction = [&] {
+      if (processes.deaths++ > 0) return;
+      (start == kForGood ? processes.cannot_start : processes.are_starting) = true;
+      story.begin_fault("no process starts", std::min<Duration>(start, 2s),
+                        [&] { processes.are_starting = false; });
+    };
+    expect_the_whole_end(story, match);
+    EXPECT_GT(processes.deaths, 0);
+    for (const auto& player : match.players) EXPECT_TRUE(player->experience().saw_final);
+  }
+}
+
 TEST(BrokenGame, KeepsWhatWasAcknowledgedThoughASuccessorIsTheOneToStepTheBadInput) {
   const QuirkyGame game({.events_per_tick = 1, .poison = {{1, 150}}});
   for (Duration after = 0ms; after < 80ms; after += 8ms) {
