@@ -187,6 +187,14 @@ paths:
       operationId: createPingTicket
       summary: Get a ticket with which a client times the sites
       x-scope: matchmake
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                entries: {enum: [nearest, none, null], default: nearest, description: Give `none` for a player who will go direct.}
       responses:
         "201":
           description: It joins no match.

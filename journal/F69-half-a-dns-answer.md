@@ -13,6 +13,7 @@ its address, and is asked for again sooner.
 
 **Cost.** A second look-up for each name that has only IPv6 addresses.
 
-**What remains.** If a name's A record is really deleted, relays follow it to IPv6 even if they bind IPv4.
+**A record that is really deleted** still sent relays that bind IPv4 to IPv6. Now a name also keeps its IPv4 address, and counts as failing, if its relay binds IPv4 or, for a trunk's name, if any relay does.
+`Resolving.F69KeepsToIpv4WhileAnyRelayIsBoundToIt` failed before that.
 
 **Test.** `test_a_failure_of_only_the_ipv4_look_up_keeps_the_last_address`.

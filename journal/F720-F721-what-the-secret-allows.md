@@ -1,6 +1,7 @@
 # F720, F721: the mesh's secret ran code on every relay, and a rotation did not end its leak
 
-**Found by** reading 0.6.0, and then shown on the mock mesh and in the simulator.
+**Found by** reading 0.6.0, and shown on its real programs. Two relays ran from a file with the right secret, another token and another module, and the others loaded that. A relay that had only the old secret was still up after a rotation.
+Neither happens now.
 
 - F720: a relay fetched and loaded any build that a beacon said was in play. A joined relay also loaded whatever `Terms` named, which any holder of the secret could forge, since polls are numbered in order.
 - F721: `Terms` held the new secret, and were sealed with the old one.

@@ -509,6 +509,11 @@ void Machine::reload(std::shared_ptr<const Mesh> file) {
   });
 }
 
+void Machine::take_secret(const Secret& secret) {
+  if (is_running())
+    process_->control->post([secret](ControlPlane& plane, Instant /*now*/) { plane.take_secret(secret); });
+}
+
 void Machine::ask(Request request, std::function<void(const Reply&)> answer) {
   if (is_running()) process_->control->ask(std::move(request), std::move(answer));
 }

@@ -85,6 +85,8 @@ class Machine : public Host {
   /// Takes a new mesh file, now and at every later start. Its own `threads` may differ only while it is
   /// stopped. A joined relay that runs must learn of it from the others.
   void reload(std::shared_ptr<const Mesh> file);
+  /// The file of a joined relay's secret now has this one.
+  void take_secret(const Secret& secret);
 
   /// `answer` is never called if the process is not running, or ends first.
   void ask(Request request, std::function<void(const Reply&)> answer);

@@ -63,6 +63,7 @@ struct Resolver::Shared {
     Clock::time_point due;
     bool being_asked = false;
     bool changed = false;
+    bool needs_ipv4 = false;
   };
 
   void work() {
@@ -87,7 +88,9 @@ struct Resolver::Shared {
   }
 
   void note(Name& name, const Resolution& resolution) const {
-    const bool may_still_hold = resolution.ipv4_unknown && name.address && name.address->is_v4();
+    const bool is_of_no_use = name.needs_ipv4 && std::ranges::none_of(resolution.addresses, &Address::is_v4);
+    const bool may_still_hold =
+        (resolution.ipv4_unknown || is_of_no_use) && name.address && name.address->is_v4();
     const std::optional<Address> address =
         may_still_hold ? std::nullopt : choose(resolution.addresses, name.address);
     name.changed |= address ? address != name.address || !name.failure.empty() : name.failure.empty();
@@ -123,10 +126,17 @@ Resolver::~Resolver() {
 
 void Resolver::follow(const MeshFile& file) {
   const std::scoped_lock lock(shared_->mutex);
+  // Every relay must reach every trunk address.
+  const bool trunks_need_ipv4 = std::ranges::any_of(
+      file.relays, [](const RelayEntry& relay) { return relay.trunk_bind.value_or(relay.bind).is_v4(); });
   std::map<std::string, Shared::Name> names;
   for (const RelayEntry& relay : file.relays) {
-    for (const std::string& name : {relay.address_name, relay.trunk_name}) {
-      if (!name.empty()) names.try_emplace(name, shared_->names[name]).first->second.due = {};
+    for (const auto& [name, needs_ipv4] :
+         {std::pair(relay.address_name, relay.bind.is_v4()), std::pair(relay.trunk_name, trunks_need_ipv4)}) {
+      if (name.empty()) continue;
+      const auto [entry, is_first] = names.try_emplace(name, shared_->names[name]);
+      entry->second.due = {};
+      if (is_first || needs_ipv4) entry->second.needs_ipv4 = needs_ipv4;
     }
   }
   shared_->names = std::move(names);

@@ -137,6 +137,18 @@ TEST_F(Resolving, FollowsANameThatComesMovesAndFails) {
   EXPECT_TRUE(resolver.take_changes().empty());
 }
 
+TEST_F(Resolving, F69KeepsToIpv4WhileAnyRelayIsBoundToIt) {
+  file.relays[0].bind = Address::from_v4({}, 7000);
+  resolver.follow(file);
+  answer("b.test", {"192.0.2.1", "[2001:db8::2]"});
+  answer("b.test", {"[2001:db8::2]"});
+  EXPECT_EQ(where(), "192.0.2.1:7000");
+  EXPECT_THAT(resolver.failing(), testing::Contains("b.test"));
+  resolver.follow(file_with());
+  answer("b.test", {"[2001:db8::2]"});
+  EXPECT_EQ(where(), "[2001:db8::2]:7000");
+}
+
 TEST_F(Resolving, PrefersIpv4AndThenTheAddressInUse) {
   resolver.follow(file);
   answer("b.test", {"[::1]", "192.0.2.9"});

@@ -1,5 +1,4 @@
 // A listed relay whose own name resolves, on its machine alone, to a loopback address.
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -23,7 +22,7 @@ TEST(AnOwnAddress, OnLoopbackIsNotPassedToJoinedRelays) {
                                [&](const Relay& relay) { return relay.trunk_address.ip == loopback; });
   };
   const bool misled = world.run_until(is_misled, 10s).has_value();
-  KNOWN_BUG("F732") EXPECT_FALSE(misled);
+  EXPECT_FALSE(misled);
 }
 
 }  // namespace

@@ -142,7 +142,7 @@ const Machine& miss_a_whole_rotation(Story& story, std::size_t rank) {
   };
   file.other_secret = derive({}, "new");
   for (const auto& machine : story.machines) {
-    if (is_joined(machine->relay().id) && machine->node() != late) machine->crash();
+    if (is_joined(machine->relay().id) && machine->node() != late) machine->take_secret(*file.other_secret);
   }
   take_up();
   std::swap(file.secret, *file.other_secret);

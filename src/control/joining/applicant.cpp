@@ -46,6 +46,7 @@ void Applicant::receive(ByteView datagram) {
   } else if (std::holds_alternative<NumberTaken>(envelope->message)) {
     draw_identity();
   } else if (auto* const told = std::get_if<SignedTerms>(&envelope->message)) {
+    told->terms.correct_loopback(asked->address);
     asked->refusal = take(std::move(*told), asked->question);
   }
 }

@@ -180,7 +180,8 @@ bool Directory::takes_answer_to(Question question) {
 
 void Directory::on(joining::SignedTerms told) {
   Terms& terms = told.terms;
-  if (!is_joined(context_.self) || terms.digest() == terms_digest()) return;
+  if (!is_joined(context_.self) || asked_ - answered_ >= polled_.size() || terms.digest() == terms_digest())
+    return;
   if (!is_signed(context_.mesh->public_key(), terms.statement(challenge_for(answered_)), told.signature)) {
     if (dismissal_.empty() && heeds_objection_of(*context_.mesh))
       dismissal_ = "the listed relays have restarted with another signing key";
@@ -194,11 +195,12 @@ void Directory::on(joining::SignedTerms told) {
   if (!secrets_.fill_in(terms)) return;
   retired_ = false;
   terms_digest_ = terms.digest();
+  terms.correct_loopback(polled_[answered_ % polled_.size()].address);
   next_mesh_ = std::make_shared<const Mesh>(std::move(terms.mesh));
 }
 
 RelayId Directory::answerer() const {
-  return asked_ - answered_ < polled_.size() ? polled_[answered_ % polled_.size()] : kNoRelay;
+  return asked_ - answered_ < polled_.size() ? polled_[answered_ % polled_.size()].relay : kNoRelay;
 }
 
 /// One file may be an older one, amid a reload. So we turn to each other listed relay first.
@@ -353,8 +355,8 @@ void Directory::poll(const Relay* source) {
   }
   if (!to) return;
   joining::post({++asked_, secrets_.to_try(), std::move(asking)}, *to, context_.random, context_.host);
-  polled_[asked_ % polled_.size()] =
-      source != nullptr && source->trunk_address == *to ? source->id : kNoRelay;
+  polled_[asked_ % polled_.size()] = {
+      source != nullptr && source->trunk_address == *to ? source->id : kNoRelay, *to};
 }
 
 void Directory::review_members(const Relay* source) {

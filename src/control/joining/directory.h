@@ -102,7 +102,11 @@ class Directory {
   Instant polled_at_ = kLongAgo;
   Question asked_;
   Question answered_ = asked_ + 1;
-  std::array<RelayId, 32> polled_{};  ///< By question, for the last few.
+  struct Polled {
+    RelayId relay{};
+    Address address;
+  };
+  std::array<Polled, 32> polled_{};  ///< By question, for the last few.
   /// Listed relays that are not to be followed, and when each last showed it.
   std::map<RelayId, Instant> objectors_;
   std::map<RelayId, Instant> removed_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/loopback.h"
 #include "mesh/scatter.h"
 
 namespace tw::joining {
@@ -49,6 +50,15 @@ Terms Terms::of(const Mesh& whole) {
 
 Secret Terms::statement(std::uint64_t challenge) const {
   return derive({}, "terms", challenge, *this);
+}
+
+void Terms::correct_loopback(const Address& asked) {
+  if (is_loopback(asked)) return;
+  for (Relay& relay : mesh.relays) {
+    if (!is_loopback(relay.trunk_address)) continue;
+    if (relay.address.ip == relay.trunk_address.ip) relay.address.ip = asked.ip;
+    relay.trunk_address.ip = asked.ip;
+  }
 }
 
 bool Terms::names(const Secret& secret) const {

@@ -86,6 +86,8 @@ struct Terms {
   /// Gives `mesh` those of its secrets that are among `held`, which must have one. Returns whether it has
   /// all.
   bool fill_in(std::span<const Secret> held);
+  /// A machine's own name may resolve to loopback there. Such an address means the one at which we asked.
+  void correct_loopback(const Address& asked);
   [[nodiscard]] bool names(const Secret& secret) const;
 
   void fields(auto& io) {
