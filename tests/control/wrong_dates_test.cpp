@@ -141,5 +141,18 @@ TEST_F(WrongDates, ABackupWithoutDatesBringsNothingBackWhileOtherHomesAreDown) {
   EXPECT_TRUE(world.machine(homes[0]).disk.copies().at(match).expired());
 }
 
+TEST_F(WrongDates, F930ACalendarThatHasJustSteppedDatesNoMatch) {
+  constexpr std::int64_t kTodayS = 1'800'000'000;
+  const Instant now = world.now();
+  for (const Duration step : {-kYear, kYear}) {
+    control::Calendar calendar;
+    calendar.set_own(1000 * kTodayS, now);
+    for (const RelayId other : std::span(homes).subspan(1)) calendar.hear(other, {1000 * kTodayS}, now);
+    calendar.review(*world.machine(homes[0]).plane->view(), now);
+    calendar.set_own(1000 * kTodayS + to_ms(step), now);
+    EXPECT_EQ(calendar.wall_clock(now).date_at(now), (MatchDate{kTodayS, false, kTodayS}));
+  }
+}
+
 }  // namespace
 }  // namespace tw::test

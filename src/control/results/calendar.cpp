@@ -190,6 +190,7 @@ std::int64_t Calendar::latest_guess_s(Instant now) const {
 
 WallClock Calendar::wall_clock(Instant now) const {
   if (agreed_) return {dating_offset_ms_, true};
+  if (dating_offset_ms_) return {dating_offset_ms_, false, passed_s(now)};
   return {own_ ? std::optional(own_->offset_ms) : std::nullopt, false, passed_s(now)};
 }
 

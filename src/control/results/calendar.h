@@ -121,8 +121,8 @@ class Calendar {
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
   std::int64_t ahead_of_median_ms_ = 0;
-  /// For matches' dates. While the calendars that could be in the middle are far apart, it stays where it
-  /// was.
+  /// For matches' dates. While the calendars that could be in the middle are far apart, or too few
+  /// are heard, it stays where it was.
   std::optional<std::int64_t> dating_offset_ms_;
   bool dating_was_agreed_ = false;  ///< Closely, in our sight or that of a peer who told us.
   Moment last_agreed_;
