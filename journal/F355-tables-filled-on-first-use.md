@@ -104,6 +104,7 @@ snapshots and checkpoints. Play must resume within a second, also for the games 
 The authority logs that the game hides data, no later than the record that seals such a tick. A seat that is given a state after that entry knows that its past is missing, though its own process may never see anything hidden.
 So does one whose ticks began again, or whose primer was dropped. After a rehearsal the child must say that it stepped every tick: one that was cut short, or left out after repeated deaths, says nothing.
 An authority in any of these cases logs the doubt, which outlives it.
+A tester's `cut-replay-fault-is-not-doubtful` showed a hole: a child that crashes in its first job never answers at all. That now leaves the doubt too, and `PastPlay.F355...` failed without it.
 
 **Cost.** Two entries at most in a match's log, which 0.6.0 cannot replay. A sound game that looks as if it hid data is `doubtful`, and not `checked`, once a recruit has led it.
 

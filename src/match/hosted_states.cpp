@@ -349,6 +349,7 @@ void HostedStates::take(const GameHost::Reply& reply) {
     note_missing_past();
   } else if (reply.fate == GameHost::Fate::kConvicted) {
     fail({Failure::Kind::kFault, std::string(reply.cause), in_step && verdict == Verdict::kSound});
+    if (common_->rehearsed_in != 0 && common_->rehearsed_in != made_in_) note_missing_past();
     history_.past() = {};  // It may have led to the fault, and the match must still be ended.
   } else if (reply.alone && verdict == Verdict::kMalformed) {
     fail({Failure::Kind::kFault, "the game wrote over memory that is not its own"});

@@ -166,11 +166,33 @@ TEST_P(HostedRun, HasTheStatesOfAPlainRunWheneverItsHostLosesOrDelaysThem) {
   }
 }
 
-TEST(PastPlay, IsSteppedInEachNewProcessAndBeginsAgainWhenItIsTooLarge) {
-  struct Hiding final : Executor::Globals {
-    Hiding() { hides_more = true; }
-    std::uint32_t count_first_changes() override { return 0; }
+struct Hiding final : Executor::Globals {
+  Hiding() { hides_more = true; }
+  std::uint32_t count_first_changes() override { return 0; }
+};
+
+TEST(PastPlay, F355IsNotShownToBeWholeByAProcessThatFailsFirst) {
+  sim::GameProcesses processes;
+  sim::FallibleHost host(
+      processes, [] { return Instant{}; },
+      []() -> std::unique_ptr<Executor::Globals> { return std::make_unique<Hiding>(); });
+  tw_game table = make_game(false).table();
+  table.step = [](void* /*state*/, const tw_tick* tick, tw_game_event* /*events*/) {
+    return tick->number == 3 ? TW_EVENTS_PER_TICK_MAX + 1U : 0U;
   };
+  const Game game{table, {}};
+  HostedStates states{Bytes(kRunStateBytes)};
+  states.run_in({game, host});
+  for (const std::uint32_t tick : {1, 2}) states.plan({.number = tick});
+  ASSERT_TRUE(states.step());
+  ASSERT_TRUE(states.state(2));
+  states = states.copy_of(2);
+  states.plan({.number = 3});
+  ASSERT_FALSE(states.step());
+  EXPECT_TRUE(states.may_lack_hidden_data());
+}
+
+TEST(PastPlay, IsSteppedInEachNewProcessAndBeginsAgainWhenItIsTooLarge) {
   sim::GameProcesses processes;
   sim::FallibleHost host(
       processes, [] { return Instant{}; },
