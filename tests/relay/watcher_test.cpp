@@ -44,9 +44,9 @@ class Watching : public testing::Test {
     Wills wills(hold.will_memory(), {RelayId{1}, 1});
     wills.set_secret(mesh_->secret);
     Will kept(wills, {}, Epoch{3}, Tick{40});
-    kept.name(std::array{kHeir}, MeshView(mesh_, {}));
+    kept.name({}, std::array{kHeir}, MeshView(mesh_, {}));
     kept.note_head(Tick{41});
-    Will(wills, {}, Epoch{9}, Tick{}).name(std::array{kHeir}, MeshView(mesh_, {}));
+    Will(wills, {}, Epoch{9}, Tick{}).name({}, std::array{kHeir}, MeshView(mesh_, {}));
     if (write(ready, "", 1) != 1) _exit(1);
     while (true) pause();
   }
