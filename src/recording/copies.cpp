@@ -27,13 +27,13 @@ std::vector<Span> short_of(const Holdings& ours, const std::vector<const Holding
   for (const Span& span : ours.spans) count(span, &Step::ours);
   std::size_t lengths = 0;
   for (const Holdings* const copy : copies) {
-    for (const Span& span : copy->spans) count(span, &Step::theirs);
-    if (!copy->length) continue;
+    // Seats stop at different records after the conclusion. None of those is needed, and no disk takes one.
+    const Position end = copy->length.value_or(std::numeric_limits<Position>::max());
+    for (const Span& span : copy->spans)
+      count({std::min(span.first, end), std::min(span.end, end)}, &Step::theirs);
+    count({end, std::numeric_limits<Position>::max()}, &Step::theirs);
     // A later end than ours is of no use without the items up to it, which perhaps nobody has.
-    if (copy->length <= ours.length || reach(copy->spans, 0) >= *copy->length) ++lengths;
-    // Seats stop at different records after the conclusion, and none of those is needed.
-    const Position last = copy->spans.empty() ? 0 : copy->spans.back().end;
-    count({std::max(last, *copy->length), std::numeric_limits<Position>::max()}, &Step::theirs);
+    if (end <= ours.length || reach(copy->spans, 0) >= end || ours.length <= copy->unconcluded) ++lengths;
   }
   std::vector<Span> parts;
   Step level;

@@ -127,7 +127,7 @@ void Searches::judge(Open::iterator entry) {
   };
   const auto is_awaited = [&](RelayId relay) { return is_silent(relay) && !host_.is_lost(relay); };
   const std::vector<RelayId> asked = asked_in(search);
-  if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || sum.growing)) {
+  if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || (sum.growing && !search.wide))) {
     if (now < search.ask_at) return;
     search.ask_at = now + kSearchRepeatPeriod;
     for (const RelayId relay : asked) {
@@ -138,11 +138,6 @@ void Searches::judge(Open::iterator entry) {
 
   const Missing out_of_reach{Why::kUnavailable,
                              "some of the recording may be on a relay that is down or cannot read its disk"};
-  if (sum.growing) {
-    // That pieces came lately does not show that the rest is not on a silent home already.
-    if (std::ranges::any_of(host_.homes(search.match), is_silent)) return finish(entry, out_of_reach);
-    return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
-  }
   if (!search.wide && asked.size() < host_.mesh().listed().size()) {
     if (!wide_questions_.take(kWideRate, now, static_cast<std::int64_t>(host_.mesh().listed().size())))
       return finish(entry, Missing{Why::kUnavailable, "this relay is searching for too many recordings"});
@@ -150,6 +145,11 @@ void Searches::judge(Open::iterator entry) {
     search.deadline = now + kSearchTimeMax;
     search.ask_at = now;
     return;
+  }
+  if (sum.growing) {
+    // That pieces came lately does not show that the rest is not on a silent home already.
+    if (std::ranges::any_of(host_.homes(search.match), is_silent)) return finish(entry, out_of_reach);
+    return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
   }
   // Any relay may be a former home, whose pieces have yet to move, or have taken what the homes evicted.
   const auto may_hold_some = [&](const Relay& relay) { return !relay.entry && is_silent(relay.id); };

@@ -272,9 +272,8 @@ Answer RecordingsFile::perform(const Seek& seek) {
   verify(seek, *entry);
   holdings.spans = spans(*entry, {0, std::numeric_limits<Position>::max()});
   holdings.spans.resize(std::min(holdings.spans.size(), Holdings::kSpansMax));
-  if (const auto known = unconcluded_.find(entry->number); known != unconcluded_.end())
-    holdings.unconcluded = known->second;
-  if (entry->length > holdings.unconcluded) holdings.length = entry->length;
+  holdings.unconcluded = unconcluded_in(*entry);
+  holdings.length = believed_length(*entry);
   holdings.age_us = age_of(entry->written);
   holdings.written = entry->written;
   return holdings;
@@ -350,10 +349,18 @@ void RecordingsFile::check_length(const MatchId& match, Entry& entry) {
   add_end(match, entry);
 }
 
-bool RecordingsFile::ends_sooner(const Entry& entry, const Label& label) const {
+Position RecordingsFile::unconcluded_in(const Entry& entry) const {
   const auto known = unconcluded_.find(entry.number);
-  return label.last && (!entry.length || label.span.end < *entry.length) &&
-         (known == unconcluded_.end() || label.span.end > known->second);
+  return known != unconcluded_.end() ? known->second : 0;
+}
+
+std::optional<Position> RecordingsFile::believed_length(const Entry& entry) const {
+  return entry.length > unconcluded_in(entry) ? entry.length : std::nullopt;
+}
+
+bool RecordingsFile::ends_sooner(const Entry& entry, const Label& label) const {
+  const std::optional<Position> length = believed_length(entry);
+  return label.last && label.span.end > unconcluded_in(entry) && (!length || label.span.end < *length);
 }
 
 void RecordingsFile::drop_damaged(std::int64_t row) {
@@ -437,7 +444,7 @@ std::uint64_t RecordingsFile::kept_age_us() {
 /// Seats cut differently when they come or go, so it is the items that count, not the piece.
 bool RecordingsFile::holds(const Entry& entry, const Label& label) {
   if (ends_sooner(entry, label)) return false;
-  const Position end = std::min(label.span.end, entry.length.value_or(label.span.end));
+  const Position end = std::min(label.span.end, believed_length(entry).value_or(label.span.end));
   return reach(spans(entry, {block_of(label.span.first), end}), label.span.first) >= end;
 }
 

@@ -70,6 +70,8 @@ class RecordingsFile : public Refuge {
   [[nodiscard]] std::uint64_t age_of(std::int64_t written) const;
   std::uint64_t oldest_age_us();
   std::uint64_t kept_age_us();
+  [[nodiscard]] recording::Position unconcluded_in(const Entry& entry) const;
+  [[nodiscard]] std::optional<recording::Position> believed_length(const Entry& entry) const;
   [[nodiscard]] bool ends_sooner(const Entry& entry, const recording::Label& label) const;
   bool holds(const Entry& entry, const recording::Label& label);
   Entry find_or_add(const MatchId& match);

@@ -94,5 +94,20 @@ TEST(FinalAnswers, NameEvictionThoughTheDiskThatKnewIsLost) {
   KNOWN_BUG("F215") EXPECT_EQ(why, Why::kEvicted);
 }
 
+TEST(Searches, F947LookBeyondTheHomesBeforeSayingThatARecordingIsStillBeingWritten) {
+  Layout layout = region();
+  layout.sites.resize(9, {{5, 5}});
+  Recorded story(layout);
+  Fixture& match = story.play_recorded();
+  story.run_for(10s);
+  story.finish(match);
+  // It is whole where a former home would have it, and pieces have just come to the present ones.
+  const Node former = node_of(Homes(*story.mesh).others_of(slot_of(match.id())).front());
+  for (const auto& machine : story.machines) machine->recording_store.wipe();
+  story.machines[former]->recording_store.execute(
+      std::vector<recording::Task>{recording::Offer{0, {match.id(), {0, 9}, true}, Bytes(9)}});
+  EXPECT_EQ(why_missing(story, match.id()), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -278,5 +278,17 @@ TEST(Refusals, LeaveASecondCopyOwedUntilThereIsRoom) {
   EXPECT_EQ(story.verify(match, 1), std::nullopt);
 }
 
+TEST(HandOver, F941OwesNothingThatLiesPastAnothersEnd) {
+  Recorded story(three_sites());
+  story.run_for(10s);
+  const MatchId match = recording::recorded_id(0);
+  for (const Node relay : {Node{0}, Node{1}}) {
+    story.machines[relay]->recording_store.execute(
+        std::vector<recording::Task>{recording::Offer{0, {match, {110U + relay, 115}}, Bytes(9)},
+                                     recording::Offer{0, {match, {0, 110}, true}, Bytes(9)}});
+  }
+  EXPECT_TRUE(drains_within(story, 0, 5s));
+}
+
 }  // namespace
 }  // namespace tw::sim
