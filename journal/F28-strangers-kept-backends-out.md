@@ -30,3 +30,16 @@ after the library's turn, and watches its socket itself. 4,000 take 0.03 of a co
 connection has no time-out. Suspending every connection that had made no request yet would have been simpler, and was set aside: one that is being told 400 waits to write, and would have slept.
 
 **Tests.** `Strangers.*`, `Daemon.PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend`, `ServerTest.ClosesOnWhatTheLibraryCannotGetPast`, `TlsTest.SleepsWhileAHandshakeIsStalled`.
+
+## The queue no longer drains at one set a second
+
+Every stranger had a second to show a token, and a newcomer waited for all those seconds. Now, once a stranger has had to make way, others make way at once for as long as the places stay full, beginning with the address that holds most.
+So the kernel's queue drains as fast as the server accepts, and a backend's few connections are the last of the newcomers to go.
+
+Ending the grace for all was dropped on paper: a backend that opens more connections than there are places would close its own handshakes. So an address from which a token has come keeps it.
+
+**Cost.** In a flood the API's threads accept and close without pause.
+
+**Left.** Strangers that share a backend's address, as behind a proxy that passes TCP through, cannot be told from it before their requests. There a new connection still waits a second for each full set ahead of it.
+
+**Test.** `Daemon.F28*` counts the server's waits, not time. It failed without the fix. Its second case, with a shared address, is expected to fail.

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "api/connection_info.h"
 #include "api/request_head.h"
@@ -29,6 +30,7 @@ constexpr std::size_t kDroppedBytesMax = 16 * kBodyBytesMax;
 /// How long a client may keep us waiting before it can lose its place to another.
 constexpr Duration kGrace = 1s;
 constexpr Duration kSweepPeriod = 100ms;
+constexpr std::size_t kBackendsNetworksMax = 4096;
 /// The kernel would otherwise take megabytes of an unread response, which no budget of ours would see.
 constexpr int kUnsentBytesMax = 64 << 10;
 constexpr Duration kLeastPatience = 2ms;
@@ -88,12 +90,20 @@ HttpResponse too_full() {
                    kGrace);
 }
 
-MHD_Result send(MHD_Connection* connection, const HttpResponse& response, MHD_Response* body) {
+net::Network peers_network(MHD_Connection* connection) {
+  net::SocketAddress peer{};
+  socklen_t size = sizeof peer;
+  return getpeername(socket_of(connection), &peer.any, &size) == 0 ? net::network_of(peer.address())
+                                                                   : net::Network{};
+}
+
+MHD_Result send(MHD_Connection* connection, const HttpResponse& response, MHD_Response* body, bool is_last) {
   const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(body, MHD_destroy_response);
   if (!out) return MHD_NO;
   MHD_add_response_header(out.get(), "Content-Type", response.content_type.c_str());
   MHD_add_response_header(out.get(), "X-Content-Type-Options", "nosniff");
   MHD_add_response_header(out.get(), "Cache-Control", "no-store");
+  if (is_last) MHD_add_response_header(out.get(), "Connection", "close");
   for (const auto& [name, value] : response.headers)
     MHD_add_response_header(out.get(), name.c_str(), value.c_str());
   return MHD_queue_response(connection, response.status, out.get());
@@ -163,6 +173,9 @@ struct Daemon::Callbacks {
       Connection& state = daemon.connections_.at(connection);
       const bool chunked = has_chunked_body(connection);
       state.in_chunks = chunked && state.budget == &daemon.backends_;
+      // It also takes some lines for the head's end that are none, which leaves no trace that we could
+      // refuse.
+      exchange.is_last = state.budget == &daemon.strangers_ || has_doubtful_end(connection, method, version);
       return !chunked || state.in_chunks;
     }
     return false;
@@ -195,7 +208,8 @@ struct Daemon::Callbacks {
     daemon.await_client(exchange.connection, response.body.size());
     return send(
         exchange.connection, response,
-        MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_PERSISTENT));
+        MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_PERSISTENT),
+        exchange.is_last);
   }
 
   static MHD_Result stream(Daemon& daemon, Exchange& exchange) {
@@ -213,7 +227,7 @@ struct Daemon::Callbacks {
     } else if (!exchange.takes_chunks) {
       mark_unfinished(exchange, true);
     }
-    return send(exchange.connection, *exchange.response, body);
+    return send(exchange.connection, *exchange.response, body, exchange.is_last);
   }
 
   /// Without chunks, only a reset can tell the client that a body is not whole.
@@ -318,6 +332,7 @@ Daemon::~Daemon() {
 }
 
 Duration Daemon::patience() const {
+  if (makes_way_at_once_ && connections_.size() >= connections_max_) return {};
   MHD_UNSIGNED_LONG_LONG wait_ms = 0;
   const bool crowded =
       backends_.is_crowded() || strangers_.is_crowded() || connections_.size() >= connections_max_;
@@ -332,7 +347,7 @@ Duration Daemon::patience() const {
 
 void Daemon::run() {
   const Instant now = net::now();
-  const bool sweeps = now >= next_sweep_;
+  const bool sweeps = now >= next_sweep_ || (makes_way_at_once_ && connections_.size() >= connections_max_);
   if (sweeps) {
     next_sweep_ = now + kSweepPeriod;
     close_stalled(now);
@@ -365,6 +380,7 @@ void Daemon::opened(MHD_Connection* connection) {
   connections_[connection] = {.certificate = certificate_,
                               .awaited_since = net::now(),
                               .opened_at = net::now(),
+                              .network = peers_network(connection),
                               .budget = &strangers_};
   if (!certificate_) return;
   gnutls_credentials_set(session_of(connection), GNUTLS_CRD_CERTIFICATE, certificate_->credentials());
@@ -404,22 +420,34 @@ void Daemon::close_stuck(Instant now) {
   }
 }
 
+/// A newcomer waits in the kernel's queue behind all strangers that came before it. So in a flood, only those
+/// from where backends are get their grace.
+std::vector<std::pair<MHD_Connection*, Daemon::Connection*>> Daemon::dispensable_at(Instant now) {
+  std::vector<std::pair<MHD_Connection*, Connection*>> dispensable;
+  std::map<net::Network, std::int64_t> strangers_from;
+  for (auto& [connection, state] : connections_) {
+    if (state.closing) continue;
+    if (!state.has_token) ++strangers_from[state.network];
+    const bool has_grace =
+        state.has_token || now >= flooded_until_ || backends_networks_.contains(state.network);
+    if (!has_grace || now - state.dispensable_since() >= kGrace) dispensable.emplace_back(connection, &state);
+  }
+  std::ranges::sort(dispensable, {}, [&](const auto& one) {
+    const Connection& state = *one.second;
+    return std::pair{state.has_token ? 0 : -strangers_from.at(state.network), state.dispensable_since()};
+  });
+  return dispensable;
+}
+
 /// Otherwise clients that say nothing, or say it slowly, or do not listen, could keep every backend out. The
 /// library's own time-out starts again at every byte.
 void Daemon::close_stalled(Instant now) {
-  std::vector<std::pair<MHD_Connection*, Connection*>> dispensable;
-  std::size_t new_strangers = 0;
-  for (auto& [connection, state] : connections_) {
-    if (state.closing) continue;
-    if (now - state.dispensable_since() >= kGrace) {
-      dispensable.emplace_back(connection, &state);
-    } else if (!state.has_token) {
-      ++new_strangers;
-    }
-  }
-  std::ranges::sort(dispensable, {}, [](const auto& one) {
-    return std::pair{one.second->has_token, one.second->dispensable_since()};
-  });
+  const auto dispensable = dispensable_at(now);
+  const auto is_open_stranger = [](const auto& one) { return !one.second.closing && !one.second.has_token; };
+  const auto new_strangers = static_cast<std::size_t>(
+      std::ranges::count_if(connections_, is_open_stranger) -
+      std::ranges::count_if(dispensable, [](const auto& one) { return !one.second->has_token; }));
+  makes_way_at_once_ = false;
 
   // Enough goes that the next few in line need not wait for another sweep.
   std::size_t places_wanted = connections_.size() >= connections_max_ ? connections_max_ / 8 + 1 : 0;
@@ -435,6 +463,10 @@ void Daemon::close_stalled(Instant now) {
     // A backend keeps its place if a stranger's will be free within the grace.
     const bool in_the_way = places_wanted > (state->has_token ? new_strangers : 0);
     if (!overdue && !in_the_way && !(hoards && bytes_wanted != 0)) continue;
+    if (in_the_way && !state->has_token) {
+      flooded_until_ = now + kGrace;
+      makes_way_at_once_ = true;
+    }
     places_wanted -= std::min<std::size_t>(places_wanted, 1);
     bytes_wanted -= std::min(bytes_wanted, state->held_bytes);
     close(connection, *state);
@@ -446,6 +478,9 @@ Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
   Handler::Screening screening = handler_.screen(head);
   state.has_token = state.has_token || screening.has_token;
   state.budget = screening.has_token ? &backends_ : &strangers_;
+  if (screening.has_token && backends_networks_.insert(state.network).second &&
+      backends_networks_.size() > kBackendsNetworksMax)
+    backends_networks_ = {state.network};
   state.in_exchange = true;
   state.unread_since = kNever;
   state.awaited_since = net::now();

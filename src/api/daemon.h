@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <unordered_map>
 
 #include "api/certificate.h"
@@ -12,6 +13,7 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "net/descriptor.h"
+#include "net/network.h"
 
 struct MHD_Connection;
 struct MHD_Daemon;
@@ -91,6 +93,7 @@ class Daemon {
     std::shared_ptr<const Certificate> certificate;  ///< Kept for as long as TLS refers to it.
     Instant awaited_since;  ///< When the next move became the client's, or kNever while it is ours.
     Instant opened_at;
+    net::Network network{};
     Instant unread_since = kNever;  ///< Of chunks that the library leaves in the socket.
     Budget* budget = nullptr;       ///< That of its latest request.
     std::size_t held_bytes = 0;
@@ -111,6 +114,7 @@ class Daemon {
     bool only_reads = false;
     bool wants_head_only = false;
     bool takes_chunks = false;
+    bool is_last = false;        ///< Nothing that follows on its connection is taken for a request.
     bool is_read = false;        ///< All of the request has come that ever will be read.
     std::size_t body_bytes = 0;  ///< Kept or not.
     std::optional<HttpResponse> response;
@@ -125,6 +129,8 @@ class Daemon {
   static void hold(Connection& connection, std::size_t bytes);
   static void close(MHD_Connection* connection, Connection& state);
   void close_stuck(Instant now);
+  /// Those that may lose their places, the first to do so first.
+  std::vector<std::pair<MHD_Connection*, Connection*>> dispensable_at(Instant now);
   void close_stalled(Instant now);
   Exchange& begin(MHD_Connection* connection, HttpRequest head);
 
@@ -136,6 +142,9 @@ class Daemon {
   bool awaits_chunks_ = false;        ///< As of the last sweep.
   Instant body_moved_at_ = kLongAgo;  ///< A backend's, in chunks.
   Instant next_sweep_ = kLongAgo;
+  Instant flooded_until_ = kLongAgo;          ///< A stranger has had to make way lately.
+  std::set<net::Network> backends_networks_;  ///< From which a token has come.
+  bool makes_way_at_once_ = false;  ///< The last sweep closed a stranger, so the next need not wait.
   std::unordered_map<MHD_Connection*, Connection> connections_;
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.
   std::size_t streams_ = 0;

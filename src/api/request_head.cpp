@@ -46,16 +46,15 @@ bool is_lawful(const Field& header) {
 /// value at a NUL, and ends the head at a line that starts with a NUL or a colon. It reports none of that.
 /// But it parses in place, so the head was sound only if the headers fill it, with one kind of line end
 /// between them.
-bool headers_fill_head(const std::vector<Field>& headers, std::string_view head, std::string_view version) {
-  const auto fill_with = [&](std::string_view line_end) {
-    const char* end = version.data() + version.size();
-    for (const auto& [name, value] : headers) {
-      if (name.data() - end != std::ssize(line_end)) return false;
-      end = value.data() + value.size();
-    }
-    return head.data() + head.size() - end == 2 * std::ssize(line_end);
-  };
-  return MHD_VERSION >= 0x01000000 || fill_with("\r\n") || fill_with("\n");
+bool headers_fill_head(MHD_Connection* connection, const char* method, std::string_view version,
+                       std::string_view line_end) {
+  if (MHD_VERSION >= 0x01000000) return true;
+  const char* end = version.data() + version.size();
+  for (const auto& [name, value] : fields_of(connection, MHD_HEADER_KIND)) {
+    if (name.data() - end != std::ssize(line_end)) return false;
+    end = value.data() + value.size();
+  }
+  return method + head_bytes(connection) - end == 2 * std::ssize(line_end);
 }
 
 bool repeats_a_parameter(MHD_Connection* connection) {
@@ -88,9 +87,11 @@ HttpRequest read_head(MHD_Connection* connection, const char* method, const char
 
 std::optional<std::string_view> fault_of_head(MHD_Connection* connection, const char* method,
                                               std::string_view version) {
-  const std::vector<Field> headers = fields_of(connection, MHD_HEADER_KIND);
-  if (!std::ranges::all_of(headers, is_lawful) ||
-      !headers_fill_head(headers, {method, head_bytes(connection)}, version))
+  const auto is_filled_with = [&](std::string_view line_end) {
+    return headers_fill_head(connection, method, version, line_end);
+  };
+  if (!std::ranges::all_of(fields_of(connection, MHD_HEADER_KIND), is_lawful) ||
+      !(is_filled_with("\r\n") || is_filled_with("\n")))
     return "each header must be a name, a colon and a value, on one line that ends in CR LF";
   if (repeats_a_parameter(connection)) return "a parameter of the query is repeated";
 
@@ -108,6 +109,12 @@ std::optional<std::string_view> fault_of_head(MHD_Connection* connection, const 
   if (codings.size() > 1 || strcasecmp(std::string(codings[0]).c_str(), "chunked") != 0)
     return "the only Transfer-Encoding is chunked";
   return std::nullopt;
+}
+
+bool has_doubtful_end(MHD_Connection* connection, const char* method, std::string_view version) {
+  const auto has = [&](std::string_view name) { return !values_of(connection, name).empty(); };
+  return !headers_fill_head(connection, method, version, "\r\n") ||
+         (has_chunked_body(connection) && (has("Via") || has("Forwarded") || has("X-Forwarded-For")));
 }
 
 std::size_t head_bytes(MHD_Connection* connection) {

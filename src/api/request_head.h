@@ -17,6 +17,10 @@ HttpRequest read_head(MHD_Connection* connection, const char* method, const char
 std::optional<std::string_view> fault_of_head(MHD_Connection* connection, const char* method,
                                               std::string_view version);
 
+/// Whether a proxy may take a sound head's request to end elsewhere than the library does. The library lets a
+/// lone LF end a line, in chunks too, where we cannot see that it has.
+bool has_doubtful_end(MHD_Connection* connection, const char* method, std::string_view version);
+
 /// With the request line and every line end.
 std::size_t head_bytes(MHD_Connection* connection);
 

@@ -23,10 +23,12 @@ inline Address loopback(std::uint16_t port) {
 /// A connection on which the test writes HTTP itself.
 class RawConnection {
  public:
-  explicit RawConnection(std::uint16_t port)
+  explicit RawConnection(std::uint16_t port, std::uint8_t host = 1)
       : socket_(net::checked(socket(AF_INET, SOCK_STREAM, 0), "socket")) {
     const timeval patience{.tv_sec = 30};
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+    const auto own = net::SocketAddress::of(Address::from_v4({127, 0, 0, host}, 0));
+    if (host != 1) net::checked(bind(socket_.get(), &own.any, own.size()), "bind");
     const auto server = net::SocketAddress::of(loopback(port));
     net::checked(connect(socket_.get(), &server.any, server.size()), "connect");
   }

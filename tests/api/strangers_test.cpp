@@ -1,5 +1,6 @@
 // What clients that have no token, or that bend HTTP, can do to the server.
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <thread>
 
@@ -37,6 +38,33 @@ TEST_F(Strangers, ThatKeepTalkingMakeWayBeforeAnIdleBackend) {
   EXPECT_TRUE(client().status().ok());
   backend.write(status_request());
   EXPECT_THAT(backend.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Strangers, F31CannotPassARequestOffAsPartOfAnother) {
+  start();
+  for (const std::string& false_end : {"\n:\r\n"s, "\r\n:\n"s, "\n\0\r\n"s, "\r\n\0\n"s}) {
+    const std::string reply =
+        exchange(fmt::format("{}Other: a{}GET /v1/status HTTP/1.0\r\n\r\n", kHealth, false_end));
+    EXPECT_THAT(reply, StartsWith("HTTP/1.1 "));
+    EXPECT_EQ(reply.find("HTTP/1.", 1), std::string::npos) << reply;
+  }
+}
+
+TEST_F(ServerTest, F31ReadsNothingAfterARequestWhoseEndAProxyMayPutElsewhere) {
+  start();
+  const std::string fields = fmt::format("Host: relay\r\nAuthorization: Bearer {}\r\n", kOperator);
+  const std::string chunked = "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
+  std::string bare = fields + "\r\n";
+  std::erase(bare, '\r');
+  for (const auto& [rest, goes_on] : {std::pair{"\r\n" + fields + "\r\n", true},
+                                      {"\r\n" + fields + "Via: 1.1 proxy\r\n\r\n", true},
+                                      {"\r\n" + fields + chunked, true},
+                                      {"\r\n" + fields + "X-Forwarded-For: 192.0.2.1\r\n" + chunked, false},
+                                      {"\n" + bare, false}}) {
+    const std::string reply = exchange("GET /healthz HTTP/1.1" + rest + head("GET /healthz"));
+    EXPECT_THAT(reply, StartsWith("HTTP/1.1 200"));
+    EXPECT_EQ(reply.find("HTTP/1.", 1) != std::string::npos, goes_on) << rest;
+  }
 }
 
 TEST_F(Strangers, HaveOneQuestionBeforeTheRelayAtATime) {
@@ -193,6 +221,44 @@ TEST(Daemon, PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend) {
   EXPECT_THAT(check.read_some(), StartsWith("HTTP/1.1 200"));
   EXPECT_TRUE(std::ranges::any_of(
       deaf, [](const RawConnection& stranger) { return stranger.read_some().starts_with("HTTP/1.1 503"); }));
+}
+
+/// The backend is at host 1.
+bool gets_past_silent_strangers_at(std::uint8_t host) {
+  constexpr unsigned kSharers = 64;
+  Generous handler;
+  const net::Descriptor listener = listen_on(loopback(0));
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit for_eight_places{16 * kSharers, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &for_eight_places);
+  Daemon daemon(listener, kSharers, nullptr, handler);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  if (host == 1) {
+    const RawConnection earlier(port_of(listener));
+    earlier.write(head("GET /"));
+    for (int turn = 0; turn < 100; ++turn) daemon.run();
+  }
+  std::vector<RawConnection> silent;
+  while (silent.size() < 200) silent.emplace_back(port_of(listener), host);
+  const RawConnection backend(port_of(listener));
+  while (silent.size() < 400) silent.emplace_back(port_of(listener), host);
+  // A second for each eight would be 500 such waits.
+  for (int waits = 0; !silent[390].is_closed(); daemon.run()) {
+    pollfd news{daemon.descriptor(), POLLIN};
+    const auto patience_ms = static_cast<int>(to_ms(daemon.patience()));
+    waits += poll(&news, 1, patience_ms) == 0 && patience_ms > 0 ? 1 : 0;
+    if (waits == 30) return false;
+  }
+  backend.write(head("GET /"));
+  for (int turn = 0; turn < 100; ++turn) daemon.run();
+  return backend.read_some().starts_with("HTTP/1.1 200");
+}
+
+TEST(Daemon, F28GetsThroughAQueueOfSilentStrangersWithNoWaitForEach) {
+  EXPECT_TRUE(gets_past_silent_strangers_at(2));
+  const bool at_its_own_address = gets_past_silent_strangers_at(1);
+  KNOWN_BUG("F28") EXPECT_TRUE(at_its_own_address);
 }
 
 }  // namespace
