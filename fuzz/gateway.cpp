@@ -1,5 +1,6 @@
 // All that a gateway, or a client behind one, parses by itself.
 #include "fuzz/fuzz.h"
+#include "gateway/control_stream.h"
 #include "gateway/requests.h"
 #include "protocol/tunnel.h"
 #include "websocket/framer.h"
@@ -18,6 +19,9 @@ void fuzz(FuzzedDataProvider& input) {
   websocket::Framer framer(100, is_client ? std::optional(Secret{}) : std::nullopt,
                            [](ByteView message) { TW_CHECK(message.size() <= 100); });
   const ByteView first = ByteView{bytes}.first(std::min<std::size_t>(cut, bytes.size()));
+  gateway::ControlStream control;
+  control.take(2, first, false);
+  control.take(2, ByteView{bytes}.subspan(first.size()), is_client);
   if (framer.read(first)) (void)framer.read(ByteView{bytes}.subspan(first.size()));
   TW_CHECK(framer.take_output().size() <= 3 * bytes.size() + 8);
 }

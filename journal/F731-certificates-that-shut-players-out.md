@@ -14,3 +14,6 @@ client, on each of its platforms, which we did not try. A gateway itself always 
 **Cost.** A reload that 0.6.0 took may now be refused.
 
 **Tests.** `Quic.F731…` failed with the old limit. `GatewayProcess.F731…` failed against a program without the refusal. `Proxy.F731…` is marked as a known bug.
+
+**Two more,** from a later tester's `renewal-locks-players-out`: Chromium takes no key on P-521 or P-224, and Mbed TLS no chain over 16 KiB. A reload to either is now refused by name, like the others.
+Both are cases of `GatewayProcess.F731…`, which were not run without the fix; the script showed them.

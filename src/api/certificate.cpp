@@ -109,14 +109,25 @@ Certificate::Certificate(const TlsFiles& files)
   facts_ = facts_of(first_of(credentials())).value_or(CertificateFacts{});
 }
 
-bool Certificate::has_common_key() const {
-  const int kind = gnutls_x509_crt_get_pk_algorithm(first_of(credentials()).get(), nullptr);
-  return kind == GNUTLS_PK_RSA || kind == GNUTLS_PK_ECDSA;
+std::optional<std::string> Certificate::why_unusable() const {
+  unsigned bits = 0;
+  const int kind = gnutls_x509_crt_get_pk_algorithm(first_of(credentials()).get(), &bits);
+  if (kind != GNUTLS_PK_RSA && kind != GNUTLS_PK_ECDSA) return "its key is neither plain RSA nor ECDSA";
+  if (kind == GNUTLS_PK_ECDSA && bits != 256 && bits != 384) return "its key's curve is not P-256 or P-384";
+  // Mbed TLS takes no message that is longer than a record.
+  constexpr std::size_t kRecordBytesMax = 16U << 10;
+  constexpr std::size_t kLengthBytes = 3;
+  std::size_t message_bytes = 1 + 2 * kLengthBytes;
+  gnutls_datum_t each{};
+  for (unsigned index = 0; gnutls_certificate_get_crt_raw(credentials(), 0, index, &each) == 0; ++index)
+    message_bytes += kLengthBytes + each.size;
+  if (message_bytes > kRecordBytesMax) return "its chain is over the 16 KiB that native players take";
+  return std::nullopt;
 }
 
 std::optional<std::string> Certificate::flaw_for(std::string_view address, std::time_t now) const {
   if (now > facts_.expires_s) return "it has expired";
-  if (!has_common_key()) return "its key is neither plain RSA nor ECDSA, which native players need too";
+  if (auto why = why_unusable()) return why;
   std::string host(address.substr(0, address.rfind(':')));
   std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
   // GnuTLS would make do with the subject, which browsers ignore.

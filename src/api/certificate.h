@@ -29,8 +29,8 @@ class Certificate {
 
   [[nodiscard]] Credentials* credentials() const { return credentials_.get(); }
   [[nodiscard]] const CertificateFacts& facts() const { return facts_; }
-  /// RSA or ECDSA. Neither browsers nor the client library take the signature of any other kind.
-  [[nodiscard]] bool has_common_key() const;
+  /// Why browsers or the client library could not even finish a handshake with it.
+  [[nodiscard]] std::optional<std::string> why_unusable() const;
   /// Why no browser would take it from "HOST:PORT" at that time, whoever signed it.
   [[nodiscard]] std::optional<std::string> flaw_for(std::string_view address, std::time_t now) const;
 

@@ -36,6 +36,8 @@ class FairLimit {
   [[nodiscard]] bool take(ByteView sender, Instant now) {
     return (shares_.take(sender, now) ? within_ : beyond_).take(all_, now);
   }
+  /// For a sender that is known to be beyond its share.
+  [[nodiscard]] bool take_beyond(Instant now) { return beyond_.take(all_, now); }
 
  private:
   Rate all_;

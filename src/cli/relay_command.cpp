@@ -150,11 +150,10 @@ class RunningRelay {
     if (const auto key = key_needing_restart(file_, file, name_)) {
       throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
     }
-    // A relay that started with such a key must still be able to reload.
-    if (const auto& renewed = context.gateway_certificate;
-        renewed && !renewed->has_common_key() && context_.gateway_certificate->has_common_key()) {
-      throw std::runtime_error(
-          "the new `gateway_key` is neither plain RSA nor ECDSA, so players could not connect");
+    // A relay that started with such a certificate must still be able to reload.
+    if (context.gateway_certificate && !context_.gateway_certificate->why_unusable()) {
+      if (const auto why = context.gateway_certificate->why_unusable())
+        throw std::runtime_error("the new `gateway_certificate` would shut players out: " + *why);
     }
     GameList hosted = with_retired(context.games, hosted_);
     if (const auto refusal = relay_.reload(mesh_of(context), hosted)) {

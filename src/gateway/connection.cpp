@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 
 #include "net/socket_address.h"
-#include "protocol/link.h"
+#include "protocol/doubted_hello.h"
 
 namespace tw::gateway {
 namespace {
@@ -80,10 +80,14 @@ void Connection::take(ByteView message) {
 }
 
 void Connection::pass_up(const tunnel::ToRelay& message) {
-  const ByteView datagram = message.datagram;
+  ByteView datagram = message.datagram;
   const Address* const port = shared().directory.find(message.destination);
   if (port == nullptr || !(has_type(datagram, DatagramType::kUp) || has_type(datagram, DatagramType::kHello)))
     return;
+  Bytes marked;
+  if (const std::optional<Hello> hello = peek_hello(datagram);
+      hello && hello->player < TW_PLAYERS_MAX && !all_.may_greet(from_, message.destination))
+    datagram = marked = doubted(datagram);
   const auto to = net::SocketAddress::of(*port);
   sendto(to_relays_.get(), datagram.data(), datagram.size(), 0, &to.any, to.size());
 }

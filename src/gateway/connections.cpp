@@ -5,21 +5,23 @@
 namespace tw::gateway {
 namespace {
 
+using net::network_of;
+
 constexpr Rate kOpeningsPerNetwork{20, 64};
+/// For each destination. It is a fraction of a direct sender's share, since one can use many gateways'
+/// threads.
+constexpr Rate kHellosPerNetwork{5, 20};
 /// The rest is for the players of another gateway that dies, whose tunnels here are open but idle.
 constexpr double kBusyMax = 0.6;
 constexpr std::size_t kOriginBytesShown = 100;
 
-/// One subscriber has an IPv4 address, or all of an IPv6 /64.
-decltype(Address::ip) network_of(Address address) {
-  if (!address.is_v4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
-  return address.ip;
-}
-
 }  // namespace
 
 Connections::Connections(Shared& shared, Limits limits)
-    : shared_(shared), limits_(limits), openings_(kOpeningsPerNetwork, Random(fresh_secret())()) {}
+    : shared_(shared),
+      limits_(limits),
+      openings_(kOpeningsPerNetwork, Random(fresh_secret())()),
+      hellos_(kHellosPerNetwork, Random(fresh_secret())()) {}
 
 Connections::~Connections() = default;
 
@@ -27,8 +29,17 @@ bool Connections::make_room(const Address& from) {
   const bool is_modest = openings_.take(network_of(from), shared_.now);
   if (pending_.size() < limits_.pending) return true;
   ++shared_.figures.refused;
-  if (is_modest) pending_.front()->close();
-  return is_modest;
+  if (!is_modest) return false;
+  std::map<Network, std::size_t> held;
+  for (const auto& each : pending_) ++held[network_of(each->from_)];
+  (*std::ranges::max_element(pending_, {}, [&](const auto& each) {
+    return held[network_of(each->from_)];
+  }))->close();
+  return true;
+}
+
+bool Connections::may_greet(const Address& from, tunnel::Destination destination) {
+  return hellos_.take(encode(network_of(from), destination), shared_.now);
 }
 
 void Connections::add(std::unique_ptr<Connection> connection) {
@@ -44,7 +55,12 @@ bool Connections::has_room_for(const Address& from) const {
 
 std::string Connections::objection_to(const Address& from, const std::optional<std::string>& origin) const {
   const std::vector<std::string>& origins = shared_.terms.origins;
-  if (origin && !origins.empty() && std::ranges::count(origins, *origin) == 0)
+  // Browsers leave out a scheme's own port.
+  const auto admits = [&](const std::string& listed) {
+    return listed == origin ||
+           listed == origin.value_or("") + (listed.starts_with("https:") ? ":443" : ":80");
+  };
+  if (origin && !origins.empty() && std::ranges::none_of(origins, admits))
     return "the mesh file's `origins` does not list " + origin->substr(0, kOriginBytesShown);
   return has_room_for(from) && shared_.figures.busy < kBusyMax ? "" : "the gateway is full";
 }

@@ -12,6 +12,7 @@
 #include "gateway/directory.h"
 #include "gateway/gateway.h"
 #include "gateway/poller.h"
+#include "net/network.h"
 
 namespace tw::gateway {
 
@@ -37,9 +38,12 @@ class Connections {
 
   [[nodiscard]] Shared& shared() const { return shared_; }
 
-  /// When there is no room, the oldest pending one makes way, unless that network has opened many of late.
+  /// When there is no room, the oldest pending one of the network that has most makes way, unless the
+  /// newcomer's has opened many of late.
   [[nodiscard]] bool make_room(const Address& from);
   void add(std::unique_ptr<Connection> connection);
+  /// Counts a player's Hello. False if its network has sent more than its share.
+  [[nodiscard]] bool may_greet(const Address& from, tunnel::Destination destination);
   /// Why a client is not welcome, or nothing. Only browsers state an origin.
   [[nodiscard]] std::string objection_to(const Address& from, const std::optional<std::string>& origin) const;
 
@@ -53,13 +57,14 @@ class Connections {
   void close_all();
 
  private:
-  using Network = decltype(Address::ip);
+  using Network = net::Network;
 
   [[nodiscard]] bool has_room_for(const Address& from) const;
 
   Shared& shared_;
   Limits limits_;
   FairShare openings_;
+  FairShare hellos_;
   std::map<Network, std::size_t> tunnels_from_;
   std::list<std::unique_ptr<Connection>> pending_;  ///< The oldest first.
   std::list<std::unique_ptr<Connection>> tunnels_;

@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <mutex>
 #include <thread>
@@ -17,6 +18,14 @@ namespace {
 constexpr Duration kGatewayTurn = 500us;
 constexpr Duration kGatewayReviewPeriod = 250ms;
 
+/// A connection takes up to two descriptors. Those without a ticket get a quarter of all.
+Limits affordable(const Settings& settings) {
+  rlimit files{};
+  net::checked(getrlimit(RLIMIT_NOFILE, &files), "cannot read the limit on open files");
+  const std::size_t places = std::max<rlim_t>(files.rlim_cur / 4 / 2 / settings.threads, 1);
+  return {settings.limits.tunnels, std::min(places, settings.limits.pending)};
+}
+
 }  // namespace
 
 /// One thread, with listeners and connections of its own.
@@ -24,7 +33,7 @@ class Worker {
  public:
   Worker(const Settings& settings, const Terms& terms, const Listing& listing)
       : shared_{terms, {}, net::now()},
-        connections_(shared_, settings.limits),
+        connections_(shared_, affordable(settings)),
         websockets_(settings.bind, settings.threads > 1, connections_) {
     if (terms.credentials) quic_.emplace(open_quic_port(settings.bind, settings.threads), connections_);
     shared_.directory.follow(listing);

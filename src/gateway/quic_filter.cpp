@@ -44,7 +44,7 @@ bool QuicFilter::edit(ByteView header, const Nonce& nonce, ByteSpan payload) {
   Space& early = (header[0] & kTypeBits) == 0 ? initial_ : handshake_;
   const bool is_late = !(is_established ? established_ : early).is_newest(header, nonce);
   // There ngtcp2 heeds the acknowledgements even of a packet that it then discards.
-  if (is_late && !is_established) return false;
+  if (is_late && !is_established && early.has_acknowledged) return false;
 
   for (ByteView rest = payload; !rest.empty();) {
     const ByteSpan from_here = payload.last(rest.size());
@@ -58,8 +58,10 @@ bool QuicFilter::edit(ByteView header, const Nonce& nonce, ByteSpan payload) {
       replace_by(QuicFrame::kUndefined);
       break;
     }
-    if (is_late && (frame->type == QuicFrame::kAck || frame->type == QuicFrame::kAck + 1))
-      replace_by(QuicFrame::kPadding);
+    const bool acknowledges = frame->type == QuicFrame::kAck || frame->type == QuicFrame::kAck + 1;
+    if (acknowledges && is_late) replace_by(QuicFrame::kPadding);
+    if (acknowledges && !is_established) early.has_acknowledged = true;
+    challenged_ |= frame->type == QuicFrame::kPathChallenge;
     if (frame->type != QuicFrame::kNewConnectionId) continue;
     if (const std::uint64_t retires_below = frame->numbers[1]; retires_below > id_in_use_) {
       id_in_use_ = frame->numbers[0];

@@ -10,6 +10,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -28,12 +29,15 @@ class QuicFilter {
   [[nodiscard]] bool edit(ByteView header, const Nonce& nonce, ByteSpan payload);
   /// The IV of the client's next key.
   void expect_key(const Nonce& iv);
+  /// Whether a PATH_CHALLENGE has passed since the last call.
+  bool take_challenge() { return std::exchange(challenged_, false); }
 
  private:
   /// Packets that are numbered together.
   struct Space {
     std::deque<Nonce> ivs;
     std::optional<Nonce> newest;
+    bool has_acknowledged = false;
 
     bool is_newest(ByteView header, const Nonce& nonce);
   };
@@ -42,6 +46,7 @@ class QuicFilter {
   Space handshake_;
   Space established_;
   std::uint64_t id_in_use_ = 0;
+  bool challenged_ = false;
 };
 
 }  // namespace tw::gateway

@@ -11,6 +11,32 @@ namespace {
 
 constexpr std::size_t kPendingPacketsMax = 1024;
 
+std::optional<QuicEndpoint::Id> id_in(ByteView packet) {
+  ngtcp2_version_cid header{};
+  QuicEndpoint::Id id = 0;
+  if (packet.empty() ||
+      ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), sizeof id) != 0 ||
+      header.dcidlen != sizeof id)
+    return std::nullopt;
+  std::memcpy(&id, header.dcid, sizeof id);
+  return id;
+}
+
+/// Empty unless the packet could open a connection, but for its version.
+Bytes version_negotiation_for(ByteView packet) {
+  constexpr std::uint32_t kOurs = NGTCP2_PROTO_VER_V1;
+  constexpr std::uint8_t kFixedBit = 0x40;
+  if (packet.size() < NGTCP2_MAX_UDP_PAYLOAD_SIZE) return {};
+  ngtcp2_version_cid header{};
+  const int error = ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), 0);
+  if ((error != 0 && error != NGTCP2_ERR_VERSION_NEGOTIATION) || header.version <= kOurs) return {};
+  Bytes answer(packet.size());
+  answer.resize(std::max<ngtcp2_ssize>(
+      0, ngtcp2_pkt_write_version_negotiation(answer.data(), answer.size(), kFixedBit, header.scid,
+                                              header.scidlen, header.dcid, header.dcidlen, &kOurs, 1)));
+  return answer;
+}
+
 }  // namespace
 
 std::unique_ptr<net::Port> open_quic_port(const Address& bind, unsigned sockets) {
@@ -51,26 +77,23 @@ void QuicListener::read() {
 }
 
 WebTransportConnection* QuicListener::find(ByteView packet) const {
-  ngtcp2_version_cid header{};
-  QuicEndpoint::Id id = 0;
-  if (packet.empty() ||
-      ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), sizeof id) != 0 ||
-      header.dcidlen != sizeof id)
-    return nullptr;
-  std::memcpy(&id, header.dcid, sizeof id);
-  const auto found = endpoint_.by_id.find(id);
+  const std::optional<QuicEndpoint::Id> id = id_in(packet);
+  const auto found = id ? endpoint_.by_id.find(*id) : endpoint_.by_id.end();
   return found == endpoint_.by_id.end() ? nullptr : found->second;
 }
 
 void QuicListener::serve_one_pending() {
   const auto [packet, from] = std::move(pending_.front());
   pending_.pop_front();
+  if (const auto id = id_in(packet); id && endpoint_.closes.answer(*id, from, *endpoint_.port)) return;
   if (find(packet) == nullptr) open(packet, from);
   if (WebTransportConnection* const known = find(packet)) known->read(packet, from);
 }
 
 /// Every client first gets a Retry, so a forged source address costs no memory.
 void QuicListener::open(ByteView packet, const Address& from) {
+  if (const Bytes answer = version_negotiation_for(packet); !answer.empty())
+    return endpoint_.port->send(from, answer);
   ngtcp2_pkt_hd first{};
   if (ngtcp2_accept(&first, packet.data(), packet.size()) != 0 || first.version != NGTCP2_PROTO_VER_V1)
     return;
@@ -95,10 +118,16 @@ void QuicListener::open(ByteView packet, const Address& from) {
   ngtcp2_cid original{};
   if (ngtcp2_crypto_verify_retry_token(&original, first.token.base, first.token.len, retry_secret_.data(),
                                        retry_secret_.size(), first.version, &source.any, source.size(),
-                                       &first.dcid, tunnel::kOpeningMax.count(), now) == 0 &&
-      connections_.make_room(from))
+                                       &first.dcid, tunnel::kOpeningMax.count(), now) != 0) {
+    std::array<std::uint8_t, NGTCP2_MAX_UDP_PAYLOAD_SIZE> refusal{};
+    const ngtcp2_ssize size =
+        ngtcp2_crypto_write_connection_close(refusal.data(), refusal.size(), first.version, &first.scid,
+                                             &first.dcid, NGTCP2_INVALID_TOKEN, nullptr, 0);
+    if (size > 0) endpoint_.port->send(from, ByteView{refusal}.first(size));
+  } else if (connections_.make_room(from)) {
     connections_.add(
         std::make_unique<WebTransportConnection>(connections_, endpoint_, from, first, original));
+  }
 }
 
 Instant QuicListener::finish_turn() {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "gateway/connections.h"
+#include "gateway/quic_closes.h"
 #include "net/port.h"
 
 namespace tw::gateway {
@@ -23,6 +24,7 @@ struct QuicEndpoint {
   std::unique_ptr<net::Port> port;
   Random random{fresh_secret()};
   std::unordered_map<Id, WebTransportConnection*> by_id{};
+  QuicCloses closes{};
   std::set<std::pair<Instant, WebTransportConnection*>> timers{};
 };
 

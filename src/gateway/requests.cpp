@@ -3,27 +3,20 @@
 #include <http_parser.h>
 #include <nghttp3/nghttp3.h>
 
-#include <map>
 #include <memory>
 
 #include "protocol/tunnel.h"
+#include "websocket/fields.h"
 
 namespace tw::gateway {
 namespace {
 
-/// By their names in lower case.
-using Fields = std::map<std::string, std::string>;
+using websocket::Fields;
 
-std::string lower_case(std::string_view text) {
-  std::string lowered(text);
-  for (char& letter : lowered) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-  return lowered;
-}
-
-Request request_of(Fields& fields, bool is_right) {
+Request request_of(const Fields& fields, bool is_right) {
   if (!is_right || fields[":path"] != tunnel::kPath) return {Request::Kind::kOther};
   Request request{.kind = Request::Kind::kTunnel, .key = fields["sec-websocket-key"]};
-  if (fields.contains("origin")) request.origin = fields["origin"];
+  if (fields.has("origin")) request.origin = fields["origin"];
   return request;
 }
 
@@ -49,7 +42,7 @@ Fields read_qpack(ByteView block) {
         nghttp3_qpack_decoder_read_request(decoder, stream, &field, &flags, block.data(), block.size(), 1);
     if (used < 0) return {};
     if ((flags & NGHTTP3_QPACK_DECODE_FLAG_EMIT) == 0) return fields;
-    fields[release(field.name)] = release(field.value);
+    fields.add(release(field.name), release(field.value));
     block = block.subspan(static_cast<std::size_t>(used));
   }
 }
@@ -66,15 +59,17 @@ Request read_upgrade(ByteView bytes) {
   } head;
   http_parser_settings calls{};
   calls.on_url = [](http_parser* reading, const char* text, std::size_t size) {
-    Head::of(reading).fields[":path"].assign(text, size);
+    http_parser_url parts{};
+    if (http_parser_parse_url(text, size, 0, &parts) != 0) return 1;
+    Head::of(reading).fields.add(":path", std::string_view(text, size).substr(parts.field_data[UF_PATH].off));
     return 0;
   };
   calls.on_header_field = [](http_parser* reading, const char* text, std::size_t size) {
-    Head::of(reading).name = lower_case({text, size});
+    Head::of(reading).name.assign(text, size);
     return 0;
   };
   calls.on_header_value = [](http_parser* reading, const char* text, std::size_t size) {
-    Head::of(reading).fields[Head::of(reading).name].assign(text, size);
+    Head::of(reading).fields.add(Head::of(reading).name, {text, size});
     return 0;
   };
   calls.on_headers_complete = [](http_parser* reading) {
@@ -88,10 +83,11 @@ Request read_upgrade(ByteView bytes) {
 
   if (parser.http_errno != HPE_OK || bytes.size() > kRequestBytesMax) return {Request::Kind::kOther};
   if (!head.complete) return {};
-  Fields& fields = head.fields;
-  return request_of(fields, parser.method == HTTP_GET && lower_case(fields["upgrade"]) == "websocket" &&
+  const Fields& fields = head.fields;
+  const bool is_get = parser.method == HTTP_GET && parser.http_major == 1 && parser.http_minor >= 1;
+  return request_of(fields, is_get && fields.has("host") && fields.upgrade() &&
                                 fields["sec-websocket-version"] == "13" &&
-                                fields.contains("sec-websocket-key"));
+                                websocket::is_key(fields["sec-websocket-key"]));
 }
 
 std::optional<std::uint64_t> take_varint(ByteView& bytes) {
@@ -112,8 +108,9 @@ Request read_connect(ByteView bytes) {
     if (!type || !size || *size > bytes.size()) return {};
     const ByteView frame = std::exchange(bytes, bytes.subspan(*size)).first(*size);
     if (type != kHeadersFrame) continue;
-    Fields fields = read_qpack(frame);
-    return request_of(fields, fields[":method"] == "CONNECT" && fields[":protocol"] == "webtransport");
+    const Fields fields = read_qpack(frame);
+    return request_of(fields, fields[":method"] == "CONNECT" && fields[":protocol"] == "webtransport" &&
+                                  fields[":scheme"] == "https" && !fields[":authority"].empty());
   }
 }
 

@@ -84,14 +84,24 @@ bool WebSocketConnection::put(ByteView message) {
   return true;
 }
 
-void WebSocketConnection::flush() {
+void WebSocketConnection::send_unsent() {
   if (framer_) write(framer_->take_output());
   if (!unsent_.empty()) {
     const ssize_t sent = send(socket_.get(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
     ending_ |= sent < 0 && errno != EAGAIN;
     if (sent > 0) unsent_.erase(unsent_.begin(), unsent_.begin() + sent);
   }
+}
+
+void WebSocketConnection::flush() {
+  send_unsent();
   if (ending_ || unsent_.size() > kUnsentBytesMax) close();
+}
+
+void WebSocketConnection::hang_up() {
+  if (!framer_ || ending_) return;
+  framer_->write_close();
+  send_unsent();
 }
 
 }  // namespace tw::gateway

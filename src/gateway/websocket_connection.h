@@ -16,11 +16,13 @@ class WebSocketConnection final : public Connection {
  private:
   bool put(ByteView message) override;
   void flush() override;
+  void hang_up() override;
 
   void read();
   void take_text(ByteView text);
   void take_request(ByteView text);
   void write(ByteView text);
+  void send_unsent();
 
   net::Descriptor socket_;
   Bytes unsent_;

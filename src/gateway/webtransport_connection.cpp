@@ -11,6 +11,8 @@ namespace {
 
 /// Room for a full datagram. On a path that drops these, the client finds that out and asks for smaller ones.
 constexpr std::size_t kQuicPacketBytes = 1252;
+/// All other packets keep to what every path of QUIC carries.
+constexpr std::size_t kSafePacketBytes = NGTCP2_MAX_UDP_PAYLOAD_SIZE;
 /// Timers wait this long, so that an acknowledgement rides with the next frame and needs no packet of its
 /// own.
 constexpr Duration kAckDelay = 20ms;
@@ -25,8 +27,8 @@ constexpr std::array<std::uint8_t, 12> kControlStream{
     0x33, 1,                       // H3_DATAGRAM
     0xab, 0x60, 0x37, 0x42, 1};    // ENABLE_WEBTRANSPORT
 // clang-format on
-/// HEADERS frames with one entry of QPACK's static table.
-constexpr std::array<std::uint8_t, 5> kStatus200{0x01, 3, 0, 0, 0xc0 | 25};
+/// HEADERS frames with one entry of QPACK's static table. The first also names our draft, in literals.
+constexpr std::string_view kStatus200{"\x01\x29\0\0\xd9\x27\x15sec-webtransport-http3-draft\007draft02", 43};
 constexpr std::array<std::uint8_t, 5> kStatus404{0x01, 3, 0, 0, 0xc0 | 27};
 
 QuicFilter::Nonce nonce_at(const std::uint8_t* bytes) {
@@ -99,10 +101,19 @@ struct WebTransportConnection::Callbacks {
   static int take_stream(ngtcp2_conn*, std::uint32_t flags, std::int64_t stream, std::uint64_t,
                          const std::uint8_t* bytes, std::size_t size, void* connection, void*) {
     WebTransportConnection& self = of(connection);
-    if (stream != kRequestStream) return 0;
-    if (!self.answered_) Writer{self.request_}.raw({bytes, size});
-    self.request_ended_ |= (flags & NGTCP2_STREAM_DATA_FLAG_FIN) != 0;
+    const bool ends = (flags & NGTCP2_STREAM_DATA_FLAG_FIN) != 0;
+    if (stream == kRequestStream) {
+      if (!self.answered_) Writer{self.request_}.raw({bytes, size});
+      self.request_ended_ |= ends;
+    } else {
+      self.clients_control_.take(stream, {bytes, size}, ends);
+    }
     return 0;
+  }
+
+  static int take_reset(ngtcp2_conn* quic, std::int64_t stream, std::uint64_t, std::uint64_t,
+                        void* connection, void*) {
+    return take_stream(quic, NGTCP2_STREAM_DATA_FLAG_FIN, stream, 0, nullptr, 0, connection, nullptr);
   }
 
   static int take_datagram(ngtcp2_conn*, std::uint32_t, const std::uint8_t* bytes, std::size_t size,
@@ -140,6 +151,7 @@ struct WebTransportConnection::Callbacks {
       .get_new_connection_id = add_id,
       .remove_connection_id = remove_id,
       .update_key = update_key,
+      .stream_reset = take_reset,
       .delete_crypto_aead_ctx = ngtcp2_crypto_delete_crypto_aead_ctx_cb,
       .delete_crypto_cipher_ctx = ngtcp2_crypto_delete_crypto_cipher_ctx_cb,
       .recv_datagram = take_datagram,
@@ -197,10 +209,12 @@ void WebTransportConnection::read(ByteView packet, const Address& from) {
   messages_.clear();
   error_ =
       ngtcp2_conn_read_pkt(quic_, way.get(), nullptr, packet.data(), packet.size(), stamp_of(shared().now));
-  if (error_ != 0) return close();
+  if (error_ != 0 || clients_control_.fault) return close();
+  unanswered_since_ = std::min(unanswered_since_, shared().now);
+  if (filter_.take_challenge()) write_all();
   if (!answered_) answer_request();
   for (Reader reader(messages_); !reader.empty();) take(reader.read<ByteView>());
-  if (request_ended_) close();
+  if (request_ended_ && !is_closed()) end_session();
   flush();
 }
 
@@ -210,12 +224,12 @@ void WebTransportConnection::answer_request() {
     has_control_stream_ = true;
     stream_output_.emplace_back(stream, kControlStream);
   }
-  const Request request = read_connect(request_);
-  const bool is_right = request.kind == Request::Kind::kTunnel;
+  const Request request = clients_control_.takes_datagrams.has_value() ? read_connect(request_) : Request{};
+  const bool is_right = request.kind == Request::Kind::kTunnel && clients_control_.takes_datagrams == true;
   answered_ = request.kind != Request::Kind::kIncomplete;
   if (answered_) {
     request_ = Bytes();
-    stream_output_.emplace_back(kRequestStream, is_right ? kStatus200 : kStatus404);
+    stream_output_.emplace_back(kRequestStream, is_right ? bytes_of(kStatus200) : ByteView{kStatus404});
   }
   write_all();
   if (is_right && !is_closed()) greet(request.origin);
@@ -229,7 +243,7 @@ void WebTransportConnection::write_all() {
                                      : stream_output_.front();
     ngtcp2_ssize taken = -1;
     const ngtcp2_ssize size =
-        ngtcp2_conn_write_stream(quic_, packet.to.get(), nullptr, packet.bytes.data(), packet.bytes.size(),
+        ngtcp2_conn_write_stream(quic_, packet.to.get(), nullptr, packet.bytes.data(), kSafePacketBytes,
                                  &taken, 0, stream, bytes.data(), bytes.size(), stamp_of(shared().now));
     if (size == NGTCP2_ERR_STREAM_DATA_BLOCKED && std::exchange(has_credit, false)) continue;
     if (taken > 0) stream_output_.front().second = bytes.subspan(taken);
@@ -238,18 +252,30 @@ void WebTransportConnection::write_all() {
   }
 }
 
+void WebTransportConnection::end_session() {
+  Packet packet;
+  const ngtcp2_ssize size = ngtcp2_conn_write_stream(quic_, packet.to.get(), nullptr, packet.bytes.data(),
+                                                     kSafePacketBytes, nullptr, NGTCP2_WRITE_STREAM_FLAG_FIN,
+                                                     kRequestStream, nullptr, 0, stamp_of(shared().now));
+  if (size > 0) send(packet, size);
+  close();
+}
+
 bool WebTransportConnection::put(ByteView message) {
   std::uint8_t session = kRequestStream;
   const std::array<ngtcp2_vec, 2> parts{
       {{&session, 1}, {const_cast<std::uint8_t*>(message.data()), message.size()}}};
+  constexpr std::size_t kOverheadBytesMax = kQuicPacketBytes - kDatagramBytesMax;
+  const std::size_t room = std::clamp(message.size() + kOverheadBytesMax, kSafePacketBytes, kQuicPacketBytes);
   // Other frames that are due go first, and may leave no room in the packet.
   for (int taken = 0; taken == 0;) {
+    if (is_closed()) return false;
     Packet packet;
-    if (is_closed() ||
-        !send(packet, ngtcp2_conn_writev_datagram(quic_, packet.to.get(), nullptr, packet.bytes.data(),
-                                                  packet.bytes.size(), &taken, 0, 0, parts.data(),
-                                                  parts.size(), stamp_of(shared().now))))
-      return false;
+    const ngtcp2_ssize size =
+        ngtcp2_conn_writev_datagram(quic_, packet.to.get(), nullptr, packet.bytes.data(), room, &taken, 0, 0,
+                                    parts.data(), parts.size(), stamp_of(shared().now));
+    const bool is_too_large_for_client = size == NGTCP2_ERR_INVALID_ARGUMENT;
+    if (is_too_large_for_client || !send(packet, size)) return false;
   }
   return true;
 }
@@ -260,14 +286,20 @@ bool WebTransportConnection::send(const Packet& packet, ngtcp2_ssize size) {
     close();
   }
   if (size <= 0) return false;
+  unanswered_since_ = kNever;
   endpoint_.port->send(packet.to.peer(), ByteView{packet.bytes}.first(size));
   return true;
 }
 
+/// ngtcp2's own delay and ours must not add up to more than the client was told.
+Instant WebTransportConnection::timer_due() const {
+  const Instant expiry{Duration{std::min(ngtcp2_conn_get_expiry(quic_), stamp_of(kNever))}};
+  return std::clamp(unanswered_since_ + kAckDelay, expiry, expiry + kAckDelay);
+}
+
 void WebTransportConnection::flush() {
   if (is_closed()) return;
-  const Instant expiry{Duration{std::min(ngtcp2_conn_get_expiry(quic_), stamp_of(kNever))}};
-  const Instant due = std::max(expiry + kAckDelay, shared().now + Duration{NGTCP2_MILLISECONDS});
+  const Instant due = std::max(timer_due(), shared().now + Duration{NGTCP2_MILLISECONDS});
   if (due >= wake_at_) return;
   endpoint_.timers.erase({std::exchange(wake_at_, due), this});
   endpoint_.timers.emplace(due, this);
@@ -277,7 +309,7 @@ void WebTransportConnection::wake() {
   endpoint_.timers.erase({std::exchange(wake_at_, kNever), this});
   const Instant now = shared().now;
   // What the timer was set for has usually left with a frame.
-  if (ngtcp2_conn_get_expiry(quic_) <= stamp_of(now - kAckDelay)) {
+  if (timer_due() <= now) {
     error_ = ngtcp2_conn_handle_expiry(quic_, stamp_of(now));
     if (error_ != 0) return close();
     write_all();
@@ -297,9 +329,14 @@ void WebTransportConnection::hang_up() {
                                                                 0);
   if (const std::uint8_t alert = ngtcp2_conn_get_tls_alert(quic_); error_ == NGTCP2_ERR_CRYPTO && alert != 0)
     ngtcp2_connection_close_error_set_transport_error_tls_alert(&cause, alert, nullptr, 0);
+  if (error_ == 0) {
+    ngtcp2_connection_close_error_set_application_error(
+        &cause, static_cast<std::uint64_t>(clients_control_.fault.value_or(Http3Code::kNoError)), nullptr, 0);
+  }
   Packet packet;
-  send(packet, ngtcp2_conn_write_connection_close(quic_, packet.to.get(), nullptr, packet.bytes.data(),
-                                                  packet.bytes.size(), &cause, stamp_of(shared().now)));
+  const ngtcp2_ssize size = ngtcp2_conn_write_connection_close(
+      quic_, packet.to.get(), nullptr, packet.bytes.data(), kSafePacketBytes, &cause, stamp_of(shared().now));
+  if (send(packet, size)) endpoint_.closes.keep(ids_, packet.to.peer(), ByteView{packet.bytes}.first(size));
 }
 
 }  // namespace tw::gateway

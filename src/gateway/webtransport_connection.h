@@ -6,6 +6,7 @@
 #include <ngtcp2/ngtcp2_crypto.h>
 
 #include "gateway/connection.h"
+#include "gateway/control_stream.h"
 #include "gateway/quic_filter.h"
 #include "gateway/quic_listener.h"
 #include "gateway/tls.h"
@@ -43,6 +44,8 @@ class WebTransportConnection final : public Connection {
 
   void answer_request();
   void write_all();
+  void end_session();
+  [[nodiscard]] Instant timer_due() const;
   /// False if ngtcp2 wrote nothing.
   bool send(const Packet& packet, ngtcp2_ssize size);
 
@@ -55,7 +58,9 @@ class WebTransportConnection final : public Connection {
   QuicFilter filter_;
   int error_ = 0;  ///< ngtcp2's, if that is why it closes.
   Instant wake_at_ = kNever;
+  Instant unanswered_since_ = kNever;  ///< When the first packet came since we last sent one.
 
+  ControlStream clients_control_;
   bool has_control_stream_ = false;
   bool answered_ = false;
   bool request_ended_ = false;

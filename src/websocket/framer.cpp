@@ -78,6 +78,10 @@ void Framer::write(ByteView message) {
   wslay_event_queue_msg(context_, &queued);
 }
 
+void Framer::write_close() {
+  wslay_event_queue_close(context_, WSLAY_CODE_GOING_AWAY, nullptr, 0);
+}
+
 ByteView Framer::take_output() {
   output_.clear();
   wslay_event_send(context_);

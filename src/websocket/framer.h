@@ -26,6 +26,8 @@ class Framer {
   /// Hands over each binary message that these bytes complete. False once the peer has closed or erred.
   [[nodiscard]] bool read(ByteView bytes);
   void write(ByteView message);
+  /// Says that this end is going away, unless a close has been said already.
+  void write_close();
   /// The bytes of what was written since the last call, and of answers to pings. Good until the next.
   ByteView take_output();
 

@@ -87,9 +87,12 @@ TEST_F(GatewayProcess, F700AnAbortEndsNoMatchAndTheNextProcessHasTheLastCertific
 TEST_F(GatewayProcess, F731AReloadKeepsTheOldCertificateIfNoPlayerCouldUseTheNewKey) {
   start_relays();
   fs::rename(files_.certificate, folder_ / "old.pem");
-  for (const char* const key : {"ed25519", "rsa-pss"}) {
+  for (const auto& [key, why] : {std::pair<std::string, std::string>{"ed25519", "RSA nor ECDSA"},
+                                 {"rsa-pss", "RSA nor ECDSA"},
+                                 {"ec -pkeyopt ec_paramgen_curve:P-521", "P-256 or P-384"},
+                                 {"rsa:2048 -addext nsComment=" + std::string(17'000, 'a'), "its chain"}}) {
     certify(key);
-    EXPECT_THAT(reload(kRelay), HasSubstr("RSA nor ECDSA"));
+    EXPECT_THAT(reload(kRelay), HasSubstr(why));
     EXPECT_TRUE(serves(folder_ / "old.pem"));
   }
 }

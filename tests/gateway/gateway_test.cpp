@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <deque>
 #include <list>
@@ -14,7 +15,7 @@
 #include "net/descriptor.h"
 #include "net/socket_address.h"
 #include "net/socket_port.h"
-#include "protocol/link.h"
+#include "protocol/doubted_hello.h"
 #include "protocol/tunnel.h"
 #include "websocket/framer.h"
 
@@ -90,6 +91,7 @@ class Caller {
       if (!becomes_readable(socket_.get(), patience_ms)) return std::nullopt;
       const ssize_t size = recv(socket_.get(), bytes.data(), bytes.size(), 0);
       closed_ = size <= 0 || !framer_.read(ByteView{bytes}.first(size));
+      got_close_frame = closed_ && size > 0;
       if (closed_) return std::nullopt;
     }
     Bytes message = std::move(messages_.front());
@@ -102,6 +104,8 @@ class Caller {
     while (receive(static_cast<int>(to_ms(tunnel::kOpeningMax)))) continue;
     return closed_;
   }
+
+  bool got_close_frame = false;
 
  private:
   net::Descriptor socket_;
@@ -191,6 +195,13 @@ TEST_F(GatewayTest, AnOriginThatIsNotListedIsToldSoAndReachesNoRelayUntilAReload
       comes_true([&] { return Caller(address, 1).open("Origin: https://other.example\r\n").empty(); }));
 }
 
+TEST_F(GatewayTest, F948AnOriginMayBeListedWithItsSchemesOwnPort) {
+  gateway.emplace(Settings{address}, Terms{.origins = {"https://other.example:443"}}, Listing{});
+  gateway->start();
+  EXPECT_EQ(call().open("Origin: https://other.example\r\n"), "");
+  EXPECT_NE(call().open("Origin: http://other.example\r\n"), "");
+}
+
 TEST_F(GatewayTest, SilentConnectionsCrowdOutOnlyEachOther) {
   Caller& player = call();
   ASSERT_EQ(player.open(), "");
@@ -254,9 +265,10 @@ TEST_F(GatewayTest, AnyOtherRequestIsAnsweredAndClosed) {
 
 TEST(Requests, EveryBeginningOfAGoodOneIsIncomplete) {
   using namespace std::string_literals;
-  // A frame of an unknown type, and then HEADERS: CONNECT, a path, an origin and a protocol.
+  // A frame of an unknown type, and then HEADERS: CONNECT, a scheme, a host, a path, an origin and a
+  // protocol.
   const std::string connect =
-      "\x21\x01x\x01\x40\x2b\0\0\xcf\x51\x0a/v1/tunnel\x5f\x4b\x01o\x27\x02:protocol\x0cwebtransport"s;
+      "\x21\x01x\x01\x40\x2f\0\0\xcf\xd7\x50\x01g\x51\x0a/v1/tunnel\x5f\x4b\x01o\x27\x02:protocol\x0cwebtransport"s;
   for (const auto& [read, text] :
        {std::pair{&read_upgrade, upgrade_request("Origin: o\r\n")}, {&read_connect, connect}}) {
     for (std::size_t size = 0; size < text.size(); ++size)
@@ -264,6 +276,68 @@ TEST(Requests, EveryBeginningOfAGoodOneIsIncomplete) {
     EXPECT_EQ(read(bytes_of(text)).kind, Request::Kind::kTunnel);
     EXPECT_EQ(read(bytes_of(text)).origin, "o");
   }
+}
+
+TEST(Requests, F944AnUpgradeIsHeldToRfc6455) {
+  for (const auto& [old, changed, is_right] :
+       {std::tuple<std::string, std::string, bool>{"HTTP/1.1", "HTTP/1.0", false},
+        {"Host: a\r\n", "", false},
+        {"keep-alive, Upgrade", "keep-alive", false},
+        {"dGhlIHNh", "", false},
+        {"dGhl", "d hl", false},
+        {"WebSocket\r\n", "websockets\r\n", false},
+        {"/v1", "https://a:1/v1", true},
+        {": 13", ": 13 \t", true},
+        {"WebSocket\r\n", "websocket , h2c\r\n", true},
+        {"keep-alive, Upgrade", "Upgrade\r\nConnection: keep-alive", true}}) {
+    std::string text = upgrade_request();
+    text.replace(text.find(old), old.size(), changed);
+    EXPECT_EQ(read_upgrade(bytes_of(text)).kind, is_right ? Request::Kind::kTunnel : Request::Kind::kOther)
+        << text;
+  }
+}
+
+TEST_F(GatewayTest, F944SaysThatItCloses) {
+  ASSERT_EQ(call().open(), "");
+  gateway.reset();
+  EXPECT_TRUE(callers.back().is_closed() && callers.back().got_close_frame);
+}
+
+TEST_F(GatewayTest, F942PendingConnectionsTakeAQuarterOfTheOpenFilesAtMost) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{128, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  gateway.emplace(Settings{address}, Terms{}, Listing{});
+  setrlimit(RLIMIT_NOFILE, &usual);
+  gateway->start();
+  Caller& slow = call(3);
+  for (int count = 0; count < 60; ++count) call(2);
+  ASSERT_EQ(call(4).open(), "");
+  EXPECT_EQ(slow.open(), "") << "the address with the most makes way";
+  ASSERT_TRUE(comes_true([&] { return gateway->figures().pending >= 16; }));
+  EXPECT_EQ(gateway->figures().pending, 16);
+}
+
+TEST_F(GatewayTest, F943MarksTheHellosOnlyOfAnAddressThatSendsMany) {
+  const Bytes hello = write_hello({}, {});
+  const auto passes_unmarked = [&](Caller& caller) {
+    caller.send(relay->address(), hello);
+    const Bytes arrived = at_relay().first;
+    EXPECT_THAT(arrived, testing::AnyOf(hello, doubted(hello)));
+    return arrived == hello;
+  };
+  Caller& forger = call(2);
+  ASSERT_EQ(forger.open(), "");
+  EXPECT_TRUE(passes_unmarked(forger));
+  EXPECT_TRUE(comes_true([&] { return !passes_unmarked(forger); }));
+  // Addresses share an allowance by a chance of one in a thousand.
+  int unmarked = 0;
+  for (std::uint8_t host = 3; host < 9; ++host) {
+    ASSERT_EQ(call(host).open(), "");
+    unmarked += passes_unmarked(callers.back()) ? 1 : 0;
+  }
+  EXPECT_GE(unmarked, 3);
 }
 
 }  // namespace

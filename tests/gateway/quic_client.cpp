@@ -300,11 +300,13 @@ void QuicClient::open(Level level, Bytes packet, std::size_t number_at) {
 void QuicClient::take(Level level, const QuicFrame& frame) {
   Space& space = spaces[level];
   space.owes_ack |= frame.type != QuicFrame::kPadding && frame.type != QuicFrame::kAck;
+  answer_ended |= (frame.type & ~6) == (QuicFrame::kStream | 1) && frame.numbers[0] == 0;
   switch (frame.type) {
     case QuicFrame::kHandshakeDone:
       is_established = true;
       break;
     case QuicFrame::kConnectionClose:
+    case QuicFrame::kConnectionClose + 1:
       close_code = frame.numbers[0];
       break;
     case QuicFrame::kNewConnectionId:

@@ -85,6 +85,7 @@ class QuicClient {
   Bytes addressed_as;  ///< The id on its last packet.
   std::vector<Bytes> datagrams;
   Bytes answer;  ///< On the stream of the request, in the order that it came.
+  bool answer_ended = false;
 
  private:
   struct Hooks;

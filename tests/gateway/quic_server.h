@@ -11,11 +11,22 @@
 
 namespace tw::gateway {
 
-/// The frame that asks for a WebTransport session.
-inline Bytes connect_frame() {
+/// The start of a client's control stream.
+inline Bytes settings_frame(const Bytes& settings = varints({0x33, 1, 0x2b603742, 1})) {
+  return with_data({QuicFrame::kStream | QuicFrame::kHasLength, 2}, with_data({0, 4}, settings));
+}
+
+inline Bytes request_frame(bool with_scheme = true) {
   using namespace std::string_view_literals;
+  const ByteView fields =
+      bytes_of("\0\0\xcf\x50\x01g\x51\x0a/v1/tunnel\x27\x02:protocol\x0cwebtransport\xd7"sv);
   return with_data({QuicFrame::kStream | QuicFrame::kHasLength, 0},
-                   bytes_of("\x01\x27\0\0\xcf\x51\x0a/v1/tunnel\x27\x02:protocol\x0cwebtransport"sv));
+                   with_data({1}, fields.first(fields.size() - (with_scheme ? 0 : 1))));
+}
+
+/// The frames that ask for a WebTransport session.
+inline Bytes connect_frame() {
+  return joined({settings_frame(), request_frame()});
 }
 
 inline Bytes message_frame(const tunnel::Up& message) {

@@ -4,63 +4,12 @@
 #include "gateway/tls.h"
 #include "tests/base/dice.h"
 #include "tests/base/scratch.h"
-#include "tests/gateway/quic_server.h"
-#include "tests/gateway/self_signed.h"
+#include "tests/gateway/quic_fixture.h"
 
 namespace tw::gateway {
 namespace {
 
 constexpr std::uint64_t kTlsAlertCodes = 0x100;
-
-class Quic : public testing::Test {
- protected:
-  void connect(QuicClient::Options options = {}) {
-    client.emplace(std::move(options));
-    talk();
-  }
-
-  void open_session(QuicClient::Options options = {}) {
-    connect(std::move(options));
-    send(connect_frame());
-    ASSERT_TRUE(plays());
-  }
-
-  void send(Bytes frames) {
-    server->receive({client->seal(QuicClient::kApplication, std::move(frames)), at});
-  }
-
-  /// One round trip. Only what is sent to the client's present address reaches it.
-  void exchange() {
-    for (const QuicServer::Packet& packet : std::exchange(server->sent, {})) {
-      if (packet.peer == at && packet.peer.local == at.local) client->receive(packet.bytes);
-    }
-    for (const auto level : {QuicClient::kInitial, QuicClient::kHandshake, QuicClient::kApplication}) {
-      if (Bytes due = client->take_due(level); !due.empty()) server->receive({client->seal(level, due), at});
-    }
-  }
-
-  void talk(int round_trips = 10) {
-    for (int count = 0; count < round_trips; ++count) {
-      exchange();
-      server->pass(10ms);
-    }
-  }
-
-  /// Whether a datagram of the greatest size comes back from the relay, in a few tries.
-  bool plays(int tries = 3) {
-    client->datagrams.clear();
-    for (int count = 0; count < tries; ++count) {
-      send(server->frame_for_relay(kDatagramBytesMax));
-      talk();
-      if (!client->datagrams.empty() && client->datagrams.back().size() > kDatagramBytesMax) return true;
-    }
-    return false;
-  }
-
-  std::optional<QuicServer> server{self_signed()};
-  std::optional<QuicClient> client;
-  Address at = Address::from_v4({192, 0, 2, 1}, 5000);
-};
 
 TEST_F(Quic, F700AClientThatReturnsToAnAddressPlaysOn) {
   for (const std::size_t id_bytes : {0, 8}) {
@@ -259,12 +208,15 @@ TEST(QuicThreads, F727AConnectionIsFoundFromAnyPortAndUnderAnyOfItsIds) {
 }
 
 TEST_F(Quic, F802AClientThatGivesCreditLateGetsItsAnswer) {
+  open_session();
+  const Bytes whole = client->answer;
+  ASSERT_GT(whole.size(), 2);
   QuicClient::Options frugal;
   frugal.parameters[QuicClient::kMaxRequestData] = varints({2});
   open_session(frugal);
   send(varints({QuicFrame::kMaxStreamData, 0, 100}));
   talk();
-  EXPECT_EQ(client->answer, (Bytes{0x01, 3, 0, 0, 0xc0 | 25}));
+  EXPECT_EQ(client->answer, whole);
 }
 
 TEST_F(Quic, F802AClientOfAnotherProtocolIsToldSo) {

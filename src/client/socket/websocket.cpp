@@ -8,6 +8,7 @@
 
 #include "client/channel.h"
 #include "protocol/tunnel.h"
+#include "websocket/fields.h"
 #include "websocket/framer.h"
 
 namespace tw::client {
@@ -31,7 +32,9 @@ class Tls {
     mbedtls_ssl_conf_curves(&config_, kCurves.data());
     mbedtls_ssl_conf_rng(&config_, draw, this);
     moved(mbedtls_ssl_setup(&session_, &config_));
-    moved(mbedtls_ssl_set_hostname(&session_, host.find(':') == std::string::npos ? host.c_str() : nullptr));
+    const bool is_name =
+        host.find(':') == std::string::npos && host.find_first_not_of("0123456789.") != std::string::npos;
+    moved(mbedtls_ssl_set_hostname(&session_, is_name ? host.c_str() : nullptr));
     mbedtls_ssl_set_bio(&session_, this, push, pull, nullptr);
   }
   Tls(const Tls&) = delete;
@@ -97,12 +100,23 @@ struct GatewayUrl {
   std::string port;
 };
 
+bool accepts(std::string_view head, const std::string& accept_key) {
+  websocket::Fields fields;
+  for (std::size_t start = 0; (start = head.rfind("\r\n")) != std::string_view::npos;
+       head = head.substr(0, start)) {
+    const std::string_view line = head.substr(start + 2);
+    fields.add(line.substr(0, line.find(':')), line.substr(line.find(':') + 1));
+  }
+  return head.starts_with("HTTP/1.1 101") && fields.upgrade() &&
+         fields["sec-websocket-accept"] == accept_key && fields["sec-websocket-extensions"].empty() &&
+         fields["sec-websocket-protocol"].empty();
+}
+
 class WebSocket final : public Channel {
  public:
   explicit WebSocket(const GatewayUrl& url) : tcp_(url.host, url.port) {
     if (url.is_secure) tls_.emplace(tcp_, url.host);
-    // Any 21 of base64's digits and this ending make 16 bytes.
-    const std::string key = to_hex(fresh_secret()).substr(0, 21) + "A==";
+    const std::string key = websocket::fresh_key();
     accept_key_ = websocket::accept_key(key);
     unsent_ =
         "GET " + std::string(tunnel::kPath) + " HTTP/1.1\r\nHost: " + url.authority +
@@ -122,7 +136,9 @@ class WebSocket final : public Channel {
     for (int reads = 0; reads < 8 && messages_.empty() && flush(); ++reads) {
       const ByteView text = ByteView{bytes}.first(tls_ ? tls_->read(bytes) : tcp_.read(bytes));
       if (text.empty()) break;
-      if (!framer_.read(upgraded_ ? text : take_answer(text))) failure_ = "the connection was closed";
+      if (framer_.read(upgraded_ ? text : take_answer(text))) continue;
+      flush();  // Our own Close.
+      failure_ = "the connection was closed";
     }
     if (messages_.empty()) return std::nullopt;
     const std::size_t size = std::min(messages_.front().size(), buffer.size());
@@ -151,8 +167,7 @@ class WebSocket final : public Channel {
     constexpr std::string_view kEnd = "\r\n\r\n";
     const std::size_t end = answer_.append(text_of(text)).find(kEnd);
     if (end == std::string::npos && answer_.size() < kAnswerBytesMax) return {};
-    upgraded_ =
-        end != std::string::npos && answer_.starts_with("HTTP/1.1 101") && answer_.find(accept_key_) < end;
+    upgraded_ = end != std::string::npos && accepts(std::string_view(answer_).substr(0, end), accept_key_);
     if (upgraded_) return bytes_of(answer_).subspan(end + kEnd.size());
     failure_ = "it answered " + answer_.substr(0, answer_.find('\r'));
     return {};

@@ -1,5 +1,7 @@
 #include "shard/players/handshakes.h"
 
+#include "base/loopback.h"
+#include "protocol/doubted_hello.h"
 #include "protocol/ticket.h"
 #include "shard/players/ways_in.h"
 
@@ -33,10 +35,20 @@ Handshakes::Handshakes(ShardContext& context, MatchTable& matches, const Moment&
       handshakes_(kHandshakeRate, kOwnShare, salt),
       searches_(kSearchRate, kOwnShare, salt) {}
 
+/// Each client of a gateway has a port of its own. Ours may reach us by loopback.
+bool Handshakes::may_search(const Address& from, Instant now) {
+  const auto is_its_gateway = [&](const Relay& relay) {
+    return !relay.gateway.empty() &&
+           (relay.address.ip == from.ip || relay.trunk_address.ip == from.ip || is_loopback(from));
+  };
+  const bool shared = std::ranges::any_of(context_.mesh().listed(), is_its_gateway);
+  return shared ? searches_.take(encode(from.ip, from.port), now) : searches_.take(from.ip, now);
+}
+
 /// A Hello does not say which ticket it is from. Forgeries can use up the search, but the first ticket and,
 /// where the match has a seat, the newest are always tried.
 std::optional<Handshakes::Proof> Handshakes::prove(const Hello& hello, ByteView datagram, const Address& from,
-                                                   Instant now) {
+                                                   bool is_doubted, Instant now) {
   const auto attempt = [&](TicketNumber ticket) {
     const std::optional<Secret> key = key_proving(hello, datagram, context_.mesh(), ticket);
     return key ? std::optional(Proof{*key, ticket}) : std::nullopt;
@@ -47,15 +59,17 @@ std::optional<Handshakes::Proof> Handshakes::prove(const Hello& hello, ByteView 
     if (const TicketNumber newest = local->seat->pass(hello.player).ticket; newest != 0)
       proof = attempt(newest);
   }
-  if (proof || !searches_.take(from.ip, now)) return proof;
+  if (proof || !(is_doubted ? searches_.take_beyond(now) : may_search(from, now))) return proof;
   for (TicketNumber ticket = 1; !proof && ticket < kTicketsPerPlayerMax; ++ticket) proof = attempt(ticket);
   return proof;
 }
 
 void Handshakes::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
   ShardCounters& counters = context_.counters;
+  const bool is_doubted = take_doubt_off(datagram);
   const std::optional<Hello> hello = peek_hello(datagram);
-  const std::optional<Proof> proof = hello ? prove(*hello, datagram, from, arrival) : std::nullopt;
+  const std::optional<Proof> proof =
+      hello ? prove(*hello, datagram, from, is_doubted, arrival) : std::nullopt;
   if (!proof) return void(++counters.bad_datagrams);
   if (!handshakes_.take(proof->key, arrival)) return void(++counters.throttled_datagrams);
   if (hello->player == kPingPlayer) return context_.egress.links.pong(*hello, proof->key, from);

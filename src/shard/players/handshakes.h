@@ -21,7 +21,8 @@ class Handshakes {
   };
 
   [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, const Address& from,
-                                           Instant now);
+                                           bool is_doubted, Instant now);
+  [[nodiscard]] bool may_search(const Address& from, Instant now);
 
   ShardContext& context_;
   MatchTable& matches_;
