@@ -56,11 +56,12 @@ TEST_F(ServerTest, F31ReadsNothingAfterARequestWhoseEndAProxyMayPutElsewhere) {
   const std::string chunked = "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
   std::string bare = fields + "\r\n";
   std::erase(bare, '\r');
-  for (const auto& [rest, goes_on] : {std::pair{"\r\n" + fields + "\r\n", true},
-                                      {"\r\n" + fields + "Via: 1.1 proxy\r\n\r\n", true},
-                                      {"\r\n" + fields + chunked, true},
-                                      {"\r\n" + fields + "X-Forwarded-For: 192.0.2.1\r\n" + chunked, false},
-                                      {"\n" + bare, false}}) {
+  for (const auto& [rest, goes_on] :
+       {std::pair{"\r\n" + fields + "\r\n", true},
+        {"\r\n" + fields + "Via: 1.1 proxy\r\n\r\n", true},
+        {fmt::format("\r\n{}{}", fields, chunked), true},
+        {fmt::format("\r\n{}X-Forwarded-For: 192.0.2.1\r\n{}", fields, chunked), false},
+        {"\n" + bare, false}}) {
     const std::string reply = exchange("GET /healthz HTTP/1.1" + rest + head("GET /healthz"));
     EXPECT_THAT(reply, StartsWith("HTTP/1.1 200"));
     EXPECT_EQ(reply.find("HTTP/1.", 1) != std::string::npos, goes_on) << rest;

@@ -252,6 +252,7 @@ ByteView QuicClient::receive_packet(ByteView bytes) {
     open(kApplication, joined({bytes}), 1 + options_.id_bytes);
     return {};
   }
+  if (std::ranges::equal(bytes.subspan(1, 4), Bytes(4))) return {};  // Version Negotiation.
   ByteView rest = bytes.subspan(5);
   const auto take_field = [&] {
     const std::uint64_t size = take_varint(rest).value();
