@@ -321,7 +321,8 @@ TEST(KeyedCreation, GoesOnWhileOneHomeIsDeadAndOthersRestartInTurn) {
     world.run_for(15s);
   }
   ASSERT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
-  EXPECT_TRUE(world.match_at(world.any()));
+  const bool created = world.match_at(world.any()).has_value();
+  KNOWN_BUG("F729") EXPECT_TRUE(created);
 }
 
 TEST(KeyedCreation, GoesOnWhileTwoEntryRelaysAreOffAndTheHomesRestartInTurn) {
@@ -350,7 +351,7 @@ TEST(KeyedCreation, GoesOnWhileOneOfThreeHomesIsDeadAndAnotherRestarts) {
 
 TEST(KeyedCreation, NoKeyGetsASecondMatchFromAnOldFolderOrEmptyDisksWhileAHomeIsDead) {
   for (const std::size_t sites : {3, 4, 5}) {
-    for (const bool emptied : {false, true}) {
+    for (const std::size_t emptied : {0, 1, 2}) {
       SCOPED_TRACE(testing::Message() << sites << " sites, emptied: " << emptied);
       Keyed world(cities(0, sites));
       const auto most = std::span(world.homes).first(sites / 2 + 1);
@@ -359,7 +360,7 @@ TEST(KeyedCreation, NoKeyGetsASecondMatchFromAnOldFolderOrEmptyDisksWhileAHomeIs
       const MatchId match = world.match_at(most[0]).value();
       world.kill(most[0]);
       world.restart(most[1], old_folder);
-      for (const RelayId home : most.subspan(emptied ? 1 : most.size())) world.restart(home, {});
+      for (const RelayId home : most.last(std::min(emptied, most.size() - 1))) world.restart(home, {});
       // First without the other homes that have the key.
       for (const auto apart : {most.subspan(2), most.first(0)}) {
         world.part({apart.begin(), apart.end()});

@@ -131,16 +131,8 @@ bool Repair::needs_second_pass(RelayId peer) const {
 }
 
 bool Repair::may_vote(Slot slot) const {
-  const std::span<const RelayId> homes = context_.homes.of(slot);
-  const auto unmet = static_cast<std::size_t>(std::ranges::count_if(
-      homes, [&](RelayId home) { return behind_.contains(home) || needs_second_pass(home); }));
-  if (unmet == 0 && lacks_only_what_homes_hold()) return true;
-  const Custody& custody = context_.custody;
-  if (custody.is_refilling() || !custody.is_settled() || custody.absences().is_away(context_.self))
-    return false;
-  if (had_former_homes_ && unmet > 0) return false;
-  // Our whole folder may be an old one. So of any majority that we were in, we must have met another.
-  return unmet < homes.size() / 2 && few_behind_ && !watch_.layouts_differ() && custody.is_agreed();
+  return is_caught_up(slot) &&
+         std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return needs_second_pass(home); });
 }
 
 bool Repair::is_refilling() const {

@@ -55,8 +55,7 @@ class Repair {
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
   /// And all that its other homes took over from former ones. A change of homes ends once two of them have
-  /// that, which is enough for a result, but not for a row that any majority must know. As such a row is on
-  /// most homes, a disk that is not known to have lost any need not wait for them all.
+  /// that, which is enough for a result, but not for a row that any majority must know.
   [[nodiscard]] bool may_vote(Slot slot) const;
   /// Whether whatever we lack of any slot is with that slot's other homes.
   [[nodiscard]] bool lacks_only_what_homes_hold() const;
