@@ -22,3 +22,5 @@ or by how much the line carries, lost more thin lines than it saved wide ones.
 Frames are fewer on a thin line. On one that is too thin for the events alone, frames came up to 4 s apart until the events were 8 s old. From then on the frames go first again, and there are gaps.
 
 **Test.** `ManyEvents.AllComeOnALineThatTheFramesAloneWouldFill`, which had 68 and 49 gaps before. `ManyEvents.AllComeOnALineThatBuffersLessThanOneFrame` is expected to fail.
+
+**Fixed since** by [a stream with receipts](event-streams.md). The test that was expected to fail now passes.

@@ -10,3 +10,5 @@
 [F36](F36-events-a-round-trip.md): events apart from the scenes, asked for by a new message. That was not tried.
 
 **Test.** `BusyGames.EvenTheBusiestIsFollowedFromAfar` is expected to fail.
+
+**Fixed since** by [a stream with receipts](event-streams.md). The test that was expected to fail now passes.

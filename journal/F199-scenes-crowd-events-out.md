@@ -20,3 +20,5 @@ None of them tells a full line from a wide one with loss, where fewer scenes mak
 **Not fixed.** Events travel only inside scenes, so [F177's](F177-events-behind-frames.md) way of sending them first does not carry over. They need a message of their own, as for [F195](F195-far-spectators-of-busy-games.md), and the relay needs a measure of the line.
 
 **Test.** `LargeScenes.LeaveRoomForTheEventsOnALineThatTheyWouldFill` is expected to fail.
+
+**Fixed since** by [a stream with receipts](event-streams.md). The test that was expected to fail now passes.

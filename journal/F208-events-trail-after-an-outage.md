@@ -25,3 +25,5 @@ Not counting the lag of the outage itself changed nothing. Going back only once 
 **Left.** Jitter looks like a queue, and 10% loss or more at 300 ms leaves too few frames.
 
 **Tests.** `ManyEvents.CatchUpAfterAnOutageOfAWideLossyLine`, which closed 15 and 13 s late before. `ManyEvents.CatchUpAfterAnOutageOfSuchALineWithJitter` is expected to fail.
+
+**Fixed since** by [a stream with receipts](event-streams.md). The test that was expected to fail now passes.

@@ -66,6 +66,10 @@ void Client::update(Instant now) {
     uplink_.update(now);
     commands_.update(paths_, now);
     reports_.update(paths_, play_.epoch(), now);
+    if (now >= play_.receipt_due_at()) {
+      const up::Message receipt = play_.receipt(now);
+      if (paths_.primary() != nullptr) paths_.primary()->link.send(encode(receipt), now);
+    }
     if (prediction_ && paths_.primary() != nullptr) {
       if (const std::optional<up::World> report = prediction_->copy().report())
         paths_.primary()->link.send(encode(up::Message{*report}), now);
@@ -93,7 +97,7 @@ Instant Client::next_call() const {
   Instant next = end_mark_link_ ? kLongAgo : paths_.next_update();
   if (phase_ == Phase::kPlaying) next = std::min(next, play_.next_tick_at());
   next = std::min(next,
-                  is_exchanging() ? std::min(uplink_.next_update(), commands_.next_update()) : request_at_);
+                  is_exchanging() ? std::min({uplink_.next_update(), commands_.next_update(), play_.receipt_due_at()}) : request_at_);
   // Time-outs need no more precision than this.
   next = std::min(next, updated_at_ + kRequestGap);
   return updated_at_ == kNever ? Instant{} : std::max(next, updated_at_);
@@ -257,6 +261,9 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                           if (is_exchanging()) play_.take_final_view(scene);
                         },
                         [&](down::Events& events) { take_events(events, *path, arrived); },
+                        [&](down::EventRun& run) {
+                          if (is_exchanging() && play_.take_events(std::move(run), arrived)) alive_at_ = std::max(alive_at_, arrived);
+                        },
                         [&](const down::WorldPart& part) {
                           if (prediction_ && is_exchanging()) prediction_->copy().take_part(part);
                         },
@@ -291,6 +298,7 @@ void Client::take_events(down::Events& events, const Path& path, Instant arrived
   if (!is_exchanging()) return;
   // By its look alone, since it may overtake the Reckoning.
   const bool is_end_mark = events.batch.events.empty() && events.batch.end - events.batch.begin <= 1;
+  if (!events.batch.events.empty()) reports_.take_events_apart();
   if (!play_.take_events(std::move(events), arrived)) return;
   if (is_end_mark) {
     end_mark_link_ = path.link.tag();

@@ -101,6 +101,12 @@ bool Play::take_events(down::Events events, Instant arrived) {
   return match_events_.next() > before;
 }
 
+bool Play::take_events(down::EventRun run, Instant arrived) {
+  const EventNumber before = match_events_.next();
+  if (!events_.is_full()) match_events_.take(std::move(run), events_, arrived);
+  return match_events_.next() > before;
+}
+
 void Play::take_final_view(const down::Scene& scene) {
   if (!scene.final || scene.baseline_age != 0 || lone_final_) return;
   Bytes view(views_.view(views_.newest()).size());

@@ -34,6 +34,9 @@ class Play {
   News take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt);
   /// Whether the game has more of them now.
   bool take_events(down::Events events, Instant arrived);
+  bool take_events(down::EventRun run, Instant arrived);
+  [[nodiscard]] Instant receipt_due_at() const { return match_events_.receipts().due_at(); }
+  up::Receipt receipt(Instant now) { return match_events_.receipts().write(now); }
   /// The final state, from an authority that can make no frame.
   void take_final_view(const down::Scene& scene);
   /// Gives the game that state, if it has come, and with it the verdicts that a final frame would have had.

@@ -39,9 +39,14 @@ class Reports {
     if (body.confirms_nothing()) fewer_at_ = arrived + kFewerGap;
   }
 
+  /// The authority has not heard that it can have receipts.
+  void take_events_apart() { crowded_ = true; }
+
   void update(const Paths& paths, Epoch epoch, Instant now) {
     if (std::exchange(epoch_, epoch) != epoch) wish_at_ = fewer_at_ = apart_at_ = kLongAgo;
     if (std::exchange(crowded_, false) && now >= apart_at_ && paths.primary() != nullptr) {
+      paths.primary()->link.send(encode_into(encoded_, up::Message{up::Receipt{}}), now);
+      // Relays up to release 0.6 know only this.
       paths.primary()->link.send(encode_into(encoded_, up::Message{up::EventsApart{}}), now);
       apart_at_ = now + kFewerGap;
     }

@@ -22,6 +22,8 @@ constexpr Duration kUpdateGapMax = 100ms;
 /// A relay sends no further large batch until it hears of the last, so such a one is acknowledged at once.
 constexpr std::int64_t kManyEvents = 24;
 constexpr Duration kWatchGapMin = 100ms;
+constexpr unsigned kFirstWishes = 2;
+constexpr Duration kWishGap = 1s;
 /// Beside those of its ticket.
 constexpr std::size_t kOfferedRelaysMax = 8;
 
@@ -54,6 +56,8 @@ void Spectator::update(Instant now) {
   greet_at_ = link_->update(now);
   if (challenge_) link_->send(encode(watch::Message{up::Response{*std::exchange(challenge_, {})}}), now);
   if (link_->is_open() && now >= watch_at_) send_watch(now);
+  if (Receipts& receipts = match_events_.receipts(); now >= receipts.due_at())
+    link_->send(encode(watch::Message{receipts.write(now)}), now);
 }
 
 bool Spectator::wants_relay(Instant now) const {
@@ -66,6 +70,7 @@ Instant Spectator::next_call() const {
   Instant next = updated_at_ + kUpdateGapMax;
   if (wants_relay(updated_at_)) next = std::min(next, scout_.next_round());
   if (link_) next = std::min(next, challenge_ ? kLongAgo : link_->is_open() ? watch_at_ : greet_at_);
+  if (link_) next = std::min(next, match_events_.receipts().due_at());
   return std::max(next, updated_at_);
 }
 
@@ -77,6 +82,7 @@ void Spectator::connect(const Scout::Answer& answer, Instant now) {
   heard_at_ = useful_at_ + kOpeningMax - kSilenceMax;
   watch_at_ = greet_at_ = kLongAgo;
   challenge_.reset();
+  wishes_ = kFirstWishes;
 }
 
 void Spectator::leave_relay(Instant now) {
@@ -86,12 +92,20 @@ void Spectator::leave_relay(Instant now) {
 }
 
 void Spectator::send_watch(Instant now) {
-  watch::Watch message{held_, next_event_, has_final_};
+  watch::Watch message{held_, match_events_.next(), has_final_};
   if (phase_ != TW_SPECTATOR_WATCHING) message.sources = ticket_.sources;
   message.sources.resize(std::min(message.sources.size(), watch::kSourcesMax));
   link_->send(encode(watch::Message{std::move(message)}), now);
   watched_at_ = now;
   watch_at_ = now + watch::kWatchPeriod;
+  if (wishes_ == 0) return;
+  --wishes_;
+  wished_at_ = now;
+  link_->send(encode(watch::Message{up::Receipt{}}), now);
+}
+
+void Spectator::wish_again(Instant now) {
+  if (now >= std::max(wished_at_, match_events_.receipts().newest_at()) + kWishGap) wishes_ = 1;
 }
 
 void Spectator::receive(ByteSpan datagram, Instant arrived) {
@@ -117,7 +131,10 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
                           ending_ = std::move(closed);
                           close(cause_of(ending_), arrived);
                         },
-                        [](const auto& /*a Piece, or for players*/) {}},
+                        [&](down::EventRun& run) {
+ if (!events_.is_full()) match_events_.take(std::move(run), events_, arrived); },
+[&](const Piece& /*piece*/) { wish_again(arrived); },
+[](const auto& /*for players*/) {}},
              *message);
 }
 
@@ -181,17 +198,20 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
                                                                             scene.final ? 1 : 0};
   }
   if (number > held_) return;
-  const EventNumber had = next_event_;
-  if (scene.events) events_.push_batch(*scene.events, next_event_, arrived);
-  if (next_event_ - had > kManyEvents) watch_at_ = std::min(watch_at_, watched_at_ + kWatchGapMin);
+  match_events_.allow_through(views_.label(views_.newest()).head, events_, arrived);
+  const EventNumber had = match_events_.next();
+  if (scene.events) match_events_.take(*scene.events, events_, arrived);
+  if (match_events_.next() - had > kManyEvents) {
+    watch_at_ = std::min(watch_at_, watched_at_ + kWatchGapMin);
+    wish_again(arrived);
+  }
   has_final_ = has_final_ || scene.final;
 }
 
 void Spectator::close(tw_close_cause cause, Instant now) {
   phase_ = TW_SPECTATOR_CLOSED;
   if (cause == TW_CLOSE_SAVED) {
-    const EventNumber count = event_count_.value_or(has_final_ ? next_event_ : down::EventBatch::kUnknownEnd);
-    events_.push_batch({count, count}, next_event_, now);
+    match_events_.finish(event_count_.value_or(has_final_ ? match_events_.next() : down::EventBatch::kUnknownEnd), events_, now);
   }
   const auto shown = views_.newest() == 0 ? std::nullopt : std::optional(views_.label(views_.newest()).head);
   events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_, shown);

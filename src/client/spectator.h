@@ -1,7 +1,7 @@
 // One spectator's life. spectator_api.cpp gives it its C face.
 #pragma once
 
-#include "client/event_queue.h"
+#include "client/match_events.h"
 #include "client/scout.h"
 #include "protocol/spectating.h"
 #include "tidewater/spectator.h"
@@ -31,6 +31,8 @@ class Spectator {
   void leave_relay(Instant now);
   [[nodiscard]] bool wants_relay(Instant now) const;
   void send_watch(Instant now);
+  /// Scenes are large, so the relay may have missed or forgotten that wish.
+  void wish_again(Instant now);
   void learn_relays(std::span<const down::SeatAddress> offered);
   void learn_sources(std::vector<RelayId> named);
   void take_programme(down::Programme& programme, Instant arrived);
@@ -63,7 +65,9 @@ class Spectator {
   std::uint32_t wait_ms_ = 0;
   std::optional<down::Programme> live_;  ///< The first that gave the game's figures.
   FrameNumber held_;
-  EventNumber next_event_;
+  MatchEvents match_events_{Tick{}};
+  unsigned wishes_ = 0;  ///< So many of the next Watches go with a wish for EventRuns.
+  Instant wished_at_ = kLongAgo;
   bool has_final_ = false;
   std::optional<EventNumber> event_count_;
   down::Closed ending_;

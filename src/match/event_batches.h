@@ -20,6 +20,16 @@ inline std::size_t wire_bytes(const MatchEvent& event) {
   return kFieldBytesMax + event.bytes.size();
 }
 
+/// Where a receiver goes on whose next event is `wanted`. If that is forgotten, it leaves out those that are
+/// about to be.
+inline EventNumber first_to_send(const Ledger& ledger, EventNumber wanted, std::int64_t tick_rate) {
+  if (wanted >= ledger.oldest_event()) return wanted;
+  const Tick since = ledger.sealed() - Ledger::kEventsKeptSeconds * tick_rate;
+  const std::span<const Ledger::Event> kept = ledger.events();
+  const auto first = std::ranges::partition_point(kept, [&](const auto& one) { return one.event.tick < since; });
+  return ledger.oldest_event() + (first - kept.begin());
+}
+
 /// Of the events from `wanted` up to `until`, the first that are remembered and that `may_hear` allows.
 down::EventBatch event_batch(const Ledger& ledger, EventNumber wanted, EventNumber until, BatchSize size,
                              const auto& may_hear) {

@@ -12,8 +12,8 @@ constexpr unsigned kDivergedFlag = 1;
 constexpr unsigned kCheckedFlag = 2;
 constexpr unsigned kDatedFlag = 4;
 
-/// Longer than a player can be silent and stay in the match.
-constexpr std::uint32_t kEventsKeptSeconds = 10;
+/// Time for a spectator that begins with the oldest events to get going.
+constexpr std::int64_t kEventsSpareSeconds = 4;
 /// A copy for another relay has no more, so that a player who lags cannot make snapshots large.
 constexpr std::size_t kEventsSentMax = 8192;
 /// Older open ticks are touched only by a rewind.
@@ -347,7 +347,7 @@ void Ledger::add_events(Tick tick, std::span<const tw_presence> presence,
     add(MatchEvent::Kind::kGame, 0, {event.bytes, event.size}, event.audience);
   if (next_event_ == first) return;
 
-  const Tick oldest = tick - std::int64_t{kEventsKeptSeconds} * tick_rate_;
+  const Tick oldest = tick - (kEventsKeptSeconds + (keeps_all_recent_events_ ? kEventsSpareSeconds : 0)) * tick_rate_;
   const EventNumber wanted =
       keeps_all_recent_events_ ? EventNumber{} : std::min(next_event_ - kEventsKeptForAll, heard_until_);
   const auto within_bound = events_.end() - std::min(std::ssize(events_), next_event_ - wanted);

@@ -125,7 +125,9 @@ class Ledger {
   [[nodiscard]] EventNumber next_event() const { return next_event_; }
   [[nodiscard]] EventNumber oldest_event() const { return next_event_ - std::ssize(events_); }
   [[nodiscard]] EventNumber heard_until() const { return heard_until_; }
-  /// For a copy that serves others than the players: it forgets events only for their age.
+  /// Longer than a player can be silent and stay in the match.
+  static constexpr std::int64_t kEventsKeptSeconds = 10;
+  /// For a copy that serves others than the players: it forgets events only for their age, and a little later.
   void keep_all_recent_events() { keeps_all_recent_events_ = true; }
   /// For such a copy: takes back events that it has forgotten, as far as they lead up to its oldest.
   void recall(std::span<const Event> earlier);

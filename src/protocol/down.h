@@ -338,6 +338,15 @@ struct Events {
   void fields(auto& io) { io(oldest, batch); }
 };
 
+/// The same for a client that sends up::Receipt.
+struct EventRun {
+  std::uint32_t serial = 0;  ///< Rises by one with each, from anywhere, and wraps.
+  EventNumber first;         ///< No event before this will be sent any more.
+  EventBatch batch;
+
+  void fields(auto& io) { io(Fixed<4>(serial), first, batch); }
+};
+
 /// The number after a saved match's last event, which no event has. It comes only in Events, so a client that
 /// acknowledges it also knows the Reckoning, and can tell its game what it missed.
 class EndMark {
@@ -359,6 +368,6 @@ inline constexpr std::array<std::uint8_t, kDatagramBytesMax> kPadding{};
 
 /// One that is too large for a datagram is sent as Pieces.
 using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler,
-                             Hold, Reckoning, Events, WorldPart>;
+                             Hold, Reckoning, Events, WorldPart, EventRun>;
 
 }  // namespace tw::down

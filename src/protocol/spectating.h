@@ -60,6 +60,6 @@ struct Watch {
 };
 
 /// None of these is passed on to a seat.
-using Message = std::variant<Watch, up::Response>;
+using Message = std::variant<Watch, up::Response, up::Receipt>;
 
 }  // namespace tw::watch

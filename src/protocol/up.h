@@ -160,8 +160,30 @@ struct EventsApart {
   void fields(auto& /*io*/) {}
 };
 
+/// Which down::EventRuns have arrived. One that names none asks for them in place of down::Events, until the epoch
+/// ends.
+struct Receipt {
+  static constexpr std::size_t kSerialsMax = 256;
+  /// One goes this often while they arrive.
+  static constexpr Duration kPeriod = 75ms;
+
+  std::uint32_t newest = 0;
+  std::uint8_t held_ms = 0;  ///< How long ago that one arrived.
+  Bytes arrived{};           ///< A bit for each serial, from `newest` down.
+
+  [[nodiscard]] bool has(std::uint32_t serial) const {
+    const std::uint32_t age = newest - serial;
+    return age / 8 < arrived.size() && (arrived[age / 8] >> age % 8 & 1) != 0;
+  }
+
+  void fields(auto& io) {
+    io(Fixed<4>(newest), held_ms, arrived);
+    io.require(arrived.size() <= kSerialsMax / 8);
+  }
+};
+
 using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
-                             FewerConfirmed, EventsApart, CommandPart, World>;
+                             FewerConfirmed, EventsApart, CommandPart, World, Receipt>;
 
 /// Its own datagram has `test_bytes` too.
 inline Shrink size_test(std::uint16_t bytes, std::uint16_t test_bytes) {

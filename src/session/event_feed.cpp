@@ -46,15 +46,18 @@ constexpr std::int64_t kEventsSampled = down::EventBatch::kUsualCount;
 /// if more are owed than at the last.
 constexpr std::int64_t kFirstRepeatCount = 28;
 
-down::EventBatch batch_of(const EventFeed::Source& source, EventNumber from, EventNumber until,
-                          BatchSize size) {
-  const Tick holder_since = source.ledger.tenure(source.player).tick;
-  return event_batch(source.ledger, from, until, size, [&](const Ledger::Event& one) {
+auto hearing_of(const EventFeed::Source& source) {
+  return [&source, holder_since = source.ledger.tenure(source.player).tick](const Ledger::Event& one) {
     const tw_audience audience = one.audience;
     if (audience.scope == TW_SCOPE_EVERYONE) return true;
     return one.event.tick >= holder_since &&
            audience.index == (audience.scope == TW_SCOPE_TEAM ? source.team : source.player);
-  });
+  };
+}
+
+down::EventBatch batch_of(const EventFeed::Source& source, EventNumber from, EventNumber until,
+                          BatchSize size) {
+  return event_batch(source.ledger, from, until, size, hearing_of(source));
 }
 
 /// Of one that is remembered. It is a tick at least.
@@ -69,6 +72,16 @@ Duration patience(const EventFeed::Source& source) {
 }
 
 }  // namespace
+
+void EventFeed::take_receipt(const up::Receipt& receipt, Instant arrival) {
+  apart_ = true;
+  if (!stream_) stream_ = std::make_unique<EventStream>(arrival);
+  stream_->take(receipt, arrival);
+}
+
+std::size_t EventFeed::send_stream(const Source& source, const EventStream::Send& send, Instant now) {
+  return stream_->send({source.ledger, next_, source.confirmed, source.tick_rate, hearing_of(source)}, send, now);
+}
 
 /// No time-out could allow for every game's loop and every line's jitter. A batch has failed once the client
 /// has its frame or a later one, and still lacks it.
@@ -85,7 +98,8 @@ std::size_t EventFeed::large_allowance(const Source& source, Instant now) {
 
 std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::size_t body_bytes,
                                                      Instant now) {
-  // An empty batch still says that there are more, and which are forgotten.
+  // An empty batch still says that there are more, and which are forgotten. A stream may have those yet.
+  if (owes_apart(source.confirmed) && stream_) return down::EventBatch{next_, next_};
   if (owes_apart(source.confirmed)) return batch_of(source, next_, source.confirmed, {});
   if (given_up_ && !apart_) return down::EventBatch{source.confirmed, source.confirmed};
 

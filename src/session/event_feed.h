@@ -2,15 +2,17 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "congestion/controller.h"
 #include "match/event_batches.h"
+#include "session/event_stream.h"
 #include "session/headroom.h"
 
 namespace tw {
 
 /// Frames repeat the events that are not acknowledged, which is quickest while those are few. When they are
-/// many, a client that has sent up::EventsApart gets each once, outside the frames, and again if it has not
+/// many, a client that sends receipts gets an EventStream. One that has sent only up::EventsApart gets each once, outside the frames, and again if it has not
 /// been acknowledged in time. Any other client gets large batches in its frames.
 class EventFeed {
  public:
@@ -32,6 +34,7 @@ class EventFeed {
   [[nodiscard]] EventNumber next() const { return next_; }
   void acknowledge(EventNumber next) { next_ = std::max(next_, next); }
   void allow_apart() { apart_ = true; }
+  void take_receipt(const up::Receipt& receipt, Instant arrival);
   /// The match is over, and there is no time for the rest. Frames then say that it is forgotten, which is the
   /// only way that a client of 0.4 or earlier can hear of a gap.
   void give_up() { given_up_ = true; }
@@ -48,7 +51,12 @@ class EventFeed {
   /// A frame that went now might overtake the last large batch, and the client would then ignore that.
   [[nodiscard]] bool holds_frames(Instant now) const { return now < held_until_; }
   /// That frame left some to send_apart().
-  [[nodiscard]] bool owes_apart(EventNumber confirmed) const { return apart_ && is_far_behind(confirmed); }
+  [[nodiscard]] bool owes_apart(EventNumber confirmed) const {
+    // Frames would repeat them, for which a full path has no room.
+ return apart_ && (is_far_behind(confirmed) || (next_ < confirmed && stream_ && stream_->was_path_full())); }
+  /// Unless this is null, those go by send_stream() on every tick, and by none of the next three.
+  [[nodiscard]] EventStream* stream() { return stream_.get(); }
+  std::size_t send_stream(const Source& source, const EventStream::Send& send, Instant now);
   /// Sends what is due. Returns the bytes.
   std::size_t send_apart(const Source& source, const Send& send, Instant now);
   /// Whether those that are owed have fallen behind on a full path. They then go by send_first() on every
@@ -77,6 +85,7 @@ class EventFeed {
   bool apart_ = false;
   bool given_up_ = false;
   LargeBatches large_;
+  std::unique_ptr<EventStream> stream_;
   struct Carried {
     FrameNumber frame;
     EventNumber end;

@@ -17,6 +17,8 @@ constexpr Duration kEventsOwedAfterEnd = 25s;
 constexpr Duration kFramesGoneAfter = 200ms;
 /// A player whose trunk has had no room for this long goes before those that have been served.
 constexpr Duration kOverdueAfter = 100ms;
+/// For one frame, on a line that has little room for more than the events.
+constexpr Duration kWaitForEventsMax = 700ms;
 /// The golden section of 2^32. Its multiples go round evenly, and so does every nth of them.
 constexpr std::uint32_t kGoldenTurn = 0x9e3779b9;
 
@@ -92,17 +94,24 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
   const Path path = session.detour.value_or(session.path);
   const bool has_room = downlink_.has_room(path, match_, now >= session.overdue_at);
   session.overdue_at = has_room ? kNever : std::min(session.overdue_at, now + kOverdueAfter);
-  const bool owes_events = session.events.owes_apart(referee_.gate().committed().next_event);
+  const bool is_behind = session.events.owes_apart(referee_.gate().committed().next_event);
+  EventStream* const stream = is_behind ? session.events.stream() : nullptr;
+  if (has_room && stream != nullptr)
+    round.bytes += session.events.send_stream(events_for(player), sender_beside(path), now);
+  const bool owes_events = is_behind && stream == nullptr;
   const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
   // The frames' controller is not told of these. It finds the path that much thinner.
   if (events_first) round.bytes += session.events.send_first(events_for(player), sender_beside(path), now);
   if (const std::optional<ByteView> again = has_room ? streams_.repeat(player, now) : std::nullopt) {
     keep_pacing(player, *again, round.terms.lease_end);
     round.bytes += again->size();
+    if (stream != nullptr) stream->sent_state(again->size(), kWaitForEventsMax, now);
     return true;
   }
+  if (stream != nullptr && now < stream->states_at()) return true;
   const std::size_t before = round.bytes;
   if (!send_frame(player, path, has_room, round)) return false;
+  if (stream != nullptr) stream->sent_state(round.bytes - before, kWaitForEventsMax, now);
   if (round.bytes != before && owes_events && !events_first) {
     const std::size_t apart = session.events.send_apart(events_for(player), sender_beside(path), now);
     if (apart != 0) streams_.sent_apart(player, apart, now);
@@ -281,8 +290,13 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
       if (!has_time()) return;
       tell_final_state(player);
     }
-    if (frameless && referee_.knows_the_events())
-      session.events.send_apart(events_for(player), sender_beside(session.path), now);
+    if (frameless && referee_.knows_the_events()) {
+      if (session.events.stream() != nullptr) {
+        session.events.send_stream(events_for(player), sender_beside(session.path), now);
+      } else {
+        session.events.send_apart(events_for(player), sender_beside(session.path), now);
+      }
+    }
     tell_result(player, now);
   }
 }

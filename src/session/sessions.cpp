@@ -89,6 +89,10 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                    if (origin.connection == entrant(origin.player).connection)
                      sessions_[origin.player].events.allow_apart();
                  },
+                 [&](const up::Receipt& receipt) {
+                   if (origin.connection == entrant(origin.player).connection)
+                     sessions_[origin.player].events.take_receipt(receipt, origin.arrival);
+                 },
                  [](const auto& /*inputs, or for the link's own relay*/) {},
              },
              message);

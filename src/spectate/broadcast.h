@@ -8,13 +8,14 @@
 
 namespace tw::spectate {
 
-/// All that is kept for a spectator beyond its link. Nothing is queued for it but one large scene.
+/// All that is kept for a spectator beyond its link. Nothing is queued for it but its events, if it is far behind.
 struct Spectator {
   ConnectionId pass{};
   FrameNumber held;
   EventNumber next_event;
   bool has_final = false;
   FrameNumber sent;
+  bool was_sent_large = false;
   bool owes_large =
       false;  ///< It was sent a large scene that stood alone, and has acknowledged nothing since.
   Instant heard;
@@ -22,7 +23,9 @@ struct Spectator {
   Instant sent_at = kLongAgo;
   Instant told_at = kLongAgo;   ///< Of its last Programme.
   Instant named_at = kLongAgo;  ///< When the sources that it names were last heeded.
-  Backlog backlog;
+  bool sends_receipts = false;
+  std::unique_ptr<EventStream> stream;  ///< If it does, once it has been far behind.
+  Backlog backlog;  ///< If it does not.
   /// Since when it has been sent scenes that a narrow path might drop, and has acknowledged nothing.
   Instant starved_since = kNever;
   std::uint8_t size_step = 0;  ///< Among up::kDatagramSteps.

@@ -99,6 +99,11 @@ bool SceneEncoder::is_far_behind(EventNumber next_event) const {
   return bytes > 2 * Piece::kBytesMax;
 }
 
+EventStream::Source SceneEncoder::events_for(EventNumber next_event, std::size_t kept_bytes_max) const {
+  return {replica_->ledger, next_event, events_end_, game_->table().tick_rate,
+          [this](const Ledger::Event& one) { return may_hear(one.audience); }, kept_bytes_max};
+}
+
 down::Scene SceneEncoder::bare_scene(FrameNumber held, Figures& figures) {
   ++figures.scenes_encoded;
   const Shot& showing = *shot(shown_);
@@ -155,6 +160,7 @@ bool SceneEncoder::may_hear(tw_audience audience) const {
 
 std::optional<down::EventBatch> SceneEncoder::events_from(EventNumber wanted, std::size_t bytes) const {
   if (wanted >= events_end_) return std::nullopt;
+  wanted = std::min(first_to_send(replica_->ledger, wanted, game_->table().tick_rate), events_end_);
   return event_batch(replica_->ledger, wanted, events_end_, {kUsualEventsPerScene, bytes},
                      [this](const Ledger::Event& one) { return may_hear(one.audience); });
 }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "match/event_batches.h"
+#include "session/event_stream.h"
 #include "spectate/backlog.h"
 #include "spectate/figures.h"
 #include "spectate/letters.h"
@@ -37,6 +38,7 @@ class SceneEncoder {
   ByteView scene_for(FrameNumber held, EventNumber next_event, Figures& figures);
   /// That scene would leave some events out, or they are too large to go in every scene until acknowledged.
   [[nodiscard]] bool is_far_behind(EventNumber next_event) const;
+  [[nodiscard]] EventStream::Source events_for(EventNumber next_event, std::size_t kept_bytes_max) const;
   /// One with as many events as `backlog` allows, and as fit a message of `room` bytes. It is noted there.
   ByteView large_scene_for(FrameNumber held, EventNumber next_event, Backlog& backlog, std::size_t room,
                            Instant now, Figures& figures);

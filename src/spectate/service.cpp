@@ -24,6 +24,11 @@ constexpr Duration kProgrammePeriod = 2s;
 constexpr Duration kOfferPeriod = 4s;
 /// A spectator who has taken no scene for this long gets one only each kWatchPeriod.
 constexpr Duration kSlowAfter = 1s;
+/// A full path may not buffer a whole scene's events, so they go in two halves.
+constexpr Duration kSecondTurnAfter = 15ms;
+constexpr Duration kQuietBeforeScene = 70ms;
+/// The repeats of a large scene must add up before it is replaced.
+constexpr Duration kSceneWaitForEventsMax = 2 * watch::kWatchPeriod;
 
 /// Rounds that take longer than this give under ten scenes a second.
 constexpr Duration kRoundMax = 100ms;
@@ -35,7 +40,7 @@ constexpr Duration kFullForEachShed = 20ms;
 constexpr Duration kFullMin = 1s;
 constexpr Duration kFullMax = 5s;
 
-/// The spectators' large scenes share this.
+/// The spectators' large scenes and streams of events share this.
 constexpr std::size_t kBacklogBytesMax = 64 << 20;
 /// For a large scene's fields, and its last event.
 constexpr std::size_t kSparePieces = 2;
@@ -114,15 +119,17 @@ bool Service::step(Instant now, Instant deadline) {
   bool worked = !mail_.empty() || links_.has_calls();
   if (!mail_.empty()) read_letter(now);
   for (int calls = 0; calls < kCallsPerStep && links_.has_calls(); ++calls) {
-    if (const std::optional<SpectatorLinks::Call> call = links_.take_call())
-      answer(call->link, call->watch, now);
+    const std::optional<SpectatorLinks::Call> call = links_.take_call();
+    if (!call) continue;
+    if (const auto* const watch = std::get_if<watch::Watch>(&call->message)) answer(call->link, *watch, now);
+    if (const auto* const receipt = std::get_if<up::Receipt>(&call->message)) take_receipt(call->link, *receipt, now);
   }
   worked |= links_.greet(is_admitting(now));
   worked |= supplier_.step(now);
   worked |= rota_.step(feeds_, now, [&](const Showing& showing, Broadcast& feed) {
     return tend(showing, feed, now, deadline);
   });
-  return go_round(now) || worked;
+  return go_round(now) || stream_between_rounds(now) || worked;
 }
 
 void Service::read_letter(Instant now) {
@@ -175,6 +182,22 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   spectator.told_at = now;
   if (feed.intake.outlook(now).barred) links_.turn_away(link);
   tell(link, feed.programme(*stand, now));
+}
+
+Stand* Service::stand_of(const Link& link) {
+  const auto grant = watch::Grant::of(link.hello.connection);
+  const auto feed = feeds_.find({link.hello.match, grant.delay_s});
+  if (feed == feeds_.end()) return nullptr;
+  const auto stand = feed->second.stands.find({grant.audience.scope, grant.audience.index});
+  return stand != feed->second.stands.end() && stand->second.spectators.contains(link.handle) ? &stand->second : nullptr;
+}
+
+void Service::take_receipt(const Link& link, const up::Receipt& receipt, Instant now) {
+  Stand* const stand = stand_of(link);
+  if (stand == nullptr) return;
+  Spectator& spectator = stand->spectators.at(link.handle);
+  if (!std::exchange(spectator.sends_receipts, true)) spectator.backlog = {};
+  if (spectator.stream) spectator.stream->take(receipt, now);
 }
 
 /// The relays of a ticket may all be replaced, or move, while it is in use.
@@ -273,23 +296,67 @@ bool Service::go_round(Instant now) {
 }
 
 void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now) {
+  const bool streams = spectator.sends_receipts && channel.is_far_behind(spectator.next_event);
+  send_scene(link, channel, spectator, streams, now);
+  if (!streams || spectator.held == FrameNumber{}) return;
+  // The game is given no event before its scene, so the line's buffer is left to empty for one that is stuck.
+  const bool is_stuck = now - spectator.progressed >= kSlowAfter && spectator.held < channel.shown();
+  if (!is_stuck || !spectator.stream || !spectator.stream->is_path_full(now) ||
+      now + kQuietBeforeScene < std::max(spectator.sent_at + watch::kWatchPeriod, spectator.stream->states_at())) {
+    stream_events(link, channel, spectator, now);
+    if (spectator.stream->is_path_full(now) && second_turns_.size() < figures_.spectators)
+      second_turns_.emplace_back(now + kSecondTurnAfter, link.handle);
+  }
+}
+
+bool Service::stream_between_rounds(Instant now) {
+  if (second_turns_.empty() || now < second_turns_.front().first || !allowance_.has_bytes()) return false;
+  Link* const link = links_.links.find(second_turns_.front().second);
+  second_turns_.pop_front();
+  Stand* const stand = link != nullptr ? stand_of(*link) : nullptr;
+  if (stand == nullptr || !stand->channel) return true;
+  if (Spectator& spectator = stand->spectators.at(link->handle); spectator.stream)
+    stream_events(*link, *stand->channel, spectator, now);
+  return true;
+}
+
+void Service::send_scene(Link& link, SceneEncoder& channel, Spectator& spectator, bool streams, Instant now) {
   const FrameNumber scene = channel.shown();
+  const EventNumber next_event = streams ? down::EventBatch::kUnknownEnd : spectator.next_event;
   const bool lacks =
-      scene > spectator.held || (scene == spectator.held && (spectator.next_event < channel.events_end() ||
+      scene > spectator.held || (scene == spectator.held && (next_event < channel.events_end() ||
                                                              (channel.is_final() && !spectator.has_final)));
   const bool alone = !channel.has_baseline(spectator.held);
   const bool repeats = alone && spectator.owes_large && scene > spectator.held;
-  const bool eager = !repeats && scene > spectator.sent && now - spectator.progressed < kSlowAfter;
+  EventStream* const stream = streams ? spectator.stream.get() : nullptr;
+  if (stream != nullptr && now < stream->states_at()) return;
+  const bool yields = stream != nullptr && spectator.was_sent_large && stream->is_path_full(now);
+  const bool eager = !repeats && !yields && scene > spectator.sent && now - spectator.progressed < kSlowAfter;
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
-  const ByteView message = repeats ? channel.repeat_for(spectator.held, spectator.next_event, now, figures_)
+  const ByteView message = repeats ? channel.repeat_for(spectator.held, next_event, now, figures_)
+                           : spectator.sends_receipts ? channel.scene_for(spectator.held, next_event, figures_)
                                    : next_scene(link, channel, spectator, now);
   if (message.empty()) return;
-  spectator.owes_large = alone && message.size() > DownHeader::kPayloadBytesMax;
+  spectator.was_sent_large = message.size() > DownHeader::kPayloadBytesMax;
+  spectator.owes_large = alone && spectator.was_sent_large;
   show(link, message);
+  if (stream != nullptr) stream->sent_state(DownHeader::datagram_bytes(message.size()), kSceneWaitForEventsMax, now);
   if (DownHeader::datagram_bytes(message.size()) > up::kDatagramSteps.back())
     spectator.starved_since = std::min(spectator.starved_since, now);
   spectator.sent = scene;
   spectator.sent_at = now;
+}
+
+void Service::stream_events(Link& link, const SceneEncoder& channel, Spectator& spectator, Instant now) {
+  // The steady clocks of relays that started together read alike, and would give the same serials.
+  if (!spectator.stream) spectator.stream = std::make_unique<EventStream>(host_.now());
+  const std::size_t room = std::min<std::size_t>(EventStream::kKeptBytesMax, kBacklogBytesMax / figures_.spectators);
+  const auto send = [&](down::EventRun run) {
+    const ByteView message = encode_into(encoded_, down::Message{std::move(run)});
+    show(link, message);
+    return DownHeader::datagram_bytes(message.size()) + kPacketHeaderBytes;
+  };
+  spectator.stream->send(channel.events_for(spectator.next_event, room), send, now);
 }
 
 /// First sends the large scene again, if that is due.

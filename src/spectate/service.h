@@ -59,13 +59,20 @@ class Service {
   bool step(Instant now, Instant deadline);
   void read_letter(Instant now);
   void answer(Link& link, const watch::Watch& watch, Instant now);
+  /// Null unless it has been admitted.
+  Stand* stand_of(const Link& link);
+  void take_receipt(const Link& link, const up::Receipt& receipt, Instant now);
   void offer_relays(Link& link, Instant now);
   Stand* admit(const Showing& showing, Audience audience, Instant now);
   void tell(Link& link, const down::Message& message);
   void tell_end(Link& link, const down::Closed& end, const Spectator& spectator, bool shown_whole);
   bool tend(const Showing& showing, Broadcast& feed, Instant now, Instant deadline);
   bool go_round(Instant now);
+  bool stream_between_rounds(Instant now);
   void serve(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);
+  /// With no events, if it `streams` those.
+  void send_scene(Link& link, SceneEncoder& channel, Spectator& spectator, bool streams, Instant now);
+  void stream_events(Link& link, const SceneEncoder& channel, Spectator& spectator, Instant now);
   ByteView next_scene(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);
   void show(Link& link, ByteView scene);
   void review(Instant now);
@@ -82,6 +89,7 @@ class Service {
   RoundRobin<Showing> rota_;
   std::size_t stand_count_ = 0;
   std::deque<Round> rounds_;  ///< At most one for each stand.
+  std::deque<std::pair<Instant, std::uint32_t>> second_turns_;  ///< When, and by which link.
   Instant reviewed_;
   std::size_t served_in_time_ = 0;  ///< Since then.
   std::size_t served_late_ = 0;

@@ -5,7 +5,7 @@
 namespace tw::spectate {
 namespace {
 
-/// Four times what a client sends.
+/// A client sends five Watches a second, and up to 14 Receipts.
 constexpr Rate kLinkRate{20, 20};
 /// Beyond this, a sender and the few that share its bucket get only a corner of a queue.
 constexpr Rate kSenderRate{200, 50};
@@ -79,7 +79,7 @@ std::optional<SpectatorLinks::Call> SpectatorLinks::take_call() {
     return std::nullopt;
   }
   if (waiting.from != link->address) links.challenge(*link, waiting.from, waiting.size, waiting.arrival);
-  return Call{*link, std::get<watch::Watch>(*std::move(message))};
+  return Call{*link, *std::move(message)};
 }
 
 void SpectatorLinks::sweep(Instant now) {

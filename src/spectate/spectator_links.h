@@ -28,10 +28,10 @@ class SpectatorLinks {
 
   struct Call {
     Link& link;
-    watch::Watch watch;
+    watch::Message message;
   };
   [[nodiscard]] bool has_calls() const { return !ups_.empty(); }
-  /// Opens one datagram. Nothing unless it is the newest Watch of its link.
+  /// Opens one datagram. Nothing unless it is the newest of its link, and for the service.
   std::optional<Call> take_call();
 
   /// Its ticket's searches get no answer here until its links have been closed. The libraries up to 0.4 would

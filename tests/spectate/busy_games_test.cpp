@@ -1,6 +1,5 @@
 // A spectator who is never away gets every event of a busy game, on any line that has room for them.
 #include "lab/sim/onlooker.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -50,7 +49,7 @@ TEST(BusyGames, EvenTheBusiestIsFollowedFromAfar) {
   const std::uint32_t gaps_for_coming_late = one.gaps;
   story.run_for(16s);
   EXPECT_GT(one.states, 300U);
-  KNOWN_BUG("F195") EXPECT_EQ(one.gaps, gaps_for_coming_late);
+  EXPECT_EQ(one.gaps, gaps_for_coming_late);
 }
 
 TEST(BusyGames, AreFollowedOnALineWithLittleRoom) {

@@ -1,6 +1,5 @@
 // A spectator's first scene is a whole view, of which its line may never deliver every piece at once.
 #include "lab/sim/onlooker.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -35,7 +34,7 @@ TEST(LargeScenes, LeaveRoomForTheEventsOnALineThatTheyWouldFill) {
   ASSERT_TRUE(story.run_until([&] { return one.events > 0; }, 5s));
   const std::uint32_t gaps_for_coming_late = one.gaps;
   story.run_for(25s);
-  KNOWN_BUG("F199") EXPECT_EQ(one.gaps, gaps_for_coming_late);
+  EXPECT_EQ(one.gaps, gaps_for_coming_late);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ TEST(ManyEvents, AllComeOnALineThatBuffersLessThanOneFrame) {
   Fixture& match = story.play(one_player_on({.delay = 25ms, .loss_pct = 3, .down_kbit_s = 400}));
   story.run_for(30s);
   EXPECT_GT(match.players[0]->experience().game_events, 0U);
-  KNOWN_BUG("F177") EXPECT_EQ(match.players[0]->experience().gaps, 0U);
+  EXPECT_EQ(match.players[0]->experience().gaps, 0U);
 }
 
 TEST(ManyEvents, AllComeBesideFramesThatArePaced) {
@@ -118,7 +118,7 @@ TEST(ManyEvents, CatchUpAfterAnOutageOfAWideLossyLine) {
 
 TEST(ManyEvents, CatchUpAfterAnOutageOfSuchALineWithJitter) {
   const Duration wait = close_after_an_outage_on({.delay = 100ms, .jitter = 30ms, .loss_pct = 5});
-  KNOWN_BUG("F208") EXPECT_LT(to_ms(wait), 2000);
+  EXPECT_LT(to_ms(wait), 2000);
 }
 
 TEST(ManyEvents, AllComeToANewcomerAfterItsFirstGap) {

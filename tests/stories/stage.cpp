@@ -21,6 +21,7 @@ Visitor::Visitor(World& world, const Ticket& ticket, const Line& line)
           [](void* raw, std::uint32_t /*via*/, const tw_address* to, const std::uint8_t* data,
              std::uint32_t size) {
             const auto& self = *static_cast<Visitor*>(raw);
+            if (self.filter && !self.filter({data, size})) return;
             self.world_.network.send(
                 {address_of(self.node_, 0, kPort), {std::to_array(to->ip), to->port}, {data, data + size}});
           }},
@@ -61,7 +62,7 @@ Guest::Guest(World& world, const Ticket& ticket, const Line& line, Duration late
 }
 
 void Guest::arrive(Datagram datagram) {
-  if (!runs) return;
+  if (!runs || (filter && !filter(datagram.bytes))) return;
   tw_client_receive(client(), now_ns(), datagram.bytes.data(),
                     static_cast<std::uint32_t>(datagram.bytes.size()));
 }
@@ -101,7 +102,7 @@ Viewer::Viewer(World& world, const MatchId& match, const Line& line, std::uint16
 }
 
 void Viewer::arrive(Datagram datagram) {
-  if (!runs) return;
+  if (!runs || (filter && !filter(datagram.bytes))) return;
   tw_spectator_receive(client_.get(), now_ns(), datagram.bytes.data(),
                        static_cast<std::uint32_t>(datagram.bytes.size()));
 }

@@ -27,6 +27,8 @@ class Visitor : public Host {
   bool polls = true;
   Duration clock_offset{};  ///< To be set before its first turn.
   std::function<void(const tw_event&)> on_event;
+  /// Sees every datagram, up and down, and says whether it passes.
+  std::function<bool(ByteView)> filter;
 
   std::uint32_t states = 0;  ///< Confirmed ones.
   bool saw_final = false;

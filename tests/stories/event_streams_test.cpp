@@ -1,0 +1,90 @@
+// Events on hard lines, for clients that send receipts and for those of releases 0.5 and 0.6, which do not.
+#include "protocol/spectating.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+/// As a Visitor's filter, it leaves the relays with what a released client would send.
+template <class Message>
+struct WithoutReceipts {
+  bool operator()(ByteView datagram) {
+    if (const std::optional<Hello> hello = peek_hello(datagram)) hellos[hello->tag] = *hello;
+    for (const auto& [tag, hello] : hellos) {
+      if (const std::optional<Welcome> welcome = read_welcome(datagram, hello, key))
+        up_keys[welcome->handle] = up_key(key, hello, *welcome);
+    }
+    const std::optional<UpHeader> header = UpHeader::peek(datagram);
+    if (!header) return true;
+    Bytes copy(datagram.begin(), datagram.end());
+    return !holds<up::Receipt, Message>(Opener(up_keys.at(header->link)).open(header->number, copy, UpHeader::kBytes).value());
+  }
+
+  Secret key;
+  std::map<std::uint8_t, Hello> hellos{};
+  std::map<std::uint32_t, Secret> up_keys{};
+};
+
+struct Hardship {
+  std::uint32_t events_per_tick = 0;
+  std::uint32_t ballast_bytes = 0;
+  lab::Link line;
+  bool watches = false;
+  bool sends_receipts = true;
+};
+
+/// A player is there from the start, and a spectator comes too late for the first events.
+void expect_no_gap_through(const Hardship& hardship) {
+  const QuirkyGame game({.events_per_tick = hardship.events_per_tick, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  if (hardship.ballast_bytes != 0) layout.rules.ballast_bytes = hardship.ballast_bytes;
+  Stage stage(layout);
+  const reply::Created created = stage.create(stage.lobby(1));
+  const Visitor::Line line{.access = hardship.line};
+  Guest guest(stage, created.tickets[0], hardship.watches ? Visitor::Line{} : line);
+  if (!hardship.sends_receipts) guest.filter = WithoutReceipts<up::Message>{created.tickets[0].key};
+  std::optional<Viewer> viewer;
+  if (hardship.watches) {
+    stage.run_for(2s);
+    const watch::Grant grant{.serial = static_cast<std::uint32_t>(stage.network.node_count())};
+    viewer.emplace(stage, created.match, line);
+    if (!hardship.sends_receipts)
+      viewer->filter = WithoutReceipts<watch::Message>{watch::spectator_key(stage.mesh->secret, created.match, grant.pass())};
+  }
+  Visitor& visitor = viewer ? static_cast<Visitor&>(*viewer) : guest;
+  std::uint32_t newest = 0;
+  int gaps = 0;
+  visitor.on_event = [&](const tw_event& event) {
+    gaps += event.kind == TW_EVENT_GAP && (newest != 0 || !viewer) ? 1 : 0;
+    if (event.kind == TW_EVENT_MATCH) newest = event.match.tick;
+  };
+  stage.run_for(25s);
+  EXPECT_EQ(gaps, 0);
+  EXPECT_GT(newest, 17U * 60);
+}
+
+TEST(EventStreams, F177BringAllThroughHeavyLossFromAfar) {
+  for (const bool watches : {false, true})
+    expect_no_gap_through({TW_EVENTS_PER_TICK_MAX, 0, {.delay = 150ms, .jitter = 30ms, .loss_pct = 25}, watches});
+}
+
+TEST(EventStreams, F177BringAllBesideStatesThatTheLineCannotBuffer) {
+  for (const bool watches : {false, true})
+    expect_no_gap_through({6, 2000, {.delay = 25ms, .loss_pct = 3, .down_kbit_s = 400}, watches});
+}
+
+TEST(EventStreams, F177BringAllOverALineThatBuffersOneDatagram) {
+  for (const bool watches : {false, true}) expect_no_gap_through({1, 0, {.delay = 25ms, .down_kbit_s = 96}, watches});
+}
+
+TEST(WithoutReceipts, APlayerStillGetsAllFromAfarAndOnALineThatFramesWouldFill) {
+  expect_no_gap_through({TW_EVENTS_PER_TICK_MAX, 0, {.delay = 75ms, .jitter = 10ms, .loss_pct = 8}, false, false});
+  expect_no_gap_through({8, 6000, {.delay = 25ms, .down_kbit_s = 1000}, false, false});
+}
+
+TEST(WithoutReceipts, ASpectatorStillFollowsTheBusiestGameThroughLoss) {
+  expect_no_gap_through({TW_EVENTS_PER_TICK_MAX, 0, {.delay = 75ms, .loss_pct = 5}, true, false});
+}
+
+}  // namespace
+}  // namespace tw::sim
