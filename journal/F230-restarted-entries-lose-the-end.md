@@ -11,6 +11,8 @@ A relay that seeks the match for a player gets the route and then the result, an
 
 **Not chosen.** The authority goes on sending the end down the player's last path, so a restarted entry relay could learn the way from those datagrams. That is one line, but does nothing for a player who comes back by another relay.
 
-**Left.** A seek ends with the first answers that prove the save. If those homes have restarted too, they know no seats.
+**If the homes have restarted too,** they know no seats. The client still names its authority in each `Where`, and once the match is saved an entry relay now forwards there, as other relays always have.
+It also waits 2 s for that authority before it calls the last events gone, so a player who comes back to an entry relay long after the end closes 2 s later. Waiting at every relay failed
+`Closing.ComesByAWayBackIfNoSeatIsEverHeardAgain`, and is needless, since other clients have links to the seats. `Entries.BringItThoughTheHomesRestartToo` was expected to fail before.
 
 **Test.** `Entries.BringTheFinalStateThoughAllRestartAsTheMatchEnds`.

@@ -40,3 +40,5 @@ It and F475 both need a parcel to find its own pace.
 
 **A changed check.** Seed 65 of `--world` then failed for its traffic 8 s after the last fault. The simulator was still making one client's game step wrongly now and then, after which
 a client rests on views by design. That is a fault, so it now ends with the others. A client that always differs goes on doing so.
+
+**Since [F475](F475-state-never-fetched.md)** a parcel has a least pace, and the test that was expected to fail passes.

@@ -64,6 +64,5 @@ It showed only 54, presumably since in the rest another bot kicked in the same t
 
 ## What is left
 
-- F475, above. A part follows its frame at once, so a small buffer drops it. Parts should be paced between frames.
 - Steps can be larger than views, with large inputs and a small view. Seed 2764 of `--world` then sends three times its usual bytes after its faults, amid handoffs (F476). The cause was not found.
 - The npm package has no binding for it, and predicted events are not given to the game.

@@ -96,8 +96,10 @@ Instant Client::next_call() const {
   if (phase_ == Phase::kClosed) return kNever;
   Instant next = end_mark_link_ ? kLongAgo : paths_.next_update();
   if (phase_ == Phase::kPlaying) next = std::min(next, play_.next_tick_at());
-  next = std::min(next,
-                  is_exchanging() ? std::min({uplink_.next_update(), commands_.next_update(), play_.receipt_due_at()}) : request_at_);
+  next =
+      std::min(next, is_exchanging()
+                         ? std::min({uplink_.next_update(), commands_.next_update(), play_.receipt_due_at()})
+                         : request_at_);
   // Time-outs need no more precision than this.
   next = std::min(next, updated_at_ + kRequestGap);
   return updated_at_ == kNever ? Instant{} : std::max(next, updated_at_);
@@ -262,7 +264,8 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         },
                         [&](down::Events& events) { take_events(events, *path, arrived); },
                         [&](down::EventRun& run) {
-                          if (is_exchanging() && play_.take_events(std::move(run), arrived)) alive_at_ = std::max(alive_at_, arrived);
+                          if (is_exchanging() && play_.take_events(std::move(run), arrived))
+                            alive_at_ = std::max(alive_at_, arrived);
                         },
                         [&](const down::WorldPart& part) {
                           if (prediction_ && is_exchanging()) prediction_->copy().take_part(part);

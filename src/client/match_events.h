@@ -61,7 +61,8 @@ class MatchEvents {
   }
 
   void give_held(EventQueue& queue, Instant arrived) {
-    for (; !ahead_.empty() && ahead_.begin()->first <= std::max(next_, first_to_come_); ahead_.erase(ahead_.begin())) {
+    for (; !ahead_.empty() && ahead_.begin()->first <= std::max(next_, first_to_come_);
+         ahead_.erase(ahead_.begin())) {
       const down::EventBatch& batch = ahead_.begin()->second;
       if (!batch.events.empty() && batch.events.back().tick > allowed_) return;
       queue.push_batch(batch, next_, arrived);

@@ -27,7 +27,8 @@ class Receipts {
   up::Receipt write(Instant now) {
     owed_ = false;
     sent_at_ = now;
-    up::Receipt receipt{newest_, static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(now - newest_at_), 0, 255))};
+    up::Receipt receipt{newest_,
+                        static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(now - newest_at_), 0, 255))};
     for (std::size_t age = 0; age < arrived_.size(); ++age) {
       if (!arrived_[age]) continue;
       receipt.arrived.resize(age / 8 + 1);

@@ -122,20 +122,21 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
   std::optional<down::Message> message = link_ ? link_->take(*header, datagram, arrived) : std::nullopt;
   if (!message) return;
   heard_at_ = std::max(arrived, updated_at_);
-  std::visit(Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
-                        [&](down::Programme& programme) { take_programme(programme, arrived); },
-                        [&](const down::Route& offer) { learn_relays(offer.seats); },
-                        [&](const down::Challenge& challenge) { challenge_ = challenge.token; },
-                        [&](const down::Reckoning& reckoning) { event_count_ = reckoning.event_count; },
-                        [&](down::Closed& closed) {
-                          ending_ = std::move(closed);
-                          close(cause_of(ending_), arrived);
-                        },
-                        [&](down::EventRun& run) {
- if (!events_.is_full()) match_events_.take(std::move(run), events_, arrived); },
-[&](const Piece& /*piece*/) { wish_again(arrived); },
-[](const auto& /*for players*/) {}},
-             *message);
+  std::visit(
+      Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
+                 [&](down::Programme& programme) { take_programme(programme, arrived); },
+                 [&](const down::Route& offer) { learn_relays(offer.seats); },
+                 [&](const down::Challenge& challenge) { challenge_ = challenge.token; },
+                 [&](const down::Reckoning& reckoning) { event_count_ = reckoning.event_count; },
+                 [&](down::Closed& closed) {
+                   ending_ = std::move(closed);
+                   close(cause_of(ending_), arrived);
+                 },
+                 [&](down::EventRun& run) {
+                   if (!events_.is_full()) match_events_.take(std::move(run), events_, arrived);
+                 },
+                 [&](const Piece& /*piece*/) { wish_again(arrived); }, [](const auto& /*for players*/) {}},
+      *message);
 }
 
 void Spectator::learn_relays(std::span<const down::SeatAddress> offered) {
@@ -211,7 +212,9 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
 void Spectator::close(tw_close_cause cause, Instant now) {
   phase_ = TW_SPECTATOR_CLOSED;
   if (cause == TW_CLOSE_SAVED) {
-    match_events_.finish(event_count_.value_or(has_final_ ? match_events_.next() : down::EventBatch::kUnknownEnd), events_, now);
+    match_events_.finish(
+        event_count_.value_or(has_final_ ? match_events_.next() : down::EventBatch::kUnknownEnd), events_,
+        now);
   }
   const auto shown = views_.newest() == 0 ? std::nullopt : std::optional(views_.label(views_.newest()).head);
   events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_, shown);

@@ -14,6 +14,9 @@ constexpr Duration kGatewayTrial = 1s;
 constexpr unsigned kGatewayTrialsMax = 8;
 /// The rest of a longer time between updates was the game's pause.
 constexpr Duration kUpdateGapCountedMax = 1s;
+constexpr int kLaneLeadMax = 32;
+/// Opening takes several round trips, so this is a difference of 30 ms or less in each.
+constexpr Duration kOpenedMuchLater = 100ms;
 constexpr std::size_t kGatewaysKnownMax = 8;
 /// Of messages that are no datagrams, so that a flood of them cannot hold up the game.
 constexpr unsigned kReadsPerChannelMax = 64;
@@ -162,11 +165,22 @@ const Tunnel::Way* Tunnel::way_of(std::uint32_t lane) const {
 }
 
 void Tunnel::send(std::uint32_t lane, const Address& to, ByteView datagram) {
+  first_lanes_lead_ = std::clamp(first_lanes_lead_ + (lane == 0 ? 1 : -1), -kLaneLeadMax, kLaneLeadMax);
   auto* const call = const_cast<Call*>(best_call(lane));
   if (call == nullptr) return;
   call->channel->send(
       encode_into(scratch_, tunnel::Up{tunnel::ToRelay{tunnel::destination_of(to), datagram}}));
   call->owes_since = std::min(call->owes_since, clock_);
+}
+
+/// The lane that carries the play keeps a channel that it has borrowed, unless its new one is about as near.
+void Tunnel::open(Call& call) {
+  auto* const borrowed = const_cast<Call*>(best_call(call.lane));
+  call.opened_in = clock_ - call.way->dialed_at;
+  const bool carries_the_play = (call.lane == 0) == (first_lanes_lead_ >= 0);
+  if (carries_the_play && borrowed != nullptr && is_hopeful(*borrowed) && !borrowed->in_vain &&
+      *call.opened_in > *borrowed->opened_in + kOpenedMuchLater)
+    std::swap(call.lane, borrowed->lane);
 }
 
 std::optional<Socket::Arrival> Tunnel::receive(ByteSpan buffer) {
@@ -181,7 +195,7 @@ std::optional<Socket::Arrival> Tunnel::receive(ByteSpan buffer) {
         call.refusal = "refused, since " + refusal->why;
         continue;
       }
-      if (!call.opened_in) call.opened_in = clock_ - call.way->dialed_at;
+      if (!call.opened_in) open(call);
       call.owes_since = kNever;
       call.way->failures = 0;
       if (const auto* const offer = std::get_if<tunnel::Offer>(&*message)) {

@@ -63,6 +63,7 @@ class Tunnel {
   /// If `in_turn`, the gateway that was dialed longest ago. Otherwise the way that has failed least.
   void dial(std::uint32_t lane, bool in_turn);
   void try_another_gateway();
+  void open(Call& call);
   /// False if it has ended.
   bool tend(Call& call);
   [[nodiscard]] bool is_hopeful(const Call& call) const;
@@ -79,6 +80,7 @@ class Tunnel {
   Duration unserved_for_{};      ///< Since a channel last answered.
   Duration lost_for_{};          ///< With the present gateways.
   unsigned gateways_tried_ = 0;  ///< Since the client was last in touch with its match.
+  int first_lanes_lead_ = 0;     ///< In datagrams lately sent, over the others.
   Bytes scratch_;
 };
 

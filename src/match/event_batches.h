@@ -26,7 +26,8 @@ inline EventNumber first_to_send(const Ledger& ledger, EventNumber wanted, std::
   if (wanted >= ledger.oldest_event()) return wanted;
   const Tick since = ledger.sealed() - Ledger::kEventsKeptSeconds * tick_rate;
   const std::span<const Ledger::Event> kept = ledger.events();
-  const auto first = std::ranges::partition_point(kept, [&](const auto& one) { return one.event.tick < since; });
+  const auto first =
+      std::ranges::partition_point(kept, [&](const auto& one) { return one.event.tick < since; });
   return ledger.oldest_event() + (first - kept.begin());
 }
 

@@ -347,7 +347,8 @@ void Ledger::add_events(Tick tick, std::span<const tw_presence> presence,
     add(MatchEvent::Kind::kGame, 0, {event.bytes, event.size}, event.audience);
   if (next_event_ == first) return;
 
-  const Tick oldest = tick - (kEventsKeptSeconds + (keeps_all_recent_events_ ? kEventsSpareSeconds : 0)) * tick_rate_;
+  const Tick oldest =
+      tick - (kEventsKeptSeconds + (keeps_all_recent_events_ ? kEventsSpareSeconds : 0)) * tick_rate_;
   const EventNumber wanted =
       keeps_all_recent_events_ ? EventNumber{} : std::min(next_event_ - kEventsKeptForAll, heard_until_);
   const auto within_bound = events_.end() - std::min(std::ssize(events_), next_event_ - wanted);

@@ -127,7 +127,8 @@ class Ledger {
   [[nodiscard]] EventNumber heard_until() const { return heard_until_; }
   /// Longer than a player can be silent and stay in the match.
   static constexpr std::int64_t kEventsKeptSeconds = 10;
-  /// For a copy that serves others than the players: it forgets events only for their age, and a little later.
+  /// For a copy that serves others than the players: it forgets events only for their age, and a little
+  /// later.
   void keep_all_recent_events() { keeps_all_recent_events_ = true; }
   /// For such a copy: takes back events that it has forgotten, as far as they lead up to its oldest.
   void recall(std::span<const Event> earlier);

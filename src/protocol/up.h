@@ -160,8 +160,8 @@ struct EventsApart {
   void fields(auto& /*io*/) {}
 };
 
-/// Which down::EventRuns have arrived. One that names none asks for them in place of down::Events, until the epoch
-/// ends.
+/// Which down::EventRuns have arrived. One that names none asks for them in place of down::Events, until the
+/// epoch ends.
 struct Receipt {
   static constexpr std::size_t kSerialsMax = 256;
   /// One goes this often while they arrive.

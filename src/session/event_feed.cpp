@@ -80,7 +80,8 @@ void EventFeed::take_receipt(const up::Receipt& receipt, Instant arrival) {
 }
 
 std::size_t EventFeed::send_stream(const Source& source, const EventStream::Send& send, Instant now) {
-  return stream_->send({source.ledger, next_, source.confirmed, source.tick_rate, hearing_of(source)}, send, now);
+  return stream_->send({source.ledger, next_, source.confirmed, source.tick_rate, hearing_of(source)}, send,
+                       now);
 }
 
 /// No time-out could allow for every game's loop and every line's jitter. A batch has failed once the client

@@ -12,8 +12,9 @@
 namespace tw {
 
 /// Frames repeat the events that are not acknowledged, which is quickest while those are few. When they are
-/// many, a client that sends receipts gets an EventStream. One that has sent only up::EventsApart gets each once, outside the frames, and again if it has not
-/// been acknowledged in time. Any other client gets large batches in its frames.
+/// many, a client that sends receipts gets an EventStream. One that has sent only up::EventsApart gets each
+/// once, outside the frames, and again if it has not been acknowledged in time. Any other client gets large
+/// batches in its frames.
 class EventFeed {
  public:
   struct Source {
@@ -53,7 +54,8 @@ class EventFeed {
   /// That frame left some to send_apart().
   [[nodiscard]] bool owes_apart(EventNumber confirmed) const {
     // Frames would repeat them, for which a full path has no room.
- return apart_ && (is_far_behind(confirmed) || (next_ < confirmed && stream_ && stream_->was_path_full())); }
+    return apart_ && (is_far_behind(confirmed) || (next_ < confirmed && stream_ && stream_->was_path_full()));
+  }
   /// Unless this is null, those go by send_stream() on every tick, and by none of the next three.
   [[nodiscard]] EventStream* stream() { return stream_.get(); }
   std::size_t send_stream(const Source& source, const EventStream::Send& send, Instant now);

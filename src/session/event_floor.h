@@ -9,8 +9,9 @@
 
 namespace tw {
 
-/// A state can be skipped and an event cannot, so events do not settle for a fair share of a full line. They go
-/// half as fast again as they were emitted, and lost ones go again, within twice the bytes that are arriving.
+/// A state can be skipped and an event cannot, so events do not settle for a fair share of a full line. They
+/// go half as fast again as they were emitted, and lost ones go again, within twice the bytes that are
+/// arriving.
 class EventFloor {
  public:
   void take_arrival(std::size_t bytes, Instant now) {
@@ -29,11 +30,15 @@ class EventFloor {
   }
 
   /// Bytes a second, and never 0.
-  [[nodiscard]] std::int64_t arriving() const { return static_cast<std::int64_t>(std::max(arriving_, kBytesPerSMin)); }
+  [[nodiscard]] std::int64_t arriving() const {
+    return static_cast<std::int64_t>(std::max(arriving_, kBytesPerSMin));
+  }
   [[nodiscard]] bool is_resting(Instant now) const { return now < rests_until_; }
   [[nodiscard]] bool has_credit() const { return credit_ > 0; }
   [[nodiscard]] bool allows_repeat(Instant now) const { return has_credit() && !is_resting(now); }
-  [[nodiscard]] bool allows(Duration unsent, Instant now) const { return unsent <= due_ && allows_repeat(now); }
+  [[nodiscard]] bool allows(Duration unsent, Instant now) const {
+    return unsent <= due_ && allows_repeat(now);
+  }
   /// Also for what the floor did not have to allow.
   void sent(std::size_t bytes) { credit_ -= credit_ > 0 ? static_cast<double>(bytes) : 0; }
   void sent_new(Duration emitted) { due_ = std::max(due_, emitted); }

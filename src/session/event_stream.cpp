@@ -15,7 +15,8 @@ constexpr Duration kReordering = 40ms;
 /// Beyond a round trip. Then an empty batch asks for a receipt.
 constexpr Duration kReceiptWithin = 2 * up::Receipt::kPeriod;
 constexpr unsigned kVainTriesMax = 3;
-/// A full buffer also drops large datagrams first. The least size is nearly half headers, and needs more proof.
+/// A full buffer also drops large datagrams first. The least size is nearly half headers, and needs more
+/// proof.
 constexpr Duration kVainFor = 1s;
 /// While events are this late in leaving, states get a third of a full path.
 constexpr Duration kLateAfter = 1s;
@@ -49,7 +50,8 @@ EventStream::EventStream(Instant clock)
 
 void EventStream::sent_state(std::size_t bytes, Duration wait_max, Instant now) {
   if (!is_late_ || !is_path_full(now) || floor_.is_resting(now)) return;
-  const Duration wait = Duration{1s} * static_cast<std::int64_t>(kEventBytesPerStateByte * bytes) / floor_.arriving();
+  const Duration wait =
+      Duration{1s} * static_cast<std::int64_t>(kEventBytesPerStateByte * bytes) / floor_.arriving();
   states_at_ = std::min(std::max(states_at_, now) + wait, now + wait_max);
 }
 
@@ -107,7 +109,9 @@ std::size_t EventStream::send(const Source& source, const Send& send, Instant no
     kept_bytes_ -= sizeof(Sent) + lost_.begin()->second.bytes;
 
   const auto unsent = [&] {
-    return time_of(sent_end_ < source.end ? ledger.events()[sent_end_ - ledger.oldest_event()].event.tick : ledger.sealed(), source);
+    return time_of(sent_end_ < source.end ? ledger.events()[sent_end_ - ledger.oldest_event()].event.tick
+                                          : ledger.sealed(),
+                   source);
   };
   if (controller_.rate_limit() > 0 || controller_.loss() > kLossOfFullPath) full_at_ = now;
   const Duration span = std::min(now - std::exchange(turn_at_, now), kTurnMax);
@@ -119,15 +123,19 @@ std::size_t EventStream::send(const Source& source, const Send& send, Instant no
   for (const auto budget = static_cast<std::size_t>(kStreamRateMax * span / 1s); bytes <= budget;) {
     const bool repeats = !lost_.empty();
     if (!repeats && (sent_end_ >= source.end || kept_bytes_ >= source.kept_bytes_max)) break;
-    if (!repeats && is_path_full(now) && now < batched_at_ + kBatchingMax && source.end - sent_end_ < kEventsWorthADatagram) break;
-    const bool has_room = (controller_.loss() <= kLossOfFullPath || floor_.has_credit()) && controller_.may_send(now);
+    if (!repeats && is_path_full(now) && now < batched_at_ + kBatchingMax &&
+        source.end - sent_end_ < kEventsWorthADatagram)
+      break;
+    const bool has_room =
+        (controller_.loss() <= kLossOfFullPath || floor_.has_credit()) && controller_.may_send(now);
     if (!has_room && !(repeats ? floor_.allows_repeat(now) : floor_.allows(unsent(), now))) break;
     if (!repeats) floor_.sent_new(unsent());
     bytes += transmit(repeats ? take_lost() : take_new(source, now), send, now);
   }
   if (in_flight_.empty()) return bytes;
   const Instant waiting_since = std::max({in_flight_.front().mark.sent, heard_at_, probed_at_});
-  if (now < waiting_since + controller_.round_trip() + kReceiptWithin || kept_bytes_ >= 2 * kKeptBytesMax) return bytes;
+  if (now < waiting_since + controller_.round_trip() + kReceiptWithin || kept_bytes_ >= 2 * kKeptBytesMax)
+    return bytes;
   probed_at_ = now;
   return bytes + transmit({{sent_end_, sent_end_}}, send, now);
 }

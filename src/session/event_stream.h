@@ -30,7 +30,8 @@ class EventStream {
   /// Returns the bytes that it took, with all headers.
   using Send = std::function<std::size_t(down::EventRun)>;
 
-  /// Serials start from the machine's clock, so that a receipt for an earlier stream, here or elsewhere, fits none.
+  /// Serials start from the machine's clock, so that a receipt for an earlier stream, here or elsewhere, fits
+  /// none.
   explicit EventStream(Instant clock);
 
   void take(const up::Receipt& receipt, Instant arrival);
@@ -47,7 +48,7 @@ class EventStream {
 
   struct Kept {
     down::EventBatch batch;
-    std::size_t bytes = 0;  ///< Of its events.
+    std::size_t bytes = 0;    ///< Of its events.
     unsigned vain_tries = 0;  ///< In a row, during which nothing as large arrived.
   };
   struct Sent {

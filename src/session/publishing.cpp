@@ -126,6 +126,12 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
   std::optional<FrameBodies::Shape> shape = streams_.plan(player, round.terms, round.now, has_room);
   if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
   if (!shape) return true;
+  if (world_) [[unlikely]] {
+    // Behind a frame, a full path's buffer would drop them.
+    const std::size_t parts = send_world_parts(player, path, *shape, 0, round.now);
+    round.bytes += parts;
+    if (parts != 0) return true;
+  }
   session.detour.reset();
   const std::optional<ByteView> body = make_body(player, *shape);
   if (!body) return false;

@@ -23,6 +23,11 @@ constexpr std::size_t kPackedStatesMax = 2;
 constexpr std::size_t kPartBytesMax = 2000;
 /// A path with no room to spare gets one byte of a parcel for so many of frames.
 constexpr std::size_t kFrameBytesPerCredit = 4;
+/// But four times what recent_ticks_kept() counts on, at least. Coding, headers and loss take about half, and
+/// a state must not be too old once it has come.
+constexpr std::size_t kCreditPerTickMin = 256;
+/// The controller may take the loss that parts cause for the path's own.
+constexpr float kLossWithRoomMax = 0.1F;
 
 }  // namespace
 
@@ -122,21 +127,25 @@ std::size_t WorldFeed::step_bytes_max(PlayerIndex player, const FrameBodies::Sha
   return client.body(static_cast<std::uint8_t>(down::Message{down::Frame{}}.index()), *body);
 }
 
+/// With `frame_bytes` 0, those that a full path is owed go in place of the frame.
 std::size_t WorldFeed::send_parts(PlayerIndex player, const FrameBodies::Shape& shape,
                                   std::size_t frame_bytes, const Send& send, Instant now) {
   Follower& client = follower(player);
   if (client.is_in_step || !client.wants_parcels || shape.settled || bodies_.is_final()) return 0;
   const std::optional<ByteView> contents = parcel_for(client);
   if (!contents) return 0;
-  client.credit = std::min(client.credit + frame_bytes / kFrameBytesPerCredit, kPartBytesMax);
+  const bool is_alone = frame_bytes == 0;
+  const std::size_t earned =
+      is_alone ? 0 : std::max(frame_bytes / kFrameBytesPerCredit, shape.stride * kCreditPerTickMin);
+  client.credit = std::min(client.credit + earned, kPartBytesMax);
   const congestion::Controller& path = streams_.controller(player);
   // A third of the window is left for frames.
   const auto has_room = [&] {
-    return !shape.one_path && !path.is_worsening() &&
+    return !shape.one_path && !path.is_worsening() && path.loss() < kLossWithRoomMax &&
            path.in_flight() + kDatagramBytesMax <= std::size_t{path.window()} / 3 * 2;
   };
   std::size_t sent = 0;
-  while (sent < kPartBytesMax && (client.credit >= kDatagramBytesMax || has_room())) {
+  while (sent < kPartBytesMax && (is_alone ? client.credit >= kDatagramBytesMax : has_room())) {
     const std::optional<ParcelRounds::Units> units =
         client.rounds->next(bodies_.number(), streams_.acknowledged(player));
     if (!units) break;

@@ -8,7 +8,8 @@
 
 namespace tw::spectate {
 
-/// All that is kept for a spectator beyond its link. Nothing is queued for it but its events, if it is far behind.
+/// All that is kept for a spectator beyond its link. Nothing is queued for it but its events, if it is far
+/// behind.
 struct Spectator {
   ConnectionId pass{};
   FrameNumber held;
@@ -25,7 +26,7 @@ struct Spectator {
   Instant named_at = kLongAgo;  ///< When the sources that it names were last heeded.
   bool sends_receipts = false;
   std::unique_ptr<EventStream> stream;  ///< If it does, once it has been far behind.
-  Backlog backlog;  ///< If it does not.
+  Backlog backlog;                      ///< If it does not.
   /// Since when it has been sent scenes that a narrow path might drop, and has acknowledged nothing.
   Instant starved_since = kNever;
   std::uint8_t size_step = 0;  ///< Among up::kDatagramSteps.

@@ -100,8 +100,12 @@ bool SceneEncoder::is_far_behind(EventNumber next_event) const {
 }
 
 EventStream::Source SceneEncoder::events_for(EventNumber next_event, std::size_t kept_bytes_max) const {
-  return {replica_->ledger, next_event, events_end_, game_->table().tick_rate,
-          [this](const Ledger::Event& one) { return may_hear(one.audience); }, kept_bytes_max};
+  return {replica_->ledger,
+          next_event,
+          events_end_,
+          game_->table().tick_rate,
+          [this](const Ledger::Event& one) { return may_hear(one.audience); },
+          kept_bytes_max};
 }
 
 down::Scene SceneEncoder::bare_scene(FrameNumber held, Figures& figures) {

@@ -122,7 +122,8 @@ bool Service::step(Instant now, Instant deadline) {
     const std::optional<SpectatorLinks::Call> call = links_.take_call();
     if (!call) continue;
     if (const auto* const watch = std::get_if<watch::Watch>(&call->message)) answer(call->link, *watch, now);
-    if (const auto* const receipt = std::get_if<up::Receipt>(&call->message)) take_receipt(call->link, *receipt, now);
+    if (const auto* const receipt = std::get_if<up::Receipt>(&call->message))
+      take_receipt(call->link, *receipt, now);
   }
   worked |= links_.greet(is_admitting(now));
   worked |= supplier_.step(now);
@@ -189,7 +190,8 @@ Stand* Service::stand_of(const Link& link) {
   const auto feed = feeds_.find({link.hello.match, grant.delay_s});
   if (feed == feeds_.end()) return nullptr;
   const auto stand = feed->second.stands.find({grant.audience.scope, grant.audience.index});
-  return stand != feed->second.stands.end() && stand->second.spectators.contains(link.handle) ? &stand->second : nullptr;
+  return stand != feed->second.stands.end() && stand->second.spectators.contains(link.handle) ? &stand->second
+                                                                                              : nullptr;
 }
 
 void Service::take_receipt(const Link& link, const up::Receipt& receipt, Instant now) {
@@ -302,7 +304,8 @@ void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Ins
   // The game is given no event before its scene, so the line's buffer is left to empty for one that is stuck.
   const bool is_stuck = now - spectator.progressed >= kSlowAfter && spectator.held < channel.shown();
   if (!is_stuck || !spectator.stream || !spectator.stream->is_path_full(now) ||
-      now + kQuietBeforeScene < std::max(spectator.sent_at + watch::kWatchPeriod, spectator.stream->states_at())) {
+      now + kQuietBeforeScene <
+          std::max(spectator.sent_at + watch::kWatchPeriod, spectator.stream->states_at())) {
     stream_events(link, channel, spectator, now);
     if (spectator.stream->is_path_full(now) && second_turns_.size() < figures_.spectators)
       second_turns_.emplace_back(now + kSecondTurnAfter, link.handle);
@@ -323,9 +326,9 @@ bool Service::stream_between_rounds(Instant now) {
 void Service::send_scene(Link& link, SceneEncoder& channel, Spectator& spectator, bool streams, Instant now) {
   const FrameNumber scene = channel.shown();
   const EventNumber next_event = streams ? down::EventBatch::kUnknownEnd : spectator.next_event;
-  const bool lacks =
-      scene > spectator.held || (scene == spectator.held && (next_event < channel.events_end() ||
-                                                             (channel.is_final() && !spectator.has_final)));
+  const bool lacks = scene > spectator.held ||
+                     (scene == spectator.held &&
+                      (next_event < channel.events_end() || (channel.is_final() && !spectator.has_final)));
   const bool alone = !channel.has_baseline(spectator.held);
   const bool repeats = alone && spectator.owes_large && scene > spectator.held;
   EventStream* const stream = streams ? spectator.stream.get() : nullptr;
@@ -334,13 +337,15 @@ void Service::send_scene(Link& link, SceneEncoder& channel, Spectator& spectator
   const bool eager = !repeats && !yields && scene > spectator.sent && now - spectator.progressed < kSlowAfter;
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
   const ByteView message = repeats ? channel.repeat_for(spectator.held, next_event, now, figures_)
-                           : spectator.sends_receipts ? channel.scene_for(spectator.held, next_event, figures_)
-                                   : next_scene(link, channel, spectator, now);
+                           : spectator.sends_receipts
+                               ? channel.scene_for(spectator.held, next_event, figures_)
+                               : next_scene(link, channel, spectator, now);
   if (message.empty()) return;
   spectator.was_sent_large = message.size() > DownHeader::kPayloadBytesMax;
   spectator.owes_large = alone && spectator.was_sent_large;
   show(link, message);
-  if (stream != nullptr) stream->sent_state(DownHeader::datagram_bytes(message.size()), kSceneWaitForEventsMax, now);
+  if (stream != nullptr)
+    stream->sent_state(DownHeader::datagram_bytes(message.size()), kSceneWaitForEventsMax, now);
   if (DownHeader::datagram_bytes(message.size()) > up::kDatagramSteps.back())
     spectator.starved_since = std::min(spectator.starved_since, now);
   spectator.sent = scene;
@@ -350,7 +355,8 @@ void Service::send_scene(Link& link, SceneEncoder& channel, Spectator& spectator
 void Service::stream_events(Link& link, const SceneEncoder& channel, Spectator& spectator, Instant now) {
   // The steady clocks of relays that started together read alike, and would give the same serials.
   if (!spectator.stream) spectator.stream = std::make_unique<EventStream>(host_.now());
-  const std::size_t room = std::min<std::size_t>(EventStream::kKeptBytesMax, kBacklogBytesMax / figures_.spectators);
+  const std::size_t room =
+      std::min<std::size_t>(EventStream::kKeptBytesMax, kBacklogBytesMax / figures_.spectators);
   const auto send = [&](down::EventRun run) {
     const ByteView message = encode_into(encoded_, down::Message{std::move(run)});
     show(link, message);

@@ -88,7 +88,7 @@ class Service {
   std::map<Showing, Broadcast> feeds_;
   RoundRobin<Showing> rota_;
   std::size_t stand_count_ = 0;
-  std::deque<Round> rounds_;  ///< At most one for each stand.
+  std::deque<Round> rounds_;                                    ///< At most one for each stand.
   std::deque<std::pair<Instant, std::uint32_t>> second_turns_;  ///< When, and by which link.
   Instant reviewed_;
   std::size_t served_in_time_ = 0;  ///< Since then.

@@ -108,5 +108,14 @@ TEST_F(TunnelTest, F723AClientWithOneInterfaceTriesEveryGatewayAndIsNeverWithout
   }
 }
 
+TEST_F(TunnelTest, F960TheLaneInUseDoesNotLeaveANearGatewayForAFarOne) {
+  run(1s);
+  gateways.states = {{"wss://a", State::kDown}, {"wss://c", State::kSilent}};
+  ASSERT_EQ(run(900ms), "wss://b");
+  gateways.states["wss://c"] = State::kWell;
+  EXPECT_EQ(run(5s), "wss://b");
+  EXPECT_EQ(tunnel.way_of(1)->url, "wss://c");
+}
+
 }  // namespace
 }  // namespace tw::client

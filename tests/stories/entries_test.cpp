@@ -64,6 +64,7 @@ TEST(Entries, BringTheFinalStateThoughAllRestartAsTheMatchEnds) {
 }
 
 TEST(Entries, BringItThoughTheHomesRestartToo) {
+  const QuirkyGame game({.events_per_tick = 1});
   Layout layout = with_entries();
   layout.sites.back().place = {40, 40};  // So the other homes answer first.
   Story story(layout);
@@ -77,12 +78,12 @@ TEST(Entries, BringItThoughTheHomesRestartToo) {
   story.run_for(600ms);
   ASSERT_GE(story.sites_that_stored(match.id()), 2U);
   for (const auto& machine : story.machines) {
-    if (!std::getenv("CTL") && machine->is_running() && machine->node() != authority)
-      fault::crash(story, machine->node(), 10ms);
+    if (machine->is_running() && machine->node() != authority) fault::crash(story, machine->node(), 10ms);
   }
   const Player& player = *match.players[0];
   ASSERT_TRUE(story.run_until([&] { return player.experience().closed == TW_CLOSE_SAVED; }, 10s));
-  KNOWN_BUG("F230") EXPECT_TRUE(player.experience().saw_final);
+  EXPECT_TRUE(player.experience().saw_final);
+  EXPECT_EQ(player.experience().gaps, 0U);
 }
 
 TEST(Entries, CarryPlayersThroughEachKindOfLossWithinASecond) {

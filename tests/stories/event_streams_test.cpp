@@ -17,7 +17,8 @@ struct WithoutReceipts {
     const std::optional<UpHeader> header = UpHeader::peek(datagram);
     if (!header) return true;
     Bytes copy(datagram.begin(), datagram.end());
-    return !holds<up::Receipt, Message>(Opener(up_keys.at(header->link)).open(header->number, copy, UpHeader::kBytes).value());
+    return !holds<up::Receipt, Message>(
+        Opener(up_keys.at(header->link)).open(header->number, copy, UpHeader::kBytes).value());
   }
 
   Secret key;
@@ -49,7 +50,8 @@ void expect_no_gap_through(const Hardship& hardship) {
     const watch::Grant grant{.serial = static_cast<std::uint32_t>(stage.network.node_count())};
     viewer.emplace(stage, created.match, line);
     if (!hardship.sends_receipts)
-      viewer->filter = WithoutReceipts<watch::Message>{watch::spectator_key(stage.mesh->secret, created.match, grant.pass())};
+      viewer->filter = WithoutReceipts<watch::Message>{
+          watch::spectator_key(stage.mesh->secret, created.match, grant.pass())};
   }
   Visitor& visitor = viewer ? static_cast<Visitor&>(*viewer) : guest;
   std::uint32_t newest = 0;
@@ -65,7 +67,8 @@ void expect_no_gap_through(const Hardship& hardship) {
 
 TEST(EventStreams, F177BringAllThroughHeavyLossFromAfar) {
   for (const bool watches : {false, true})
-    expect_no_gap_through({TW_EVENTS_PER_TICK_MAX, 0, {.delay = 150ms, .jitter = 30ms, .loss_pct = 25}, watches});
+    expect_no_gap_through(
+        {TW_EVENTS_PER_TICK_MAX, 0, {.delay = 150ms, .jitter = 30ms, .loss_pct = 25}, watches});
 }
 
 TEST(EventStreams, F177BringAllBesideStatesThatTheLineCannotBuffer) {
@@ -74,11 +77,13 @@ TEST(EventStreams, F177BringAllBesideStatesThatTheLineCannotBuffer) {
 }
 
 TEST(EventStreams, F177BringAllOverALineThatBuffersOneDatagram) {
-  for (const bool watches : {false, true}) expect_no_gap_through({1, 0, {.delay = 25ms, .down_kbit_s = 96}, watches});
+  for (const bool watches : {false, true})
+    expect_no_gap_through({1, 0, {.delay = 25ms, .down_kbit_s = 96}, watches});
 }
 
 TEST(WithoutReceipts, APlayerStillGetsAllFromAfarAndOnALineThatFramesWouldFill) {
-  expect_no_gap_through({TW_EVENTS_PER_TICK_MAX, 0, {.delay = 75ms, .jitter = 10ms, .loss_pct = 8}, false, false});
+  expect_no_gap_through(
+      {TW_EVENTS_PER_TICK_MAX, 0, {.delay = 75ms, .jitter = 10ms, .loss_pct = 8}, false, false});
   expect_no_gap_through({8, 6000, {.delay = 25ms, .down_kbit_s = 1000}, false, false});
 }
 

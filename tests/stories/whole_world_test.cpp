@@ -2,7 +2,6 @@
 #include "game/module.h"
 #include "lab/sim/chaos.h"
 #include "match/recent_ticks.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -173,7 +172,7 @@ TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
   ASSERT_EQ(tw_client_use_world(guest.client(), &stage.game->table(), nullptr), 1);
   for (int second = 0; second < 30; ++second) EXPECT_GE(frames_in_a_second(), 5U);
   const std::uint32_t frames = frames_in_a_second();
-  KNOWN_BUG("F475") EXPECT_GE(frames, 59U);
+  EXPECT_GE(frames, 59U);
 }
 
 struct Second {
@@ -217,7 +216,7 @@ TEST(WholeWorld, IsPredictedThoughARoundTripOfTicksTakesManyDatagrams) {
 
 TEST(WholeWorld, MissedTicksComeFasterThanNewOnesThoughViewsAreSmall) {
   const Second second = amid_changing_inputs(360ms, 0);
-  KNOWN_BUG("F512") EXPECT_EQ(second.turns_by_views, 0);
+  EXPECT_EQ(second.turns_by_views, 0);
 }
 
 TEST(WholeWorld, SeedsKeepThePromises) {

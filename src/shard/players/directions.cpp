@@ -108,7 +108,10 @@ void Directions::relay_sighting(const order::Sighting& sighting) {
   const auto& closed = std::get<down::Closed>(sighting.answer);
   if (closed.why == down::Closed::Why::kSaved) {
     const Instant heard_at = local->saved ? local->saved->served_until() : moment_.now;
-    local->saved = std::make_unique<SavedEnd>(closed, sighting.lingering ? heard_at : kLongAgo);
+    // Homes that have restarted know of no seats, and a client behind an entry relay has no other way to
+    // them.
+    const bool may_linger = sighting.lingering || context_.view->me().entry;
+    local->saved = std::make_unique<SavedEnd>(closed, may_linger ? heard_at : kLongAgo);
     if (!sighting.lingering) local->forwarding = {};
     if (sighting.lingering && !local->seat) relay_sighting({sighting.match, *sighting.lingering});
   } else if (local->seat) {

@@ -54,7 +54,8 @@ void Forwarder::pass_on(Link& link, const up::Message& message, ByteView bytes, 
   if (local.saved && !informed)
     local.saved->answer(context_.egress.links, link, message, local.seat || forwarding.is_deserted(now), now);
   // An entry relay goes by the seats alone: its client has no other way to learn that a candidate never won.
-  const bool claimed = !context_.view->me().entry &&
+  // But once the match is saved, a client may be the last to know where its authority waits with the end.
+  const bool claimed = (!context_.view->me().entry || local.saved) &&
                        (link.claimed_epoch > forwarding.epoch() || forwarding.authority() == kNoRelay);
   const RelayId authority = informed  ? local.seat->leading_relay()
                             : claimed ? link.claimed_authority
