@@ -18,4 +18,22 @@ Of 100 times for the crash, 18 took over a second, and none over 1.3 s. That is 
 To count a standby that does not answer as a sign of a bad line left 6 of the 100, the story's own among them. The rest would need a handicap before there is any evidence, which could split the votes when the authority's line is the bad one.
 That is a worse risk than a closed port, so neither change is in.
 
-**Test.** `AClosedPort.FailsNoCreation` is expected to fail.
+## The fix
+
+That code was not kept, and the new one differs. A thread that knocks opens its own flow, so a firewall that tracks flows would let the answer in and hide the fault. It would also keep idle threads awake.
+
+A thread now reports when no relay has reached it: in its first 2 s, for a second while it has seats, or for a minute. Its relay's probes then ask neighbours at other sites to greet that port from their control ports.
+After 20 rounds in vain, about 2 s, the port is closed. It founds no match and is given no seat. Others found theirs in a cell without it, if they have one. The status lists it in `closed_ports`, and `mesh check` names it.
+
+At first every thread was greeted as it started, and each probe had one more byte. That drew every story again. Two marks of known bugs passed by luck, and two stories met open bugs that have nothing to do with ports:
+
+- `Links.NoMatchStalls...` waited 2.2 s (F366). 344 ms after all links had narrowed, b1 blamed its own line, and handed three matches to a1, which was as full. They then got four frames a second.
+- `Allowance.OneThatAProbeForBytesMeets...` found a limit of bytes (F907), and failed on 4 of 12 other seeds too.
+
+Neither is mended. A healthy thread that is in use now costs no byte, so those stories run as they did before, and pass by the same luck.
+
+**Cost.** An idle thread is woken once a minute, and then polls for a second.
+
+**Left.** A port that closes while its thread is idle is found at its first match, or within a minute. A cell that has no other relay for that site gives its matches two seats, as if the relay were down. A mesh of one site checks nothing.
+
+**Tests.** `FindingsTest.F189...`, and `AClosedPort.F189...`, which asks more than the story that was expected to fail.

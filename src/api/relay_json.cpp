@@ -183,6 +183,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"reloads", context.reloads},
           {"reload_refusal", context.reload_refusal},
           {"unresolved_names", context.unresolved_names},
+          {"closed_ports", status.closed_ports},
           {"leading", total(status, &report::Load::leading)},
           {"lacking_a_seat", total(status, &report::Load::lacking_a_seat)},
           {"standing_by", total(status, &report::Load::standing_by)},

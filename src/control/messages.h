@@ -90,8 +90,17 @@ struct Probe {
   Beacon beacon;
   bool wants_distances = false;
   std::optional<std::uint64_t> cell_map{};  ///< The sender's version, if it wants any newer one.
+  std::vector<PortIndex> to_greet{};  ///< See PortCheck.
 
-  void fields(auto& io) { io(beacon, wants_distances, cell_map); }
+  void fields(auto& io) {
+    auto flags = static_cast<std::uint8_t>((wants_distances ? 1 : 0) | (to_greet.empty() ? 0 : 2));
+    io(beacon, flags, cell_map);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      io.require(flags < 4);
+      wants_distances = (flags & 1) != 0;
+    }
+    if ((flags & 2) != 0) io(to_greet);
+  }
 };
 
 struct Echo {

@@ -44,6 +44,7 @@ void Parts::follow_directory() {
 
 void Parts::beat() {
   follow_directory();
+  capacity_.report_quiet_ports(watch.ports);
   watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys());
   watch.beat();
   if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
@@ -197,6 +198,8 @@ reply::Status Parts::status() const {
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
   std::ranges::copy(context.custody.stranded_without(), std::back_inserter(status.awaited));
   status.seat_memory_bytes = capacity_.seat_memory().value_or(0);
+  for (const PortIndex port : watch.ports.closed())
+    status.closed_ports.push_back(static_cast<std::uint16_t>(context.me().trunk_address.port + port));
   status.recordings = recorder.figures;
   status.drain_debt = drain_debt();
   status.dismissal = directory.dismissal();

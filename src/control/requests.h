@@ -276,6 +276,7 @@ struct Status {
   std::string store_trouble;             ///< Why the last write failed. Empty if it did not.
   std::uint64_t disk_free_bytes = 0;     ///< For results, counting what recordings would give up.
   std::optional<double> disk_days_left;  ///< At the last day's rate. None unless results are growing.
+  std::vector<std::uint16_t> closed_ports{};  ///< Its threads' UDP ports that other sites cannot reach.
   bool disk_low = false;                 ///< It keeps what is left for the matches that are running.
   Duration calendar_error{};             ///< How far its calendar is ahead of the mesh's.
   bool dates_fixed = false;              ///< Its disk has no open copy. See results/tidying.h.

@@ -58,7 +58,9 @@ struct RelayLoad {
   std::vector<LinkedPlayers> linked{};
   /// At an entry relay, the part of `busy_permille` that is unusual waiting for a core.
   std::uint16_t waiting_permille = 0;
+  std::vector<std::uint8_t> closed_ports{};  ///< Its threads that other sites cannot reach, counted from 1.
 
+  [[nodiscard]] bool is_closed(std::uint8_t port) const { return std::ranges::count(closed_ports, port) != 0; }
   [[nodiscard]] double reserve_for(RelayId site) const {
     const auto listed = std::ranges::find(reserves, site, &SiteReserve::site);
     return (listed != reserves.end() ? *listed : reserves.back()).millicores;
@@ -74,16 +76,17 @@ struct RelayLoad {
     // Few relays have any links or waits to tell of, and their beacons are no longer for it.
     auto flags =
         static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) |
-                                  (waiting_permille == 0 ? 0 : 8) | (process_room == ~0U ? 0 : 16));
+                                  (waiting_permille == 0 ? 0 : 8) | (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      io.require(flags < 32);
+      io.require(flags < 64);
       pressed = (flags & 1) != 0;
       no_guests = (flags & 4) != 0;
     }
     if ((flags & 2) != 0) io(linked);
     if ((flags & 8) != 0) io(waiting_permille);
     if ((flags & 16) != 0) io(process_room);
+    if ((flags & 32) != 0) io(closed_ports);
   }
 };
 

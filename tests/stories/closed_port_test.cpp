@@ -1,26 +1,39 @@
 // A firewall drops what comes to one thread of a relay, whose control plane is heard as ever.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
 
-bool creates_all_despite(PortIndex closed_port) {
-  Layout layout = prop_region({}, 3);
-  layout.sites[0].threads = 2;
-  Stage stage(layout);
-  stage.machines[0]->closed_port = closed_port;
-  stage.run_for(5s);
-  bool created = true;
-  for (int count = 0; count < 24 && created; ++count)
-    created = std::holds_alternative<reply::Created>(stage.ask(1, stage.lobby(2)));
-  return created;
+TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
+  for (const PortIndex closed : {PortIndex{1}, PortIndex{2}}) {
+    Layout layout = prop_region({}, 3);
+    layout.sites[0].threads = 2;
+    Stage stage(layout);
+    const auto closed_ports = [&] { return std::get<reply::Status>(stage.ask(0, request::Status{})).closed_ports; };
+    stage.machines[0]->closed_port = closed;
+    stage.run_for(65s);
+    EXPECT_THAT(closed_ports(), testing::ElementsAre(stage.mesh->relays[0].trunk_address.port + closed));
+    for (int count = 0; count < 24; ++count) {
+      request::Create lobby = stage.lobby(2);
+      lobby.pin = count % 2 == 0 ? "" : "b";
+      const Instant asked_at = stage.timeline.now();
+      const Reply reply = stage.ask(1, lobby);
+      ASSERT_TRUE(std::holds_alternative<reply::Created>(reply));
+      EXPECT_LT(stage.timeline.now() - asked_at, 2s);
+      EXPECT_TRUE(stage.roll(std::get<reply::Created>(reply).match).newest().whole);
+    }
+    stage.machines[0]->closed_port.reset();
+    stage.run_for(1s);
+    EXPECT_THAT(closed_ports(), testing::IsEmpty());
+  }
 }
 
-TEST(AClosedPort, FailsNoCreation) {
-  EXPECT_TRUE(creates_all_despite(2));
-  const bool in_the_others_cell = creates_all_despite(1);
-  KNOWN_BUG("F189") EXPECT_TRUE(in_the_others_cell);
+TEST(AClosedPort, IsNotBlamedForAPartition) {
+  Stage stage(prop_region({}, 3));
+  stage.open(stage.lobby(1));
+  fault::isolate(stage, 0, kForGood);
+  stage.run_for(10s);
+  EXPECT_THAT(std::get<reply::Status>(stage.ask(0, request::Status{})).closed_ports, testing::IsEmpty());
 }
 
 }  // namespace

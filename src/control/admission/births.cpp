@@ -39,22 +39,23 @@ std::size_t count_sites(const Mesh& mesh, std::span<const RelayId> seats) {
 
 }  // namespace
 
-bool Births::is_able_to_host(const Relay& relay, const MatchSpec& spec) const {
+bool Births::is_able_to_host(const Relay& relay, const MatchSpec& spec, const MatchId* match) const {
   const MeshView& view = *watch_.view();
+  if (match != nullptr && view.of(relay).load.is_closed(relay.port_for(*match))) return false;
   return !relay.entry && view.of(relay).can_host(spec.game) && spec.allows(view.mesh->sites[relay.site].name);
 }
 
-std::size_t Births::sites_able_to_host(const MatchSpec& spec) const {
+std::size_t Births::sites_able_to_host(const MatchSpec& spec, const MatchId* match) const {
   return std::ranges::count_if(watch_.view()->site_relays, [&](const std::vector<const Relay*>& relays) {
-    return std::ranges::any_of(relays, [&](const Relay* relay) { return is_able_to_host(*relay, spec); });
+    return std::ranges::any_of(relays, [&](const Relay* relay) { return is_able_to_host(*relay, spec, match); });
   });
 }
 
 bool Births::is_as_large_as_can_be(const Whereabouts& group, const MatchSpec& spec) const {
   const Mesh& mesh = *watch_.view()->mesh;
-  const std::size_t sites = sites_able_to_host(spec);
+  const std::size_t sites = sites_able_to_host(spec, &group.match);
   const std::size_t relays =
-      std::ranges::count_if(mesh.relays, [&](const Relay& relay) { return is_able_to_host(relay, spec); });
+      std::ranges::count_if(mesh.relays, [&](const Relay& relay) { return is_able_to_host(relay, spec, &group.match); });
   return sites < group_size(mesh, spec) && count_sites(mesh, group.seats) >= seats_on(sites) &&
          group.seats.size() >= std::min({relays, kSeatsForFailover, group_size(mesh, spec)});
 }
@@ -68,6 +69,7 @@ std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
   if (context_.removed) return "the relay has been removed from the mesh file";
   if (context_.me().entry) return "the relay holds no seats";
+  if (watch_.ports.closed().size() == context_.me().threads) return "the ports of the relay's threads are closed";
   if (answers_.size() >= kRememberedMax) return "the relay has just founded too many matches";
   if (!spec.allows(context_.mesh->sites[context_.me().site].name))
     return "the relay is not on an allowed site";
@@ -111,8 +113,16 @@ std::optional<MatchId> Births::draw_id() {
   return std::nullopt;
 }
 
+/// In the thread's own cell, unless a port is closed there and in another of its cells none is.
 MatchId Births::for_port(MatchId match, PortIndex port) {
-  match.bytes.back() = watch_.view()->cells->of({context_.self, port}).front()->draw_lane(context_.random());
+  const MeshView& view = *watch_.view();
+  const auto has_a_closed_port = [&](const Cell* cell) {
+    return std::ranges::any_of(cell->relays, [&](const Relay* relay) {
+      return view.of(*relay).load.is_closed(cell->thread_at(*relay).port);
+    });
+  };
+  const Cell* const cell = std::ranges::min(view.cells->of({context_.self, port}), {}, has_a_closed_port);
+  match.bytes.back() = cell->draw_lane(context_.random());
   return match;
 }
 

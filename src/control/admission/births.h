@@ -44,10 +44,10 @@ class Births {
     Instant seeding_until = kLongAgo;   ///< Its state is on its way, and is worth waiting for until then.
   };
 
-  [[nodiscard]] bool is_able_to_host(const Relay& relay, const MatchSpec& spec) const;
+  [[nodiscard]] bool is_able_to_host(const Relay& relay, const MatchSpec& spec, const MatchId* match) const;
   /// It has as many seats, on as many sites, as the relays in reach allow, though those are too few.
   [[nodiscard]] bool is_as_large_as_can_be(const Whereabouts& group, const MatchSpec& spec) const;
-  [[nodiscard]] std::size_t sites_able_to_host(const MatchSpec& spec) const;
+  [[nodiscard]] std::size_t sites_able_to_host(const MatchSpec& spec, const MatchId* match = nullptr) const;
   [[nodiscard]] std::size_t seats_needed(const MatchSpec& spec) const;
   [[nodiscard]] std::optional<std::string> excuse(const MatchSpec& spec) const;
   [[nodiscard]] std::size_t large_state_bytes(const MatchSpec& spec) const;

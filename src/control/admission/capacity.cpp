@@ -272,6 +272,7 @@ Capacity::Slack Capacity::slack(const Price& price, const MatchSpec* spec, bool 
   double open = 0;
   Slack most{-Resources::kUnlimited};
   for (const Lane& lane : lanes_) {
+    if (is_closed(lane)) continue;
     const Resources its = lane.open(price.leading);
     open += std::max(0.0, its.worth(price.leading));
     most = std::max(most, {its.worth(price.leading), its.shortage(price.leading)});
@@ -367,7 +368,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
   }
 
   const auto is_barred = [&](const Lane& each) {
-    return guest_ports && (!guest_ports->test(1 + static_cast<std::size_t>(&each - lanes_.data())) ||
+    return guest_ports && (!guest_ports->test(port_of(each)) ||
                            each.open(price.leading).worth(price.leading) < each.kept_from_guests());
   };
   // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
@@ -376,7 +377,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
                         each.ordered_price.cores + each.worst_reserve.cores;
     Resources spare = each.spare();
     spare.cores = kBusyLimit - busy;
-    return std::tuple(is_barred(each), each.left().memory < price.leading.memory || lacks_process(each),
+    return std::tuple(is_closed(each), is_barred(each), each.left().memory < price.leading.memory || lacks_process(each),
                       -spare.worth(price.leading));
   });
   // A thread's datagrams are what bounds its peers.
@@ -385,7 +386,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
   lane->ordered_price += price_of(spec.game, costs_.of(spec.game), players).leading;
   fresh_[spec.game] += size;
   founded_at_ = context_.now;
-  return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};
+  return {.port = port_of(*lane)};
 }
 
 std::string Capacity::explain(Shortage shortage, const MatchSpec& spec) const {
@@ -546,6 +547,15 @@ bool Capacity::is_empty(Instant since) const {
     return lane.reported_at > since + report::kLoadPeriod &&
            lane.last.leading + lane.last.standing_by + lane.last.last_ways_in + lane.ordered == 0;
   });
+}
+
+bool Capacity::is_closed(const Lane& lane) const {
+  const MeshView& view = *watch_.view();
+  return view.of(view.me()).load.is_closed(port_of(lane));
+}
+
+void Capacity::report_quiet_ports(PortCheck& check) const {
+  for (const Lane& lane : lanes_) check.note(port_of(lane), lane.last.is_quiet);
 }
 
 std::vector<std::uint32_t> Capacity::standbys() const {

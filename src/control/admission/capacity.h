@@ -53,6 +53,7 @@ class Capacity {
   /// Every thread has reported, well after `since`, that it holds no seat.
   [[nodiscard]] bool is_empty(Instant since) const;
   [[nodiscard]] std::vector<report::Load> reports() const;
+  void report_quiet_ports(PortCheck& check) const;
   /// By thread.
   [[nodiscard]] std::vector<std::uint32_t> standbys() const;
 
@@ -103,6 +104,8 @@ class Capacity {
   };
 
   [[nodiscard]] Booked booked(const report::Load& load) const;
+  [[nodiscard]] PortIndex port_of(const Lane& lane) const { return static_cast<PortIndex>(1 + (&lane - lanes_.data())); }
+  [[nodiscard]] bool is_closed(const Lane& lane) const;
   void follow_view();
   void assess(Lane& lane) const;
   void assess_reserves(Lane& lane) const;

@@ -178,14 +178,14 @@ Beacon Watch::beacon() {
   return beacon;
 }
 
-void Watch::probe(RelayId id, Record& record, bool routine) {
+void Watch::probe(RelayId id, Record& record, bool routine, std::vector<PortIndex> to_greet) {
   record.probed_at = context_.now;
   // It may not know of us, and then cannot read what we send.
   if (is_joined(context_.self) && (!record.condition.up || unanswered_.contains(id)))
     context_.post(context_.mesh->find(id)->trunk_address, joining::Introduction{context_.as_member()});
   const SiteIndex site = context_.mesh->find(id)->site;
   context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now),
-                          routine ? std::optional(agreement_.map().version) : std::nullopt});
+                          routine ? std::optional(agreement_.map().version) : std::nullopt, std::move(to_greet)});
   // One that is down gets this probe alone.
   if (!is_lost(id)) unanswered_.try_emplace(id, context_.now);
 }
@@ -204,6 +204,10 @@ bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
   context_.send(from, Echo{beacon(), static_cast<std::uint16_t>(probe.beacon.run), probe.beacon.clock_us,
                            held_us, probe.wants_distances ? distances_ : std::vector<Distance>{}});
   if (probe.cell_map && *probe.cell_map < agreement_.map().version) context_.send(from, agreement_.map());
+  for (const PortIndex port : probe.to_greet) {
+    if (known && port != kControlPort && port <= context_.mesh->find(from)->threads)
+      context_.trunks.greet({.from = {from, port}, .stale_run = 0});
+  }
   // That we hear it does not show that it hears us.
   if (!record->second.condition.up) check(from);
   return known && probe.beacon.clock_us == record->second.clock_us;
@@ -405,11 +409,21 @@ void Watch::beat() {
   }
   const Duration period =
       now < hurry_until_ ? kNeighbourPeriod : std::max(kNeighbourPeriod, kBeat * std::ssize(neighbours_));
-  if (now >= neighbours_probed_at_ + period - kBeat / 2) {
-    neighbours_probed_at_ = now;
-    for (const RelayId id : neighbours_) probe(id, records_.at(id), true);
-  }
+  if (now >= neighbours_probed_at_ + period - kBeat / 2) probe_neighbours();
   probe_in_turn();
+}
+
+void Watch::probe_neighbours() {
+  neighbours_probed_at_ = context_.now;
+  bool has_asked = false;
+  for (const RelayId id : neighbours_) {
+    Record& record = records_.at(id);
+    // One of our own site may be inside the firewall.
+    const bool asks = record.condition.up && context_.mesh->find(id)->site != context_.me().site;
+    probe(id, record, true, asks ? ports.quiet() : std::vector<PortIndex>{});
+    has_asked |= asks;
+  }
+  if (has_asked) ports.note_round();
 }
 
 void Watch::chase_unanswered() {

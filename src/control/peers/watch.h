@@ -13,6 +13,7 @@
 #include "base/recent_peak.h"
 #include "control/context.h"
 #include "control/peers/cell_agreement.h"
+#include "control/peers/port_check.h"
 #include "control/peers/relay_table.h"
 #include "control/peers/round_trip_table.h"
 #include "control/peers/strangers.h"
@@ -35,6 +36,7 @@ class Watch {
   void set_own(const RelayLoad& load, std::vector<SeatCosts> costs,
                std::vector<std::uint32_t> thread_standbys) {
     own_.load = load;
+    own_.load.closed_ports = ports.closed();
     own_costs_ = std::move(costs);
     own_standbys_ = std::move(thread_standbys);
   }
@@ -82,6 +84,7 @@ class Watch {
   [[nodiscard]] Duration patience_with(RelayId id) const;
 
   Strangers strangers;
+  PortCheck ports;
 
  private:
   struct Record {
@@ -115,7 +118,7 @@ class Watch {
 
   [[nodiscard]] Beacon beacon();
   /// Only routine ones ask for the cell map, or a relay that starts would get hundreds.
-  void probe(RelayId id, Record& record, bool routine = false);
+  void probe(RelayId id, Record& record, bool routine = false, std::vector<PortIndex> to_greet = {});
   void note_other_run(RelayId from, Record& record, std::uint64_t run);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
   void heed(const std::vector<News>& news);
@@ -123,6 +126,7 @@ class Watch {
   void came_back(RelayId id, Record& record);
   void went_away(RelayId id, Record& record, Instant silent_since);
   void spread_news_of(RelayId id);
+  void probe_neighbours();
   void chase_unanswered();
   void probe_in_turn();
   [[nodiscard]] bool is_first_that_is_up();

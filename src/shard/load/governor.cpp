@@ -39,6 +39,11 @@ constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
+constexpr Duration kQuietFromTheStart = 2s;
+constexpr Duration kQuietWithSeats = 1s;
+/// Each check keeps an idle thread awake for a second.
+constexpr Duration kQuietIfIdle = 1min;
+
 }  // namespace
 
 /// Of the period's datagrams, those that served no match: forged, repeated, over a limit or not a player's.
@@ -81,6 +86,7 @@ void Governor::account(const Turn& turn, Instant now) {
 
 void Governor::review(Instant now) {
   const Duration period = now - std::exchange(period_start_, now);
+  if (from_trunks_ > 0) heard_a_relay_at_ = now;
   const double junk = take_junk_share() * to_seconds(reading_) / to_seconds(period);
   thin_inputs(period);
   ShardCounters& counters = context_.counters;
@@ -98,6 +104,7 @@ void Governor::review(Instant now) {
   give_up_what_does_not_fit();
 
   load.busy = busy_;
+  load.is_quiet = now > started_at_ + kQuietFromTheStart && now > heard_a_relay_at_ + (load.leading + load.standing_by > 0 ? kQuietWithSeats : kQuietIfIdle);
   load.waiting = waiting_;
   load.last_ways_in = context_.last_ways_in;
   load.linked = context_.linked;
