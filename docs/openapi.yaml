@@ -697,6 +697,8 @@ components:
               standing_by: *count
               room: *count
               spare_cores: {type: number}
+              lacking_a_seat: {type: [integer, "null"], description: "Of the matches that a joined relay leads."}
+              has_closed_port: {type: boolean}
         counters: {$ref: "#/components/schemas/Counters"}
     Activity:
       type: object

@@ -22,7 +22,7 @@ That is a worse risk than a closed port, so neither change is in.
 
 That code was not kept, and the new one differs. A thread that knocks opens its own flow, so a firewall that tracks flows would let the answer in and hide the fault. It would also keep idle threads awake.
 
-A thread now reports when no relay has reached it: in its first 2 s, for a second while it has seats, or for a minute. Its relay's probes then ask neighbours at other sites to greet that port from their control ports.
+A thread now reports when no relay has reached it: for a second while it has seats, or for a minute. Its relay's probes then ask neighbours at other sites to greet that port from their control ports.
 After 20 rounds in vain, about 2 s, the port is closed. It founds no match and is given no seat. Others found theirs in a cell without it, if they have one. The status lists it in `closed_ports`, and `mesh check` names it.
 
 At first every thread was greeted as it started, and each probe had one more byte. That drew every story again. Two marks of known bugs passed by luck, and two stories met open bugs that have nothing to do with ports:
@@ -30,10 +30,12 @@ At first every thread was greeted as it started, and each probe had one more byt
 - `Links.NoMatchStalls...` waited 2.2 s (F366). 344 ms after all links had narrowed, b1 blamed its own line, and handed three matches to a1, which was as full. They then got four frames a second.
 - `Allowance.OneThatAProbeForBytesMeets...` found a limit of bytes (F907), and failed on 4 of 12 other seeds too.
 
-Neither is mended. A healthy thread that is in use now costs no byte, so those stories run as they did before, and pass by the same luck.
+Greeting only threads that were still idle after 2 s upset two others: `PlayersLine.ThatIsTooThinOnTheWayUp...` (F200, on four of seven seeds), and `Overload.AnEgressBudget...`, which passed when its second was timed exactly.
+
+None is mended. A healthy thread now costs no byte in its first minute, so those stories run as they did before, and pass by the same luck.
 
 **Cost.** An idle thread is woken once a minute, and then polls for a second.
 
-**Left.** A port that closes while its thread is idle is found at its first match, or within a minute. A cell that has no other relay for that site gives its matches two seats, as if the relay were down. A mesh of one site checks nothing.
+**Left.** An idle thread's port is found to be closed 3 s into its first match, or within a minute, so a `mesh check` just after a restart can miss it. A cell that has no other relay for that site gives its matches two seats, as if the relay were down. A mesh of one site checks nothing.
 
 **Tests.** `FindingsTest.F189...`, and `AClosedPort.F189...`, which asks more than the story that was expected to fail.

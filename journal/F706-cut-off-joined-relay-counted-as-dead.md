@@ -24,6 +24,7 @@ It treated the two relays that matter like the thousand that do not. The simulat
 
 **Left.** A drain can still take a needed vote if all of these hold: the seat missed a change of seats, no home that answers has heard of that change, every seat that it knew has died or left, and the joined newcomer is cut off for over a minute.
 Closing that needs word from relays that nobody knows of, and so a drain that never ends after any spot kill.
+`JoinedSeats.F706HoldUpADrainThoughNoHome...` shows it, and is expected to fail. Seatings on the homes' disks would narrow it, at a write for each change of seats, but disks may come back empty.
 
 **Tests.** `JoinedSeats.F706...`, `LongFaults.SeatsThatAreApartForMinutesGoOn` and `AFellow.*`. The wrong rule `forgotten-is-dead` undoes the fix, and the stories then fail.
 `ThatVanishHoldUpADrainOnlyUntilTheyAreForgotten` asked for the bug. It now asks the same of relays that hold no seat of the match.

@@ -5,10 +5,15 @@
 
 /* A pair, or one in the making. */
 #define shrinks(record) (size(record.former) == 3 && (record.members & ~record.former) == 0)
+#define swaps(record) (size(record.members) == 2 && size(record.former) == 2 && size(seats_of(record)) == 3)
 #define has_partner(s) \
-  (seats[s].length > 0 && size(last_record(s).members) == 2 && has(last_record(s).members, s) && \
-   (last_record(s).former == 0 || last_record(s).former == bit_of(s) || shrinks(last_record(s))))
-#define partners_bit(s) (last_record(s).members & ~bit_of(s))
+  (seats[s].length > 0 && size(last_record(s).members) == 2 && \
+   ((swaps(last_record(s)) && has(seats_of(last_record(s)), s)) || \
+    (has(last_record(s).members, s) && \
+     (last_record(s).former == 0 || last_record(s).former == bit_of(s) || shrinks(last_record(s))))))
+#define partners_bit(s) \
+  ((swaps(last_record(s)) && has(last_record(s).former, s) -> last_record(s).former : last_record(s).members) & ~bit_of(s))
+#define is_newcomer(s) (swaps(last_record(s)) && !has(last_record(s).former, s))
 
 #if defined(THIRD_NEEDS_BOTH)
 #define takes_one_step(record, next) false
@@ -79,7 +84,7 @@ inline go(s) {
 #ifdef BEQUEST_OUTLIVES_PAIR
 #define bequeaths(s) (leads(s) && is_pair(own_record(s, 1)))
 #else
-#define bequeaths(s) ((leads(s) || has(own_heirs, s)) && has_partner(s) && last_record(s).former != bit_of(s))
+#define bequeaths(s) ((leads(s) || has(own_heirs, s)) && has_partner(s) && last_record(s).former != bit_of(s) && !is_newcomer(s))
 #endif
 
 inline bequeath(s) {

@@ -106,6 +106,12 @@ end:
         if
         :: d_step { log_seats(me, bit_of(me), 0) }
         :: shrinks(last_record(me)) -> d_step { a = last_record(me).former; log_seats(me, a, 0) }
+        :: swaps(last_record(me)) ->
+          choose(a, 0, SEATS - 1);
+          if
+          :: holds_last_seats(me, a) -> d_step { log_seats(me, bit_of(me) | bit_of(a), 0) }
+          :: else
+          fi
         fi
 
       :: has(own_heirs, me) && has_partner(me) && seats[me].epoch < EPOCHS && changes_left > 0 ->

@@ -86,6 +86,25 @@ class LongRun : public World {
     expect_play();
   }
 
+  void strike_without_children() {
+    const Node authority = seat_matches(1).front();
+    for (const auto& machine : machines) {
+      if (machine->node() == authority) continue;
+      machine->game_processes.deaths += dice.chance(0.5) ? 1 : 0;
+      machine->game_processes.cannot_start = true;
+    }
+    const Duration span = dice.between(500ms, 40s);
+    begin_fault("no standby can start a process", span, [this] {
+      for (const auto& machine : machines) machine->game_processes.cannot_start = false;
+    });
+    excuse_fault();
+    run_for(span - 500ms + dice.between({}, 1s));
+    kill(authority, kForGood);
+    excuse_fault();
+    await_healing();
+    expect_play();
+  }
+
   void expect_results() {
     for (const auto& fixture : fixtures) {
       if (fixture->is_created() && !fixture->result())
@@ -171,7 +190,7 @@ class LongRun : public World {
 RunOutcome run_long_fault(LongFault kind, std::uint64_t seed, std::ostream* trace) {
   constexpr std::array<void (LongRun::*)(), kLongFaults> kCourses{
       &LongRun::keep_seats_apart, &LongRun::strike_after_a_return, &LongRun::fail_over_a_dead_link,
-      &LongRun::strike_after_drains};
+      &LongRun::strike_after_drains, &LongRun::strike_without_children};
   lab::Dice dice(seed);
   Layout layout = draw_mesh(kind, dice);
   LongRun run(std::move(layout), dice.next(), trace);

@@ -13,8 +13,10 @@ enum class LongFault : std::uint8_t {
   kReturn,      ///< A seat is cut off, replaced and seated again. During its next cut another dies.
   kDeadLink,    ///< The standbys' sites cannot reach each other, and the authority dies.
   kDrains,      ///< Some of five seats drain, and then a relay dies.
+  kNoChildren,  ///< For a while the standbys can start no process. The authority dies meanwhile, or just
+                ///< after.
 };
-inline constexpr std::uint64_t kLongFaults = 4;
+inline constexpr std::uint64_t kLongFaults = 5;
 
 RunOutcome run_long_fault(LongFault kind, std::uint64_t seed, std::ostream* trace = nullptr);
 

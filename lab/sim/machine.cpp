@@ -412,6 +412,15 @@ Machine::~Machine() = default;
 
 void Machine::start() {
   if (is_running() || (is_joined(relay().id) && !processes_.empty())) return;
+  start_process();
+}
+
+void Machine::join_again(std::shared_ptr<const Mesh> mesh) {
+  file_ = around_.mesh = std::move(mesh);
+  start_process();
+}
+
+void Machine::start_process() {
   around_.timeline.note("{} starts", relay().name);
   started_at_ = around_.timeline.now();
   process_ = processes_.emplace_back(std::make_unique<Process>()).get();

@@ -73,6 +73,8 @@ Json peers_json(const reply::Status& status, const Mesh& mesh) {
                     {"busy", to_thousandths(peer.busy)},
                     {"leading", peer.leading},
                     {"standing_by", peer.standing_by},
+                    {"lacking_a_seat", is_joined(peer.seat.id) ? Json(peer.lacking_a_seat) : Json()},
+                    {"has_closed_port", peer.has_closed_port},
                     {"room", peer.room},
                     {"spare_cores", peer.spare_millicores / 1000.0}});
   }

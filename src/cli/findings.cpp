@@ -50,6 +50,10 @@ void check_joined(const Json& status, Findings& findings) {
       ++counts[{peer.at("site"), "lack the new secret in their --secret-file"}];
     } else if (peer.at("up") != true) {
       ++counts[{peer.at("site"), "are not heard"}];
+    } else if (peer.value("has_closed_port", false)) {
+      ++counts[{peer.at("site"), "cannot be reached at a thread's UDP port"}];
+    } else if (peer.value("lacking_a_seat", Json()) > 0) {
+      ++counts[{peer.at("site"), "lead matches that lack a seat"}];
     } else if (peer.at("spare_cores") == 0) {
       ++counts[{peer.at("site"), "have no room for the worst failure next to them"}];
     }

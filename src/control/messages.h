@@ -90,7 +90,7 @@ struct Probe {
   Beacon beacon;
   bool wants_distances = false;
   std::optional<std::uint64_t> cell_map{};  ///< The sender's version, if it wants any newer one.
-  std::vector<PortIndex> to_greet{};  ///< See PortCheck.
+  std::vector<PortIndex> to_greet{};        ///< See PortCheck.
 
   void fields(auto& io) {
     auto flags = static_cast<std::uint8_t>((wants_distances ? 1 : 0) | (to_greet.empty() ? 0 : 2));

@@ -225,7 +225,9 @@ reply::Status Parts::status() const {
                                             ? "it lacks the new secret"
                                             : foreign_versions.mismatch_of(relay),
                             .threads = relay.threads,
-                            .drained = condition.drain_end == DrainEnd::kDone});
+                            .drained = condition.drain_end == DrainEnd::kDone,
+                            .lacking_a_seat = condition.load.lacking_a_seat,
+                            .has_closed_port = !condition.load.closed_ports.empty()});
   }
   for (std::size_t site = 0; site < view.site_relays.size(); ++site)
     status.scales[view.mesh->sites[site].name] = scale_of(view, static_cast<SiteIndex>(site));

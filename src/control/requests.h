@@ -240,7 +240,9 @@ struct Status {
     std::uint32_t spare_millicores = 0;  ///< Left after the worst failure next to it.
     std::string mismatch;                ///< How its release differs from ours. Empty if it does not.
     std::uint8_t threads = 1;
-    bool drained = false;  ///< It said that its drain had ended, and that it owed nothing.
+    bool drained = false;              ///< It said that its drain had ended, and that it owed nothing.
+    std::uint32_t lacking_a_seat = 0;  ///< Only joined relays say.
+    bool has_closed_port = false;
   };
 
   /// Since the relay started.
@@ -272,15 +274,15 @@ struct Status {
   std::vector<std::string> awaited;  ///< Relays that are down, if they are all that it has to catch up with.
   std::vector<std::string> keepers;  ///< Of the feed of endings.
   std::uint64_t results_stored = 0;
-  std::uint64_t results_unsaved = 0;     ///< Of finished matches that it leads.
-  std::string store_trouble;             ///< Why the last write failed. Empty if it did not.
-  std::uint64_t disk_free_bytes = 0;     ///< For results, counting what recordings would give up.
-  std::optional<double> disk_days_left;  ///< At the last day's rate. None unless results are growing.
+  std::uint64_t results_unsaved = 0;          ///< Of finished matches that it leads.
+  std::string store_trouble;                  ///< Why the last write failed. Empty if it did not.
+  std::uint64_t disk_free_bytes = 0;          ///< For results, counting what recordings would give up.
+  std::optional<double> disk_days_left;       ///< At the last day's rate. None unless results are growing.
   std::vector<std::uint16_t> closed_ports{};  ///< Its threads' UDP ports that other sites cannot reach.
-  bool disk_low = false;                 ///< It keeps what is left for the matches that are running.
-  Duration calendar_error{};             ///< How far its calendar is ahead of the mesh's.
-  bool dates_fixed = false;              ///< Its disk has no open copy. See results/tidying.h.
-  std::uint64_t seat_memory_bytes = 0;   ///< What its seats may book.
+  bool disk_low = false;                      ///< It keeps what is left for the matches that are running.
+  Duration calendar_error{};                  ///< How far its calendar is ahead of the mesh's.
+  bool dates_fixed = false;                   ///< Its disk has no open copy. See results/tidying.h.
+  std::uint64_t seat_memory_bytes = 0;        ///< What its seats may book.
   std::vector<std::string> games;
   std::vector<report::Load> shards;
   Counters counters;

@@ -94,6 +94,7 @@ void Follower::accept(const seat::Append& append, Instant now) {
   if (agreed) log.commit_through(std::min({*agreed, log.last(), append.committed()}));
   // Our last record may be of a dead epoch, but what is committed is in the authority's log too.
   const LogIndex index = agreed ? *agreed : log.end().epoch == group_.epoch() ? log.last() : log.committed();
+  group_.review_unheard();
   group_.send(backed_,
               seat::Ack{group_.epoch(), append.heading.tag, !agreed, index, group_.condition,
                         pledge(append.heading.introduces)},

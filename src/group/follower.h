@@ -149,7 +149,7 @@ class Follower {
   void enter(Epoch epoch);
   [[nodiscard]] Instant free_at() const;
   void cast_vote(Voter& voter, const Moment& moment);
-  [[nodiscard]] bool yields_to(SeatId rival, Position its_end) const;
+  [[nodiscard]] bool yields_to(SeatId rival, const seat::VoteRequest& request) const;
   /// These two are for a candidate.
   [[nodiscard]] bool has_vote_of(SeatId seat) const;
   [[nodiscard]] bool has_quorum() const;

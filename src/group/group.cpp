@@ -44,7 +44,7 @@ bool Group::turns_away(RelayId from, const seat::Message& message, Instant now) 
   if (!log_.closed() && may_be_needed) return false;
   // It may have the only right state, and then its authority has benched it and will take it back.
   if (!log_.closed() && !condition.fit) return true;
-  if (sender == log_.seating().unheard) unheard_dismissed_in_ = log_.seating().revision;
+  if (sender == log_.seating().unheard) dismissed_unheard_ = sender;
   send(reach(sender), seat::Dismiss{log_.closed() ? kLogClosed : log_.committed()}, now);
   return true;
 }

@@ -81,7 +81,7 @@ class Group {
   /// The partner, if it is sure to hold all that is committed once it knows of the pair.
   [[nodiscard]] std::optional<SeatId> sole_heir() const {
     const std::optional<SeatId> other = partner();
-    return other && log_.seating().partner_of(*other) ? other : std::nullopt;
+    return other && log_.seating().partner_of(*other) == self_ ? other : std::nullopt;
   }
   /// As authority it made sure that every quorum needs it, and it has followed nobody since. So nobody else
   /// can have committed or published anything, and it may go on alone.
@@ -112,7 +112,13 @@ class Group {
   [[nodiscard]] bool turns_away(RelayId from, const seat::Message& message, Instant now);
   /// Seating::unheard, unless we have dismissed that seat since.
   [[nodiscard]] std::optional<SeatId> unheard() const {
-    return unheard_dismissed_in_ != log_.seating().revision ? log_.seating().unheard : std::nullopt;
+    return log_.seating().unheard != dismissed_unheard_ ? log_.seating().unheard : std::nullopt;
+  }
+
+  /// Keeps Condition::has_dismissed_unheard up to date, whenever the seating may have changed.
+  void review_unheard() {
+    condition.has_dismissed_unheard = log_.seating().unheard == dismissed_unheard_;
+    if (!condition.has_dismissed_unheard) dismissed_unheard_ = {};
   }
 
   /// An authority has asked for this seat again, perhaps before the seat knows that it is deposed. A
@@ -140,7 +146,7 @@ class Group {
   SeatId dead_;
   SeatId bequeathed_by_;
   Instant partner_answered_at_ = kLongAgo;
-  LogIndex unheard_dismissed_in_;  ///< A revision of the seating.
+  SeatId dismissed_unheard_;
 };
 
 /// Null for a message that is no part of a succession.

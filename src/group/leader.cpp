@@ -96,6 +96,7 @@ LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool u
   TW_CHECK(log_.append(record, encoder_(record), now));
   if (kind == Record::Kind::kSeats) {
     note_halves();
+    group_.review_unheard();
     if (!group_.partner()) group_.note_needed_by_all(false);
     review_pair();
   }
@@ -445,6 +446,14 @@ void Leader::outlive_partner(Instant now) {
     const bool is_gone = standby.id == group_.partner() && group_.has_lost_partner();
     return standby.is_member() && standby.peer->state() != PeerHealth::State::kLost && !is_gone;
   };
+  if (seating.swaps_one_of_two()) {
+    const auto is_there = [&](const Standby& standby) {
+      return is_sound(standby) && is_surely_there(standby) && standby.held >= seating.revision;
+    };
+    if (std::ranges::count_if(standbys_, is_there) != 1) return;
+    const Seating pair{log_.last() + 1, {group_.self(), std::ranges::find_if(standbys_, is_there)->id}};
+    return void(append(Record::Kind::kSeats, encode(pair), now));
+  }
   // The partner comes first.
   const auto sound = std::ranges::find_if(standbys_, is_sound);
   if (sound != standbys_.end() && sound->id != group_.partner() && is_surely_there(*sound)) {

@@ -57,16 +57,18 @@ struct Condition {
   std::uint8_t linked_players = 0;
   bool diverged = false;  ///< Its state differs from the log. Until its first snapshot it is neither.
   // These are rare, and take more bytes.
-  bool has_lived_through = false;  ///< See CommittedState.
-  bool is_apart = false;           ///< Too few other standbys are in its reach to elect anybody.
+  bool has_lived_through = false;      ///< See CommittedState.
+  bool is_apart = false;               ///< Too few other standbys are in its reach to elect anybody.
+  bool has_dismissed_unheard = false;  ///< See Group::unheard().
   bool lacks_sites = false;  ///< The group has three seats or more, and its mesh file has no three sites.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(linked_players * 3 + (fit ? 1 : diverged ? 2 : 0));
     constexpr std::uint8_t kRare = 127;
-    std::uint8_t first = has_lived_through || is_apart || lacks_sites ? kRare : packed;
+    std::uint8_t first =
+        has_lived_through || is_apart || has_dismissed_unheard || lacks_sites ? kRare : packed;
     with_flag(io, first, leaving);
-    if (first == kRare) io(packed, has_lived_through, is_apart, lacks_sites);
+    if (first == kRare) io(packed, has_lived_through, is_apart, has_dismissed_unheard, lacks_sites);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       if (first != kRare) packed = first;
       linked_players = packed / 3;
@@ -197,8 +199,9 @@ struct Doubt {
 /// The sender stands in its epoch, and wants votes, or more of a voter's log.
 struct VoteRequest {
   Standing standing;
+  bool has_led = false;  ///< It is the last authority that it knows of.
 
-  void fields(auto& io) { io(standing); }
+  void fields(auto& io) { io(standing, has_led); }
 };
 
 /// For the receiver to lead the sender's epoch. It counts once the receiver's log is as good as the sender's.

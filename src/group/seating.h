@@ -43,12 +43,19 @@ struct Seating {
   /// Both seats are in every quorum.
   [[nodiscard]] bool is_pair() const { return seats.size() == 2 && !is_joint(); }
   /// The other seat of its pair. That may still be in the making, from three seats or from `seat` alone.
+  /// While a pair swaps one seat, the seat that stays keeps its partner, and is the partner of both.
   [[nodiscard]] std::optional<SeatId> partner_of(SeatId seat) const {
-    if (seats.size() != 2 || !is_in(seats, seat)) return std::nullopt;
-    const SeatId other = seats[seats[0] == seat ? 1 : 0];
-    const bool shrinks = former.size() == 3 && is_in(former, other);
+    if (seats.size() != 2 || !has(seat)) return std::nullopt;
+    const auto other_in = [&](const std::vector<SeatId>& pair) { return pair[pair[0] == seat ? 1 : 0]; };
+    if (swaps_one_of_two()) return other_in(is_in(former, seat) ? former : seats);
+    if (!is_in(seats, seat)) return std::nullopt;
+    const bool shrinks = former.size() == 3 && is_in(former, other_in(seats));
     if (is_joint() && !(is_in(former, seat) && (shrinks || former.size() == 1))) return std::nullopt;
-    return other;
+    return other_in(seats);
+  }
+  /// Every quorum then has all three.
+  [[nodiscard]] bool swaps_one_of_two() const {
+    return seats.size() == 2 && former.size() == 2 && is_in(former, seats[0]) != is_in(former, seats[1]);
   }
   [[nodiscard]] bool has(SeatId seat) const { return is_in(seats, seat) || is_in(former, seat); }
   /// The number of seats, for one that is not among the new ones.

@@ -245,7 +245,7 @@ void Follower::stand_alone(Instant now) {
 void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) {
   if (group_.log().seating().seats.empty()) return;
   if (request.standing.epoch > group_.epoch() ||
-      (request.standing.epoch == group_.epoch() && yields_to(from, request.standing.end)))
+      (request.standing.epoch == group_.epoch() && yields_to(from, request)))
     back(from, request.standing.epoch, {}, now);
   Voter* const voter = std::get_if<Voter>(&role_);
   if (voter == nullptr || request.standing.epoch != group_.epoch() || from != backed_.id) return;
@@ -282,14 +282,15 @@ void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
 }
 
 /// Nobody else counts a candidate's own vote, so it can still go to a rival. The last authority ranks last.
-/// Rivals whose logs end in different epochs disagree on who that was, and could each yield to the other.
-bool Follower::yields_to(SeatId rival, Position its_end) const {
+/// Both must judge by the same facts: if each or neither yields, the next election can be just the same.
+bool Follower::yields_to(SeatId rival, const seat::VoteRequest& request) const {
   if (!is_candidate() || has_quorum()) return false;
-  if (its_end.epoch != group_.log().end().epoch) return its_end > group_.log().end();
-  const auto order = [&](SeatId seat) {
-    return std::pair{seat == group_.last_authority().id, group_.log().seating().rank(seat)};
-  };
-  return order(rival) < order(group_.self());
+  const Log& log = group_.log();
+  const seat::Standing& its = request.standing;
+  if (its.end.epoch != log.end().epoch || its.revision != log.seating().revision) return its.end > log.end();
+  return std::tuple{request.has_led, log.seating().rank(rival), rival.token} <
+         std::tuple{group_.last_authority().id == group_.self(), log.seating().rank(group_.self()),
+                    group_.self().token};
 }
 
 /// The last record that another seat is known to share with us, as far as we still hold them.
@@ -379,7 +380,9 @@ void Follower::campaign(Candidate& candidate, const Moment& moment) {
       if (seat == group_.self() || (has_vote_of(seat) && !has_won)) continue;
       const Correspondent other = group_.reach(seat);
       other.peer->want(moment.now);
-      if (!other.peer->is_silent()) group_.send(other, seat::VoteRequest{standing()}, moment.now);
+      if (!other.peer->is_silent())
+        group_.send(other, seat::VoteRequest{standing(), group_.last_authority().id == group_.self()},
+                    moment.now);
     }
   }
   next_poll_ = std::min(next_poll_, candidate.repeater.next());

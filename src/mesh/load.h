@@ -58,9 +58,12 @@ struct RelayLoad {
   std::vector<LinkedPlayers> linked{};
   /// At an entry relay, the part of `busy_permille` that is unusual waiting for a core.
   std::uint16_t waiting_permille = 0;
+  std::uint32_t lacking_a_seat = 0;          ///< At a joined relay, which may have no API to tell it.
   std::vector<std::uint8_t> closed_ports{};  ///< Its threads that other sites cannot reach, counted from 1.
 
-  [[nodiscard]] bool is_closed(std::uint8_t port) const { return std::ranges::count(closed_ports, port) != 0; }
+  [[nodiscard]] bool is_closed(std::uint8_t port) const {
+    return std::ranges::count(closed_ports, port) != 0;
+  }
   [[nodiscard]] double reserve_for(RelayId site) const {
     const auto listed = std::ranges::find(reserves, site, &SiteReserve::site);
     return (listed != reserves.end() ? *listed : reserves.back()).millicores;
@@ -74,12 +77,12 @@ struct RelayLoad {
 
   void fields(auto& io) {
     // Few relays have any links or waits to tell of, and their beacons are no longer for it.
-    auto flags =
-        static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) |
-                                  (waiting_permille == 0 ? 0 : 8) | (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32));
+    auto flags = static_cast<std::uint8_t>(
+        (pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8) |
+        (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32) | (lacking_a_seat == 0 ? 0 : 64));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      io.require(flags < 64);
+      io.require(flags < 128);
       pressed = (flags & 1) != 0;
       no_guests = (flags & 4) != 0;
     }
@@ -87,6 +90,7 @@ struct RelayLoad {
     if ((flags & 8) != 0) io(waiting_permille);
     if ((flags & 16) != 0) io(process_room);
     if ((flags & 32) != 0) io(closed_ports);
+    if ((flags & 64) != 0) io(lacking_a_seat);
   }
 };
 

@@ -436,8 +436,11 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   std::shared_ptr<const Game> game = context_.game(invite.game);
   // The authority's mesh file may be older or newer than ours.
   const Relay& me = context_.view->me();
-  const bool is_where_it_thinks = context_.mesh().sites[me.site].name == invite.site ||
-                                  (!invite.is_limited && !context_.mesh().find_site(invite.site));
+  const std::string& site = context_.mesh().sites[me.site].name;
+  const bool is_renamed = !context_.mesh().find_site(invite.site) && !(invite.is_limited && me.by_name);
+  if (is_renamed && invite.is_limited)
+    reply.new_site = {reinterpret_cast<const std::uint8_t*>(site.data()), site.size()};
+  const bool is_where_it_thinks = site == invite.site || is_renamed;
   const bool may_sit = (!context_.draining || context_.relieves) && !me.entry && is_where_it_thinks &&
                        context_.egress.is_self(me.id, invite.match);
   LocalMatch* const local =

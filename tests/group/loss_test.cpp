@@ -158,6 +158,29 @@ TEST(Loss, OfTwoCandidatesThatDisagreeOnTheLastAuthorityOnlyOneYields) {
   EXPECT_EQ(table[3].group.epoch(), vote.standing.epoch);
 }
 
+TEST(Loss, F922OfTwoCandidatesThatDisagreeOnTheSuccessionOneYields) {
+  Table table(3, 20ms);
+  table.cut(1, 2);
+  table[1].leader()->change_seats({Table::id(1), Table::id(3), Table::id(2)}, table.now);
+  table.run(table.one_way + 1ms);
+  table[1].running = false;
+  const seat::Vote vote{{.from = Table::id(1).token, .epoch = Epoch{9}, .end = {Epoch{8}}}};
+  for (const int seat : {2, 3}) table[seat].receive(Table::id(1).relay, vote, table.now);
+  table.run_until_replaced(1);
+  EXPECT_THAT(table.serving(), ElementsAre(3));
+  EXPECT_EQ(table[3].group.epoch(), vote.standing.epoch);
+}
+
+TEST(Loss, F922NorDoTheyStandAgainAndAgain) {
+  for (Duration one_way = 1ms; one_way < 60ms; one_way += 4ms) {
+    Table table(3, one_way);
+    table.cut(1, 2);
+    table[1].leader()->change_seats({Table::id(1), Table::id(3), Table::id(2)}, table.now);
+    table[1].running = false;
+    EXPECT_LT(table.run_until_replaced(1), 1s) << to_ms(one_way);
+  }
+}
+
 TEST(Loss, ACandidateThatWaitsOutALongPledgeKeepsItsVoters) {
   Table table(3, 5ms);
   // A long silence on one trunk lengthens that pair's support alone.

@@ -9,7 +9,9 @@ TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
     Layout layout = prop_region({}, 3);
     layout.sites[0].threads = 2;
     Stage stage(layout);
-    const auto closed_ports = [&] { return std::get<reply::Status>(stage.ask(0, request::Status{})).closed_ports; };
+    const auto closed_ports = [&] {
+      return std::get<reply::Status>(stage.ask(0, request::Status{})).closed_ports;
+    };
     stage.machines[0]->closed_port = closed;
     stage.run_for(65s);
     EXPECT_THAT(closed_ports(), testing::ElementsAre(stage.mesh->relays[0].trunk_address.port + closed));

@@ -1,4 +1,5 @@
 // Matches on relays that are in no mesh file, and never come back.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 #include "tests/stories/story.h"
 
@@ -245,6 +246,52 @@ TEST(JoinedSeats, F706HoldUpTheDrainOfASeatThatMissedTheirSeating) {
   EXPECT_TRUE(stage.machines[kSleeper]->is_running());
   stage.run_for(6s);
   EXPECT_TRUE(stage.saves(0, match));
+}
+
+TEST(JoinedRelays, F921TellListedOnesOfMatchesThatLackASeat) {
+  Story story(three_sites_with_joined());
+  const std::vector<RelayId> seats = play_on_joined(story).roll().newest().seats;
+  const SiteIndex lost = story.mesh->find(seats[2])->site;
+  for (const Relay& relay : story.mesh->relays) {
+    if (relay.site == lost) fault::crash(story, node_of(relay.id), kForGood);
+  }
+  story.run_for(8s);
+  const auto view = story.machines[story.mesh->find(seats[0])->site]->view();
+  EXPECT_EQ(view->of(*view->mesh->find(seats[0])).load.lacking_a_seat, 1);
+}
+
+TEST(JoinedSeats, ThatVanishWithAMatchHoldUpADrainOnlyUntilTheirRelaysRestart) {
+  Story story(three_sites_with_joined());
+  const std::vector<RelayId> seats = play_on_joined(story).roll().newest().seats;
+  for (const RelayId seat : {seats[0], seats[1]}) fault::crash(story, node_of(seat), kForGood);
+  Machine& last = *story.machines[node_of(seats[2])];
+  last.drain();
+  story.conclude();
+  EXPECT_FALSE(last.is_running());
+}
+
+// Every relay that knew of the newcomer's seat has restarted.
+TEST(JoinedSeats, F706HoldUpADrainThoughNoHomeKnowsOfThem) {
+  Layout layout = prop_region({.tick_rate = 20}, 3);
+  layout.sites[1].joined = 1;
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  const MatchId match = stage.open(lobby);
+  constexpr Node kSleeper = 2;
+  constexpr Node kNewcomer = 3;
+  fault::isolate(stage, kSleeper, 6s);
+  fault::drain(stage, 1, kForGood);
+  stage.run_for(1s);
+  stage.machines[kNewcomer]->start();
+  stage.run_for(4s);
+  ASSERT_THAT(stage.roll(match).newest().seats,
+              testing::IsSupersetOf({stage.mesh->relays[kSleeper].id, stage.mesh->relays[kNewcomer].id}));
+  fault::isolate(stage, kNewcomer, 2min);
+  for (const Node home : {Node{0}, Node{1}}) fault::crash(stage, home, 200ms);
+  stage.machines[kSleeper]->drain();
+  stage.run_for(2min - 1s);
+  KNOWN_BUG("F706") EXPECT_TRUE(stage.machines[kSleeper]->is_running());
 }
 
 TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchHoldUpADrainOnlyUntilTheyAreForgotten) {

@@ -29,5 +29,9 @@ TEST(LongFaults, FiveSeatsOutliveACrashAfterDrains) {
   expect_no_loss(LongFault::kDrains, 10);
 }
 
+TEST(LongFaults, StandbysThatCanStartNoProcessTakeOverLater) {
+  expect_no_loss(LongFault::kNoChildren, 8);
+}
+
 }  // namespace
 }  // namespace tw::sim

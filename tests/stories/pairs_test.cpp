@@ -235,6 +235,22 @@ TEST_P(ASurvivableDeath, F201NorIfItRestartsLate) {
   expect_play_and_a_result(story, match);
 }
 
+TEST(APairOfSeats, F923OutlivesAnyCrashWhileItSwapsItsStandby) {
+  for (const Node victim : {Node{0}, Node{1}, Node{2}}) {
+    for (Duration after = 300ms; after < 1000ms; after += 40ms) {
+      SCOPED_TRACE(fmt::format("relay {} after {} ms", victim, to_ms(after)));
+      Layout layout = with_a_far_standby(2);
+      layout.sites[1].relays = 2;
+      Story story(layout);
+      const Fixture& match = story.play(wired(1));
+      fault::drain(story, node_of(match.roll().newest().seats[1]), 3s);
+      story.run_for(after);
+      fault::crash_aloud(story, victim, after % 80ms == 20ms ? 300ms : kForGood);
+      expect_play_and_a_result(story, match);
+    }
+  }
+}
+
 TEST(APairOfSeats, F201OutlivesEitherCrashDuringItsElection) {
   for (const Node victim : {Node{0}, Node{1}}) {
     for (Duration after = 0ms; after < 800ms; after += 40ms) {
@@ -317,6 +333,31 @@ TEST(APairOfSeats, F822IsPreferredToASeatThatWasTurnedAway) {
   fault::drain(story, 3, kForGood);
   story.run_for(5s);
   fault::drain(story, 2, kForGood);
+  story.run_for(4s);
+  fault::crash_aloud(story, 0, kForGood);
+  story.run_for(4s);
+  story.expect_smooth_play(*match.players[0]);
+}
+
+TEST(APairOfSeats, F650IsPreferredToASeatThatAStandbyTurnedAway) {
+  Layout layout = region();
+  layout.sites.resize(4);
+  Story story(layout);
+  MatchPlan plan = wired(2);
+  plan.pin = "a";
+  const Fixture& match = story.play(plan);
+  const Node standby = node_of(match.roll().newest().seats[1]);
+  const Node dropped = node_of(match.roll().newest().seats[2]);
+  const auto newcomer = static_cast<Node>(1 + 2 + 3 - standby - dropped);
+  fault::isolate(story, dropped, 3s);
+  story.run_for(2900ms);
+  // It speaks to the standby alone, and too briefly to find a courier.
+  fault::cut(story, dropped, 0, kForGood);
+  for (int step = 0; step < 2000 && !match.roll().let_go_at(*story.machines[dropped]); ++step)
+    story.run_for(1ms);
+  fault::crash(story, dropped, kForGood);
+  story.run_for(2s);
+  fault::drain(story, newcomer, kForGood);
   story.run_for(4s);
   fault::crash_aloud(story, 0, kForGood);
   story.run_for(4s);

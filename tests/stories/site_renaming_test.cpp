@@ -90,6 +90,33 @@ TEST(ARenamedSite, F859SeatsUnlimitedMatchesOfRelaysThatHaveYetToReload) {
   EXPECT_TRUE(stage.roll(match).newest().whole);
 }
 
+TEST(ARenamedSite, F920SeatsTheirLimitedMatchesToo) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = open_limited(stage);
+  Mesh file = *stage.mesh;
+  for (Site& site : file.sites) site.name += "2";
+  fault::crash(stage, 2, 1s);
+  stage.machines[2]->reload(std::make_shared<const Mesh>(file));
+  stage.run_for(6s);
+  EXPECT_TRUE(stage.roll(match).newest().whole);
+}
+
+TEST(ARenamedSite, F920HoldsUpNoDrainThoughItsOldNameIsAnothersNow) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  ASSERT_EQ(stage.seat(match, 0), 0);
+  Mesh file = *stage.mesh;
+  file.sites[0].name = std::exchange(file.sites[2].name, "z");
+  fault::drain(stage, 2, 6s);
+  stage.run_for(5s);
+  ASSERT_FALSE(stage.machines[2]->is_running());
+  for (const int relay : {1, 2}) stage.machines[relay]->reload(std::make_shared<const Mesh>(file));
+  stage.run_for(5s);
+  stage.machines[0]->drain();
+  stage.run_for(8s);
+  EXPECT_THAT(stage.roll(match).newest().seats, testing::Not(testing::Contains(file.relays[0].id)));
+}
+
 TEST(ASiteLeftWithAnEntryRelay, F851DoesNotShrinkAMatchThatIsLimitedToIt) {
   Layout layout = with_two_relays_at_c();
   layout.sites[1].relays = 2;

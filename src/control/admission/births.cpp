@@ -47,15 +47,16 @@ bool Births::is_able_to_host(const Relay& relay, const MatchSpec& spec, const Ma
 
 std::size_t Births::sites_able_to_host(const MatchSpec& spec, const MatchId* match) const {
   return std::ranges::count_if(watch_.view()->site_relays, [&](const std::vector<const Relay*>& relays) {
-    return std::ranges::any_of(relays, [&](const Relay* relay) { return is_able_to_host(*relay, spec, match); });
+    return std::ranges::any_of(relays,
+                               [&](const Relay* relay) { return is_able_to_host(*relay, spec, match); });
   });
 }
 
 bool Births::is_as_large_as_can_be(const Whereabouts& group, const MatchSpec& spec) const {
   const Mesh& mesh = *watch_.view()->mesh;
   const std::size_t sites = sites_able_to_host(spec, &group.match);
-  const std::size_t relays =
-      std::ranges::count_if(mesh.relays, [&](const Relay& relay) { return is_able_to_host(relay, spec, &group.match); });
+  const std::size_t relays = std::ranges::count_if(
+      mesh.relays, [&](const Relay& relay) { return is_able_to_host(relay, spec, &group.match); });
   return sites < group_size(mesh, spec) && count_sites(mesh, group.seats) >= seats_on(sites) &&
          group.seats.size() >= std::min({relays, kSeatsForFailover, group_size(mesh, spec)});
 }
@@ -69,7 +70,8 @@ std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
   if (context_.removed) return "the relay has been removed from the mesh file";
   if (context_.me().entry) return "the relay holds no seats";
-  if (watch_.ports.closed().size() == context_.me().threads) return "the ports of the relay's threads are closed";
+  if (watch_.ports.closed().size() == context_.me().threads)
+    return "the ports of the relay's threads are closed";
   if (answers_.size() >= kRememberedMax) return "the relay has just founded too many matches";
   if (!spec.allows(context_.mesh->sites[context_.me().site].name))
     return "the relay is not on an allowed site";

@@ -377,7 +377,8 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
                         each.ordered_price.cores + each.worst_reserve.cores;
     Resources spare = each.spare();
     spare.cores = kBusyLimit - busy;
-    return std::tuple(is_closed(each), is_barred(each), each.left().memory < price.leading.memory || lacks_process(each),
+    return std::tuple(is_closed(each), is_barred(each),
+                      each.left().memory < price.leading.memory || lacks_process(each),
                       -spare.worth(price.leading));
   });
   // A thread's datagrams are what bounds its peers.
@@ -520,6 +521,7 @@ RelayLoad Capacity::load() {
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
     load.standing_by += lane.last.standing_by;
+    if (is_joined(context_.self)) load.lacking_a_seat += lane.last.lacking_a_seat;
     load.process_room =
         static_cast<std::uint32_t>(std::clamp<double>(lane.process_room(), 0, load.process_room));
     busy += lane.busy / static_cast<double>(lanes_.size());

@@ -104,7 +104,9 @@ class Capacity {
   };
 
   [[nodiscard]] Booked booked(const report::Load& load) const;
-  [[nodiscard]] PortIndex port_of(const Lane& lane) const { return static_cast<PortIndex>(1 + (&lane - lanes_.data())); }
+  [[nodiscard]] PortIndex port_of(const Lane& lane) const {
+    return static_cast<PortIndex>(1 + (&lane - lanes_.data()));
+  }
   [[nodiscard]] bool is_closed(const Lane& lane) const;
   void follow_view();
   void assess(Lane& lane) const;

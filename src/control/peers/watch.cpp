@@ -184,8 +184,9 @@ void Watch::probe(RelayId id, Record& record, bool routine, std::vector<PortInde
   if (is_joined(context_.self) && (!record.condition.up || unanswered_.contains(id)))
     context_.post(context_.mesh->find(id)->trunk_address, joining::Introduction{context_.as_member()});
   const SiteIndex site = context_.mesh->find(id)->site;
-  context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now),
-                          routine ? std::optional(agreement_.map().version) : std::nullopt, std::move(to_greet)});
+  context_.send(id,
+                Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now),
+                      routine ? std::optional(agreement_.map().version) : std::nullopt, std::move(to_greet)});
   // One that is down gets this probe alone.
   if (!is_lost(id)) unanswered_.try_emplace(id, context_.now);
 }

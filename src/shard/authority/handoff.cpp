@@ -39,9 +39,11 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   if (passes_its_state) return std::nullopt;
   // An heir must be able to win with the seats that it knows.
   if (!leader_.may_change_seats()) return std::nullopt;
-  // A pair would be lost if either seat died during the handoff, so it takes its third first. Only an
-  // authority that cannot play has nothing to lose.
-  if (membership_.lacks_a_third() && !(referee_.needs_heir() && leader_.has_lease())) return std::nullopt;
+  // A death during its handoff stops a pair for seconds, so it takes its third first. But the heir may find
+  // one where we cannot, as with a newer mesh file.
+  const bool drains_in_vain = context_.draining && membership_.is_refused_a_seat() && !ledger.diverged();
+  if (membership_.lacks_a_third() && !((referee_.needs_heir() || drains_in_vain) && leader_.has_lease()))
+    return std::nullopt;
 
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};

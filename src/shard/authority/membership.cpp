@@ -308,7 +308,10 @@ void Membership::release_a_leaver(Instant now) {
 /// A seat that may only be cut off is worth more than one that is sure to go.
 std::optional<SeatId> Membership::seat_to_recall() const {
   const std::optional<SeatId> dropped = group_.unheard();
-  if (!dropped) return std::nullopt;
+  const auto has_dismissed_it = [](const Standby& standby) {
+    return standby.condition.has_dismissed_unheard;
+  };
+  if (!dropped || std::ranges::any_of(leader_.standbys(), has_dismissed_it)) return std::nullopt;
   const auto is_on_its_relay = [&](const Standby& standby) { return standby.id.relay == dropped->relay; };
   return std::ranges::any_of(leader_.standbys(), is_on_its_relay) ? std::nullopt : dropped;
 }
@@ -400,8 +403,11 @@ void Membership::hear_reply(RelayId from, const between::Reply& reply, Instant n
       0)
     return;
   const SeatId seat{from, reply.seat};
-  if (!reply.accepted) refusers_.push_back(from);
-  if (!reply.accepted || seating().has(seat)) return avoid(from, now);
+  // If we know its new site, it has moved there.
+  const bool accepted =
+      reply.accepted && !context_.mesh().find_site(std::string(reply.new_site.begin(), reply.new_site.end()));
+  if (!accepted) refusers_.push_back(from);
+  if (!accepted || seating().has(seat)) return avoid(from, now);
   leader_.recruit(seat, now);
   recruited_ = now;
   busy_ = true;

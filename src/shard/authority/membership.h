@@ -57,6 +57,8 @@ class Membership {
   [[nodiscard]] bool lacks_a_seat() const;
   /// It has two seats where it should have more. If the other dies, only this authority can save the match.
   [[nodiscard]] bool lacks_a_third() const { return seating().is_pair() && full_size() >= kSeatsForFailover; }
+  /// It lacks a seat, and some relay that it has just asked did not take one.
+  [[nodiscard]] bool is_refused_a_seat() const { return lacks_a_seat() && !avoided_.empty(); }
   /// Something is under way, so every answer from a standby is worth a review.
   [[nodiscard]] bool busy() const { return busy_; }
 

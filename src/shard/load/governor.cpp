@@ -39,7 +39,6 @@ constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
-constexpr Duration kQuietFromTheStart = 2s;
 constexpr Duration kQuietWithSeats = 1s;
 /// Each check keeps an idle thread awake for a second.
 constexpr Duration kQuietIfIdle = 1min;
@@ -104,7 +103,9 @@ void Governor::review(Instant now) {
   give_up_what_does_not_fit();
 
   load.busy = busy_;
-  load.is_quiet = now > started_at_ + kQuietFromTheStart && now > heard_a_relay_at_ + (load.leading + load.standing_by > 0 ? kQuietWithSeats : kQuietIfIdle);
+  if (load.leading + load.standing_by == 0) had_no_seat_at_ = now;
+  load.is_quiet = now > std::min(heard_a_relay_at_ + kQuietIfIdle,
+                                 std::max(heard_a_relay_at_, had_no_seat_at_) + kQuietWithSeats);
   load.waiting = waiting_;
   load.last_ways_in = context_.last_ways_in;
   load.linked = context_.linked;

@@ -58,8 +58,8 @@ class Governor {
   LinkGovernor::Frames frames_;
   bool last_period_was_long_ = false;
   Instant period_start_;
-  Instant started_at_ = period_start_;
-  Instant heard_a_relay_at_ = kLongAgo;
+  Instant heard_a_relay_at_ = period_start_;
+  Instant had_no_seat_at_ = period_start_;
   Duration slept_{};
   Duration reading_{};
   std::uint64_t read_ = 0;  ///< Datagrams in this period.
