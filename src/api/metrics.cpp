@@ -115,7 +115,9 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("results_stored", "Results on its disk.", status.results_stored);
   out.gauge("results_unsaved", "Its finished matches whose results are not yet on two sites.",
             status.results_unsaved);
-  out.gauge("results_caught_up", "1 if it has every result that other relays held for it.", status.caught_up);
+  out.gauge("results_caught_up",
+            "1 if it has every result that other relays held for it, and has mended its recordings.",
+            status.caught_up);
   out.gauge("results_dates_fixed", "1 unless results on its disk wait for all their homes to fix a date.",
             status.dates_fixed);
   out.gauge("store_failing", "1 if its disk hangs, or the last write failed.", !status.store_trouble.empty());

@@ -190,7 +190,7 @@ reply::Status Parts::status() const {
                        .ready = ready && !context.removed,
                        .draining = context.draining,
                        .drained = drained,
-                       .caught_up = repair_.is_caught_up(),
+                       .caught_up = repair_.is_caught_up() && !recorder.mender.is_catching_up(),
                        .results_unsaved = saver_.unsaved(),
                        .store_trouble = context.store_trouble(),
                        .shards = capacity_.reports(),

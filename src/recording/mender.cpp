@@ -21,13 +21,19 @@ std::uint64_t setbacks_in(const Figures& figures) {
 }  // namespace
 
 void Mender::doubt(RelayId relay) {
-  if (!host_.is_lost(relay)) outbox_.places.note(relay, true);
-  doubted_.insert(relay);
+  owes_sweep_ = catching_up_ = true;
+  queue_sweep(relay);
+}
+
+/// In a full mesh there is always one of these to come, so by itself it is no catching up.
+void Mender::queue_sweep(RelayId doubted) {
+  if (!host_.is_lost(doubted)) outbox_.places.note(doubted, true);
+  doubted_.insert(doubted);
   sweep_at_ = std::min(sweep_at_, host_.now() + kSweepDelay);
 }
 
 void Mender::on(RelayId from, Lost lost) {
-  if (std::exchange(losses_heard_[from], lost.number) != lost.number) doubt(from);
+  if (std::exchange(losses_heard_[from], lost.number) != lost.number) queue_sweep(from);
 }
 
 /// The others may hold the only copy of something that we should have, or we can now take what we could not.
@@ -76,7 +82,7 @@ void Mender::beat() {
   // A salvage numbers the recordings anew, so a sweep under way may have missed some.
   if (std::exchange(own_losses_, figures_.usage.losses) != figures_.usage.losses && sweep) doubt_all();
   // Only now can a sweep compare our ages with others'.
-  if (!std::exchange(dated_, figures_.usage.dated) && dated_) doubt_all();
+  if (!std::exchange(dated_, figures_.usage.dated) && dated_) queue_sweep(host_.self());
   const bool holds_any = figures_.usage.recordings > 0;
   if (!sweep && holds_any) begin_sweep();
   if (sweep) sweep->advance();
@@ -90,6 +96,7 @@ void Mender::begin_sweep() {
   if (host_.now() >= sweep_at_) {
     sweep_at_ = kNever;
     retried_ = 0;
+    owes_sweep_ = false;
     std::erase_if(awaited_,
                   [&](RelayId home) { return doubted_.contains(home) || doubted_.contains(host_.self()); });
     sweep.emplace(host_, outbox_, figures_, Sweep::Mending{std::exchange(doubted_, {}), gone_});
@@ -111,13 +118,14 @@ void Mender::end_sweep() {
     const bool in_vain = tally.owed.size() == retried_;
     retry_at_ = std::min(retry_at_, host_.now() + (in_vain ? Sweep::kRetryPause : kRepeatPeriod));
   }
+  if (!owes_sweep_ && unfinished_.empty()) catching_up_ = false;
   sweep.reset();
 }
 
 void Mender::stand_down() {
   confess();
   sweep.reset();
-  figures_.mending = false;
+  figures_.mending = catching_up_ = false;
 }
 
 }  // namespace tw::recording

@@ -18,6 +18,9 @@ class Mender {
   /// So may we, or the homes have moved.
   void doubt_all() { doubt(host_.self()); }
 
+  /// Since a doubt, it has yet to make all the second copies that it can.
+  [[nodiscard]] bool is_catching_up() const { return catching_up_ && figures_.usage.recordings > 0; }
+
   void on(RelayId from, Lost lost);
   void beat();
   /// In its place, once the relay drains.
@@ -27,6 +30,7 @@ class Mender {
 
  private:
   [[nodiscard]] bool has_news() const;
+  void queue_sweep(RelayId doubted);
   void confess();
   void count_absences();
   void begin_sweep();
@@ -44,6 +48,8 @@ class Mender {
   std::set<RelayId> awaited_;  ///< As in Sweep::Tally.
   std::uint64_t own_losses_ = 0;
   bool dated_ = false;
+  bool owes_sweep_ = false;  ///< None has begun since the last call of doubt().
+  bool catching_up_ = false;
 
   std::map<RelayId, Instant> lost_since_;
   std::set<RelayId> gone_;

@@ -138,5 +138,27 @@ TEST(Ages, F241AreRightThoughEveryCalendarStepsWhileARelayIsDown) {
   EXPECT_NEAR(static_cast<double>(std::get<recording::Holdings>(held).age_us), 300e6, 5e6);
 }
 
+TEST(Mending, F946NoMeshHasCaughtUpWhileARemovalLeavesARecordingWithOneCopy) {
+  Stocked story({1, 1, 1, 1, 1});
+  const Stocked::Items recordings = story.plant(kRecording, 100);
+  story.let_disks_report();
+  story.run_for(5s);
+  ASSERT_EQ(story.drain(4, 10s), 0);
+  story.lose_recordings(4);
+  const auto smaller = std::make_shared<Mesh>(*story.mesh);
+  smaller->relays.pop_back();
+  smaller->sites.pop_back();
+  for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->reload(smaller);
+  story.run_for(100ms);
+  for (Node relay = 0; relay < 4; ++relay) {
+    for (int looks = 0; !std::get<reply::Status>(story.ask(relay, request::Status{})).caught_up; ++looks) {
+      ASSERT_LT(looks, 500);
+      story.run_for(20ms);
+    }
+  }
+  story.lose_with_its_disk(1, kForGood);
+  EXPECT_EQ(story.missing(recordings).size(), 0);
+}
+
 }  // namespace
 }  // namespace tw::sim
