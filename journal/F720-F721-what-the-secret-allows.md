@@ -52,7 +52,7 @@ So the signature is the boundary, and this only limits accidents.
 - A holder of the secret can still read and forge matches and results, and make joined relays drain, until the old secret is removed.
 - One who is also on the path of a joined relay as it starts can be its mesh, unless it has `--public-key`.
 - A signature does not expire, so a holder of the secret can have relays load any build that was ever shipped under the same key.
-- A file that brings a retired secret back as `other_secret` is a new rotation to a relay that has restarted since, which then tells its holder the present one.
+- A tester's try found [six more](F952-F957-rotations-tried.md).
 
 **Cost.** 64 bytes and one signature for each fetch, and for each joined relay at each reload. 8 bytes in a poll. Nothing on a match's path.
 Joined relays drain if their file is not updated, or if a change of the signing key comes by restarts alone.

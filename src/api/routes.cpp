@@ -127,10 +127,17 @@ Outcome ping_ticket(const Call& call) {
   const bool is_direct = entries != nullptr && *entries == "none";
   if (entries != nullptr && !is_direct && *entries != "nearest")
     body.fail("entries", R"(must be "nearest" or "none")");
-  return ask(request::PingTicket{}, [is_direct](const reply::PingTicket& ping, const Context& context) {
+  const bool insists = entries != nullptr && !is_direct;
+  return ask(request::PingTicket{}, [=](const reply::PingTicket& ping, const Context& context) {
     const std::shared_ptr<const MeshView> view = context.view();
     Ticket ticket = with_gateways(ping.ticket, *view);
     if (!is_direct) keep_to_entries(ticket, *view->mesh);
+    const auto is_entry = [&](const TicketRelay& named) {
+      const Relay* const relay = view->mesh->find(named.relay);
+      return relay != nullptr && relay->entry;
+    };
+    if (insists && std::ranges::none_of(ticket.relays, is_entry))
+      return come_back(kUnavailable, "the mesh has no entry relay just now", 1s);
     return json_response(201, {{"ticket", ticket_to_text(ticket)}});
   });
 }

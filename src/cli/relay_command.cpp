@@ -96,7 +96,6 @@ class RunningRelay {
   [[nodiscard]] api::Context context_of(const MeshFile& file, Mesh mesh) const {
     for (const std::string& exposure : exposures_of(file, path_))
       spdlog::warn("mesh_file_exposed cause={}", api::to_text(exposure));
-    spdlog::info("signing public_key={}", to_hex(mesh.public_key()));
     const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
     api::Context context{.keyring = api::Keyring(file),
                          .mesh = std::move(mesh),
@@ -112,6 +111,7 @@ class RunningRelay {
       context.gateway = [this] { return gateway_->figures(); };
       if (gateway->tls) context.gateway_certificate = certificate_of(*gateway);
     }
+    spdlog::info("signing public_key={}", to_hex(context.mesh.public_key()));
     return context;
   }
 

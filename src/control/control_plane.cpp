@@ -101,7 +101,8 @@ std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, Ga
     return Refusal{fmt::format("relay \"{}\" runs {} threads, and needs a restart to run {}", before.name,
                                before.threads, after->threads)};
   }
-  if (auto why = parts_->directory.rotation().objection_to(*mesh, *parts_->context.mesh, now))
+  if (auto why = parts_->directory.rotation().objection_to(*mesh, *parts_->context.mesh, now);
+      why && !given_up)
     return Refusal{*std::move(why)};
   Custody& custody = parts_->context.custody;
   std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up);

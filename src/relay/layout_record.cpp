@@ -12,6 +12,7 @@
 //   ...
 //   end
 //   build 5aaf3b25...           each of Lineage::builds
+//   used 9c41d07e...            each of Lineage::secrets
 #include "relay/layout_record.h"
 
 #include <fmt/format.h>
@@ -86,9 +87,11 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   if (word != "end" || rosters.empty()) return std::nullopt;
   lineage.current = rosters.front();
   lineage.former = {rosters.begin() + 1, rosters.end()};
-  while (words >> word && word == "build" && words >> word) {
-    if (const auto version = decode<GameVersion>(from_hex(word).value_or(Bytes{})))
+  for (std::string digits; words >> word >> digits;) {
+    const Bytes bytes = from_hex(digits).value_or(Bytes{});
+    if (const auto version = decode<GameVersion>(bytes); version && word == "build")
       lineage.builds.push_back(*version);
+    if (const auto name = decode<Secret>(bytes); name && word == "used") lineage.secrets.push_back(*name);
   }
   return lineage;
 }
@@ -144,6 +147,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   for (const Roster& roster : lineage.former) text += text_of(roster);
   text += "end\n";
   for (const GameVersion& version : lineage.builds) text += fmt::format("build {}\n", to_hex(version));
+  for (const Secret& name : lineage.secrets) text += fmt::format("used {}\n", to_hex(name));
 
   if (folder_.claim()) return false;
   const fs::path draft = file_.string() + ".new";

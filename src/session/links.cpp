@@ -2,6 +2,9 @@
 
 #include "protocol/down.h"
 
+#include "protocol/spectating.h"
+#include "protocol/ticket.h"
+
 namespace tw {
 namespace {
 
@@ -126,6 +129,7 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
                                           .opener = Opener(up_key(player_key, hello, welcome)),
                                           .sealer = Sealer(down_key(player_key, hello, welcome)),
                                           .nonce = welcome.nonce});
+  link->ticket_key = player_key;
   slots_[slot] = {std::move(link), local, welcome.handle, hello.player};
   return slots_[slot].link.get();
 }
@@ -232,6 +236,25 @@ Link* Links::next_idle(Instant heard_until) {
       return link;
   }
   return nullptr;
+}
+
+void Links::use_secrets(const Secret& secret, const std::optional<Secret>& other) {
+  const std::array secrets{secret, other.value_or(secret)};
+  if (secrets == secrets_) return;
+  secrets_ = secrets;
+  for_each([&](Link& link) {
+    const Hello& hello = link.hello;
+    const auto gives_its_key = [&](const Secret& each) {
+      return link.ticket_key == (handle_bit_ == kSpectatorBit
+                                     ? watch::spectator_key(each, hello.match, hello.connection)
+                                     : player_key(each, hello.match, hello.player, link.ticket));
+    };
+    if (std::ranges::any_of(secrets, gives_its_key)) return;
+    Secret unknown;
+    random_.fill(unknown);
+    link.opener = Opener(derive(unknown, "up"));
+    link.sealer = Sealer(derive(unknown, "down"));
+  });
 }
 
 void Links::close(Link& link, std::vector<Link*>& siblings) {

@@ -60,6 +60,7 @@ struct Link {
     std::uint8_t repeats = 0;
   };
   std::vector<Split> splits{};
+  Secret ticket_key{};
 };
 
 class Links {
@@ -77,6 +78,8 @@ class Links {
                LocalMatch* local, std::vector<Link*>& siblings, Instant now);
   /// Answers the Hello of a ping ticket, and remembers nothing.
   void pong(const Hello& hello, const Secret& player_key, const Address& from);
+  /// The mesh's. A link whose ticket came from neither can be used no more, and is left to fall idle.
+  void use_secrets(const Secret& secret, const std::optional<Secret>& other);
   /// The address of a client that hears nothing, if that goes for nearly all who have spoken `since`.
   [[nodiscard]] std::optional<Address> unreached(Instant since) const;
 
@@ -153,6 +156,7 @@ class Links {
   Random random_;
   Outlet& outlet_;
   std::uint32_t handle_bit_;
+  std::array<Secret, 2> secrets_{};
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::map<std::uint32_t, PacedFrame> paced_;  ///< By handle.

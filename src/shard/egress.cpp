@@ -33,6 +33,7 @@ Egress::Egress(const MeshView& view, PortIndex port, const Secret& seed, ShardHo
 }
 
 void Egress::use(const MeshView& view) {
+  links.use_secrets(view.mesh->secret, view.mesh->other_secret);
   mesh_ = view.mesh;
   trunks.set_mesh(mesh_);
   trunks.introduce_all(view);

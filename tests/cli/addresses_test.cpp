@@ -25,6 +25,9 @@ TEST_F(Program, RelaysFindEachOtherByNameAndTakeSecretsFromFilesAtEachReload) {
   for (RelayEntry& relay : file_.relays) relay.address_name = relay.trunk_name = relay.api_name = "localhost";
   file_.secret_file = folder_ / "secret";
   file_.token_file = folder_ / "token";
+  file_.signing_key_file = folder_ / "signing-key";
+  std::ofstream(file_.signing_key_file) << to_hex(file_.signing_key.value()) << '\n';
+  fs::permissions(file_.signing_key_file, fs::perms{0600});
   std::ofstream(file_.secret_file) << to_hex(file_.secret) << '\n';
   std::ofstream(file_.token_file) << file_.token << '\n';
   write_mesh_file(file_, path_, IfExists::kReplace);

@@ -1,4 +1,5 @@
 // `tidewater relay --join`.
+#include "protocol/ticket.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -113,6 +114,34 @@ TEST_F(Joining, APlayerOutlastsItsOnlyEntryRelayByAReissuedTicket) {
       [&] { return (reissued = client("paris-1").post(path, R"({"order_id": "1", "player": 0})")).ok(); }));
   created.body["players"][0]["ticket"] = reissued.body["ticket"];
   EXPECT_TRUE(can_join(created));
+}
+
+TEST_F(Joining, F873APingTicketKeepsToEntryRelaysOrIsRefused) {
+  start_relays();
+  const auto ask = [&] { return client("paris-1").post("/v1/ping-tickets", R"({"entries": "nearest"})"); };
+  EXPECT_THAT(ask().body.dump(), HasSubstr("no entry relay"));
+  join("london", {"--entry"});
+  ASSERT_TRUE(eventually([&] { return ask().ok(); }));
+  const std::string text = client("paris-1").ping_ticket().body.at("ticket");
+  EXPECT_THAT(std::get<Ticket>(ticket_from_text(text)).relays,
+              ::testing::ElementsAre(::testing::Field(&TicketRelay::relay, ::testing::Gt(RelayId{3}))));
+}
+
+TEST_F(Joining, F952TheOldSecretAdmitsNobodyThoughARestartedRelayGetsItBack) {
+  start_relays();
+  const Secret old = file_.secret;
+  file_.other_secret = fresh_secret();
+  reload_all();
+  std::swap(file_.secret, *file_.other_secret);
+  reload_all();
+  file_.other_secret.reset();
+  reload_all();
+  ASSERT_EQ(stop("paris-1"), kSuccess);
+  relays_.erase("paris-1");
+  start_relays();
+  file_.other_secret = old;
+  reload_all();
+  EXPECT_THAT(run(words_to_join("london", old), false).output, HasSubstr("only the new one admits"));
 }
 
 TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {

@@ -186,7 +186,7 @@ TEST(JoinedRelays, ThatHaveMissedAWholeRotationDrain) {
   const auto take_up = [&] {
     for (const Relay& relay : world.mesh().listed()) {
       const MockMesh::Machine& its = world.machine(relay.id);
-      ASSERT_FALSE(its.plane->reload(std::make_shared<Mesh>(mesh), its.games, world.now()));
+      ASSERT_FALSE(its.plane->reload(std::make_shared<Mesh>(mesh), its.games, world.now(), true));
     }
     world.run_for(2s);
   };

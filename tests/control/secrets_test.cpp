@@ -1,6 +1,7 @@
 // What a holder of the mesh's secret cannot do, and how joined relays follow new secrets and signing keys.
 #include "control/joining/applicant.h"
 #include "control/joining/rotation.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -32,7 +33,8 @@ class Secrets : public testing::Test, public Outlet {
     std::string why;
     for (const Relay& relay : world_.mesh().listed()) {
       const auto file = std::make_shared<Mesh>(file_);
-      if (const auto refusal = plane(relay.id).reload(file, world_.machine(relay.id).games, world_.now()))
+      if (const auto refusal =
+              plane(relay.id).reload(file, world_.machine(relay.id).games, world_.now(), overrules_))
         why = refusal->why;
     }
     world_.run_for(2s);
@@ -88,6 +90,7 @@ class Secrets : public testing::Test, public Outlet {
   const Secret new_ = derive({}, "new");
   const RelayId listed_ = world_.relay_at("paris");
   const RelayId joined_ = world_.relay_at("paris", 1);
+  bool overrules_ = false;
   joining::EnvelopeReader reader_;
   std::vector<Bytes> posted_;
 };
@@ -139,8 +142,8 @@ TEST_F(Secrets, OneThatWillNotLeaveIsShutOutAllTheSame) {
   Random random({});
   const auto insist = [&] {
     for (const Relay& relay : world_.mesh().listed()) {
-      joining::post({0, old_, joining::SecretLack{world_.relay_at("london", 1)}}, relay.trunk_address, random,
-                    *this);
+      joining::post({0, old_, joining::SecretsHeld{world_.relay_at("london", 1)}}, relay.trunk_address,
+                    random, *this);
       deliver(relay.id);
     }
   };
@@ -157,6 +160,7 @@ TEST_F(Secrets, OneThatWillNotLeaveIsShutOutAllTheSame) {
 TEST_F(Secrets, AJoinedRelayThatWasCutOffThroughoutComesBackByItsFile) {
   world_.machine(joined_).cut_off = true;
   update_secret_files();
+  overrules_ = true;
   add_new_secret();
   EXPECT_EQ(swap_secrets(), "");
   remove_old_secret();
@@ -165,20 +169,50 @@ TEST_F(Secrets, AJoinedRelayThatWasCutOffThroughoutComesBackByItsFile) {
   EXPECT_FALSE(mesh_of(joined_).accepts(old_));
 }
 
-TEST_F(Secrets, AnOlderFileDoesNotMakeTheOldOneTheNewOne) {
-  joining::Rotation rotation(file_, world_.now());
-  const auto follow = [&](const Secret& secret, const std::optional<Secret>& other) {
-    rotation.follow({.secret = secret, .other_secret = other}, world_.now());
-  };
-  follow(old_, new_);
-  follow(new_, old_);
-  follow(new_, std::nullopt);
-  follow(new_, old_);
-  EXPECT_FALSE(rotation.is_newest(old_));
-  // One reload may end a rotation and begin the next.
-  follow(new_, derive({}, "third"));
-  EXPECT_TRUE(rotation.is_newest(derive({}, "third")));
+TEST_F(Secrets, OneReloadMayEndARotationAndBeginTheNext) {
+  joining::Rotation rotation(file_, {}, world_.now());
+  const Secret third = derive({}, "third");
+  const std::vector used{name_of_secret(old_)};
+  for (const auto& [secret, other] : {std::pair(old_, new_), {new_, old_}, {new_, third}})
+    rotation.follow({.secret = secret, .other_secret = other}, used, world_.now());
+  EXPECT_TRUE(rotation.is_newest(third));
   EXPECT_FALSE(rotation.is_newest(new_));
+}
+
+TEST_F(Secrets, F952ARelayThatNeverHadARemovedOneDoesNotTakeItForNew) {
+  const std::vector used{name_of_secret(new_)};
+  joining::Rotation rotation({.secret = new_}, used, world_.now());
+  rotation.follow({.secret = new_, .other_secret = old_}, used, world_.now());
+  KNOWN_BUG("F952") EXPECT_FALSE(rotation.is_newest(old_));
+}
+
+TEST_F(Secrets, F953TakingTheLastStepBackEndsNoJoinedRelay) {
+  update_secret_files();
+  add_new_secret();
+  swap_secrets();
+  remove_old_secret();
+  swap_secrets();
+  world_.run_for(joining::kSecretAwaitedFor + 5s);
+  EXPECT_FALSE(world_.status(joined_).draining);
+}
+
+TEST_F(Secrets, F954TheSwapWaitsForAJoinedRelayThatHasSaidNothing) {
+  update_secret_files(joined_);
+  world_.machine(joined_).cut_off = true;
+  add_new_secret();
+  EXPECT_THAT(swap_secrets(), HasSubstr("paris-1"));
+}
+
+TEST_F(Secrets, F955RelaysThatHaveYetToReloadANewSigningKeyEndNoJoinedRelay) {
+  file_.signing_key = derive({}, "next");
+  ASSERT_FALSE(
+      plane(listed_).reload(std::make_shared<Mesh>(file_), world_.machine(listed_).games, world_.now()));
+  world_.run_for(1s);
+  ASSERT_EQ(mesh_of(joined_).public_key(), file_.public_key());
+  world_.kill(listed_);
+  world_.run_for(10s);
+  EXPECT_FALSE(world_.status(joined_).draining);
+  EXPECT_EQ(mesh_of(joined_).public_key(), file_.public_key());
 }
 
 TEST_F(Secrets, TermsWithAnotherKeysSignatureNameNoBuild) {
@@ -217,6 +251,7 @@ TEST_F(Secrets, JoinedRelaysFollowANewSigningKeyAtAReloadAndDrainIfNoRelayHasThe
     world_.start(relay.id);
     world_.run_for(5s);
   }
+  world_.run_for(10min);  // They have gone back to the first key, as if they had yet to reload.
   EXPECT_THAT(world_.status(joined_).dismissal, HasSubstr("another signing key"));
 }
 

@@ -42,6 +42,7 @@ void Custody::give_up_for(const Mesh& next) {
   const Lineage before = std::exchange(lineage_, given_up_for(next, lineage_));
   lineage_.joined = before.joined;
   lineage_.builds = before.builds;
+  lineage_.secrets = before.secrets;
   formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
   homes_ = Homes(next);
   stranded_without_.clear();
@@ -54,6 +55,8 @@ void Custody::take_up(const Mesh& mesh) {
     lineage_.builds.push_back(version);
     if (lineage_.builds.size() > kLoadedModulesMax) lineage_.builds.erase(lineage_.builds.begin());
   }
+  if (!mesh.other_secret && std::ranges::count(lineage_.secrets, name_of_secret(mesh.secret)) == 0)
+    lineage_.secrets.push_back(name_of_secret(mesh.secret));
   Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;

@@ -103,6 +103,8 @@ class Custody {
     return std::ranges::count(lineage_.builds, version) != 0;
   }
 
+  [[nodiscard]] std::span<const Secret> used_secrets() const { return lineage_.secrets; }
+
   /// Sets Lineage::joined.
   void note_joined(bool lately) { unwritten_ |= std::exchange(lineage_.joined, lately) != lately; }
   /// By our lineage, or that of any relay that holds results.

@@ -11,6 +11,11 @@
 
 namespace tw {
 
+/// Tells a secret from others, and gives nothing of it away.
+inline Secret name_of_secret(const Secret& secret) {
+  return derive(secret, "name of secret");
+}
+
 /// If `past` is kKnown, every saved result is on `copies` of its homes under `current` or one of `former`.
 /// While there are `absences`, other relays may hold it in their place.
 struct Lineage {
@@ -34,6 +39,8 @@ struct Lineage {
   bool joined = false;
   /// Those that our own mesh files have named, the latest last. They need nobody's signature.
   std::vector<GameVersion> builds{};
+  /// The names of the secrets that our mesh files have had alone. None of them is the new one of a rotation.
+  std::vector<Secret> secrets{};
   /// Not stored. Each has the record written, so that its deletion overrules the guards of no later reload.
   std::uint64_t reloads = 0;
   bool old_marks = false;  ///< Not stored. As in store::Summary.

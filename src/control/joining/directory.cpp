@@ -24,12 +24,14 @@ constexpr std::int64_t kSigningCost = 3;
 constexpr int kAskedAfterFellows = 3;
 /// A source that objects to us, or was removed, is tried again after this long.
 constexpr Duration kSourceAvoidedFor = 30s;
+/// Until then, a listed relay with the signing key that we had before has only yet to reload.
+constexpr Duration kReloadsTakeAtMost = 10min;
 /// So many speak for a large mesh, where to poll all would take minutes.
 constexpr std::size_t kObjectorsEnough = 16;
 
 constexpr const char* kSecretIsOld =
-    "the secret is being rotated, and only the new one admits a relay, by a listed one that has not "
-    "restarted since";
+    "the secret is being rotated, and only the new one admits a relay, by a listed one that can tell "
+    "which that is";
 
 }  // namespace
 
@@ -67,8 +69,8 @@ void Directory::receive(ByteView datagram, const Address& from) {
           [&](joining::ListingCheck& check) { on(*envelope, check); },
           [&](joining::Unlisted& unlisted) { removal_.on(envelope->question, unlisted); },
           [&](joining::Introduction& introduction) { members_.hear_of(introduction.member, context_.now); },
-          [&](joining::SecretLack& lack) {
-            if (members_.find(lack.from) != nullptr) rotation_.note(lack, context_.now);
+          [&](joining::SecretsHeld& held) {
+            if (members_.find(held.from) != nullptr) rotation_.note(held);
           },
           [&](joining::Farewell& farewell) {
             if (farewell.relay != context_.self) members_.note(farewell);
@@ -104,7 +106,7 @@ void Directory::tell_terms(const Envelope& asked, const Address& to, const Secre
   if (!answer_budget_.take(kDirectoryAnswerRate, context_.now, kSigningCost)) return;
   Terms terms = Terms::of(*context_.mesh);
   const Signature signature = sign(signing_key, terms.statement(challenge));
-  answer(asked, to, joining::SignedTerms{std::move(terms), signature, old_secret});
+  answer(asked, to, joining::SignedTerms{std::move(terms), signature, old_secret, rotation_.other_is_old()});
 }
 
 std::uint64_t Directory::challenge_for(Question question) const {
@@ -183,8 +185,12 @@ void Directory::on(joining::SignedTerms told) {
   if (!is_joined(context_.self) || asked_ - answered_ >= polled_.size() || terms.digest() == terms_digest())
     return;
   if (!is_signed(context_.mesh->public_key(), terms.statement(challenge_for(answered_)), told.signature)) {
-    if (dismissal_.empty() && heeds_objection_of(*context_.mesh))
+    const auto former = former_keys_.find(terms.mesh.public_key());
+    if (former != former_keys_.end() && context_.now < former->second + kReloadsTakeAtMost) {
+      removed_[answerer()] = context_.now;
+    } else if (dismissal_.empty() && heeds_objection_of(*context_.mesh)) {
       dismissal_ = "the listed relays have restarted with another signing key";
+    }
     return;
   }
   refusal_.clear();
@@ -192,7 +198,9 @@ void Directory::on(joining::SignedTerms told) {
     if (dismissal_.empty() && !heeds_objection_of(terms.mesh)) return;
     dismissal_ = *std::move(objection);
   }
-  if (!secrets_.fill_in(terms)) return;
+  if (!secrets_.fill_in(told)) return;
+  if (terms.mesh.public_key() != context_.mesh->public_key())
+    former_keys_[context_.mesh->public_key()] = context_.now;
   retired_ = false;
   terms_digest_ = terms.digest();
   terms.correct_loopback(polled_[answered_ % polled_.size()].address);
@@ -299,8 +307,8 @@ std::shared_ptr<const Mesh> Directory::with_members(std::shared_ptr<const Mesh> 
   if (members_.have_changed()) composed_at_ = context_.now;
   // A joined relay goes by what it was told, though it may have heard of other threads since.
   if (!is_joined(context_.self)) terms_digest_.reset();
-  rotation_.follow(*mesh, context_.now);
   mesh = members_.add_to(std::move(mesh));
+  rotation_.follow(*mesh, context_.custody.used_secrets(), context_.now);
   if (!mesh->joined().empty()) {
     had_members_at_ = context_.now;
     context_.custody.note_joined(true);
@@ -405,7 +413,7 @@ void Directory::review_fellows() {
 void Directory::beat() {
   context_.listing_in_doubt &= !watch_.has_tried_everyone();
   if (context_.now < polled_at_ + kDirectoryPeriod) return;
-  if (secrets_.review() && dismissal_.empty())
+  if (is_joined(context_.self) && secrets_.review() && dismissal_.empty())
     dismissal_ = "its new secret has not come to the --secret-file";
   // At the first beat nobody has been probed yet.
   if (!is_joined(context_.self) && polled_at_ != kLongAgo) removal_.ask();

@@ -82,9 +82,11 @@ class Directory {
   joining::Members members_;
   Removal removal_{context_, watch_};
   std::map<PortIndex, std::set<RelayId>> fellows_;  ///< See report::Load.
-  joining::Rotation rotation_{*context_.mesh, context_.now};
+  joining::Rotation rotation_{*context_.mesh, context_.custody.used_secrets(), context_.now};
   OwnSecrets secrets_{context_};
   Secret challenge_seed_{};
+  /// The keys that we have left behind, and when.
+  std::map<PublicKey, Instant> former_keys_;
   Instant had_members_at_;
   Instant started_at_ = context_.now;
   Instant composed_at_ = kLongAgo;

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "control/custody/lineage.h"
 #include "mesh/mesh.h"
 #include "spec/marked_parts.h"
 
@@ -69,11 +70,6 @@ struct Poll {
 /// Without the joined relays, and the sites that only they have.
 Mesh listed_part_of(Mesh whole);
 
-/// Tells a secret from others, and gives nothing of it away.
-inline Secret name_of_secret(const Secret& secret) {
-  return derive(secret, "name of secret");
-}
-
 /// What a listed relay's mesh file says. The secrets are only named.
 struct Terms {
   Mesh mesh;
@@ -107,16 +103,23 @@ struct SignedTerms {
   Signature signature{};  ///< An Application's challenge is its question.
   /// For an applicant amid a rotation, which has shown that it holds the new one.
   std::optional<Secret> old_secret{};
+  bool other_is_old = false;  ///< So a relay that lacks the other secret need not wait for it.
 
-  void fields(auto& io) { io(signature, old_secret, terms); }
+  void fields(auto& io) { io(signature, old_secret, other_is_old, terms); }
 };
 
-/// From a joined relay to all listed ones, every second while it lacks a secret, and once when it has got it.
-struct SecretLack {
-  RelayId from{};
-  bool lacks = true;
+/// The same whichever of a rotation's two is in use.
+inline Secret name_of_both_secrets(const Mesh& mesh) {
+  const Secret other = mesh.other_secret.value_or(mesh.secret);
+  return derive(std::min(mesh.secret, other), "both secrets", std::max(mesh.secret, other));
+}
 
-  void fields(auto& io) { io(from, lacks); }
+/// From a joined relay to all listed ones, throughout a rotation.
+struct SecretsHeld {
+  RelayId from{};
+  std::optional<Secret> both{};  ///< Their name. Nothing if it lacks one.
+
+  void fields(auto& io) { io(from, both); }
 };
 
 /// Only those that answer the sender's own probes, so that hearsay keeps no dead relay in the mesh.
@@ -183,6 +186,6 @@ struct Removed {
 };
 
 using Message = std::variant<Application, Introduction, Farewell, Poll, SignedTerms, Page, Refused,
-                             NumberTaken, Missed, ListingCheck, Unlisted, Removed, SecretLack>;
+                             NumberTaken, Missed, ListingCheck, Unlisted, Removed, SecretsHeld>;
 
 }  // namespace tw::joining

@@ -17,14 +17,16 @@ bool OwnSecrets::read(const Secret& secret) {
   return lacking_since_ != kNever;
 }
 
-bool OwnSecrets::fill_in(joining::Terms& terms) {
+bool OwnSecrets::fill_in(joining::SignedTerms& told) {
+  joining::Terms& terms = told.terms;
   const std::vector<Secret> secrets = held();
   if (std::ranges::none_of(secrets, [&](const Secret& secret) { return terms.names(secret); })) return false;
   refusals_ = 0;
-  const bool lacks = !terms.fill_in(secrets);
+  const bool has_all = terms.fill_in(secrets);
+  const bool lacks =
+      !has_all && (!told.other_is_old || name_of_secret(terms.mesh.secret) != terms.secret_name);
   if (lacks == (lacking_since_ != kNever)) return true;
   lacking_since_ = lacks ? context_.now : kNever;
-  tell_listed();
   if (lacks) {
     context_.host.log(ControlHost::Severity::kWarning,
                       "new_secret_missing advice=\"put it in the --secret-file within two minutes\"");
@@ -33,15 +35,17 @@ bool OwnSecrets::fill_in(joining::Terms& terms) {
 }
 
 bool OwnSecrets::review() {
-  if (lacking_since_ == kNever) return false;
-  if (context_.now >= told_at_ + 1s) tell_listed();
-  return context_.now > lacking_since_ + joining::kSecretAwaitedFor;
-}
-
-void OwnSecrets::tell_listed() {
-  told_at_ = context_.now;
-  for (const Relay& relay : context_.mesh->listed())
-    context_.post(relay.trunk_address, joining::SecretLack{context_.self, lacking_since_ != kNever});
+  const bool lacks = lacking_since_ != kNever;
+  if (!lacks && !context_.mesh->other_secret) return false;
+  joining::SecretsHeld word{context_.self};
+  if (!lacks) word.both = joining::name_of_both_secrets(*context_.mesh);
+  if (std::exchange(told_, word.both) != word.both) pause_ = {};
+  if (context_.now >= told_at_ + pause_) {
+    told_at_ = context_.now;
+    pause_ = std::clamp<Duration>(2 * pause_, 250ms, 4s);
+    for (const Relay& relay : context_.mesh->listed()) context_.post(relay.trunk_address, word);
+  }
+  return lacks && context_.now > lacking_since_ + joining::kSecretAwaitedFor;
 }
 
 Secret OwnSecrets::to_try() const {

@@ -24,17 +24,20 @@ class Rotation {
   /// From a rotation's start. Whoever has the old secret must not be able to hold it up for good.
   static constexpr Duration kSwapHeldUpMax = 5min;
 
-  Rotation(const Mesh& mesh, Instant now) { follow(mesh, now); }
+  Rotation(const Mesh& mesh, std::span<const Secret> used, Instant now) { follow(mesh, used, now); }
 
-  void follow(const Mesh& mesh, Instant now);
-  void note(const SecretLack& lack, Instant now);
+  /// `used` is Lineage::secrets.
+  void follow(const Mesh& mesh, std::span<const Secret> used, Instant now);
+  void note(const SecretsHeld& held) { held_[held.from] = held.both; }
 
   /// Whether a holder of this secret, which the mesh accepts, has nothing to gain from the other.
   [[nodiscard]] bool is_newest(const Secret& secret) const;
+  [[nodiscard]] bool other_is_old() const { return other_is_old_; }
   /// Of the last secret that we saw retired.
   [[nodiscard]] const std::optional<Secret>& retirement() const { return retirement_; }
+  /// For as long as that holds the swap up.
   [[nodiscard]] bool lacks_secret(RelayId joined, Instant now) const;
-  /// If `next` sends with a secret that joined relays lack, which would cut them off in mid-match.
+  /// If `next` sends with a secret that joined relays may lack, which would cut them off in mid-match.
   [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, const Mesh& present,
                                                         Instant now) const;
   /// The key that a joined relay still trusts, if we have had it, and otherwise the present one.
@@ -43,9 +46,11 @@ class Rotation {
  private:
   std::vector<Secret> accepted_;
   Instant began_at_{};
-  std::optional<Secret> old_;  ///< If we saw the rotation begin.
+  std::optional<Secret> old_;  ///< If we can tell.
+  bool other_is_old_ = false;
   std::optional<Secret> retirement_;
-  std::map<RelayId, Instant> lacking_;                     ///< When each last said so.
+  /// What each joined relay last said. All zeros for one that was there at the first step, and has not.
+  std::map<RelayId, std::optional<Secret>> held_;
   std::deque<std::pair<PublicKey, Secret>> signing_keys_;  ///< The newest first.
 };
 
