@@ -100,6 +100,7 @@ Service::Worked Service::run(const Turn& turn) {
     more = step(steady(now), deadline);
     if (links_.links.datagrams_sent() != sent) host_.flush();
   }
+  links_.links.use_secrets(host_.view().mesh->secret, host_.view().mesh->other_secret);
   // While datagrams wait, a link's silence may be ours.
   if (!links_.has_calls()) links_.sweep(now);
 

@@ -1,6 +1,5 @@
 // The last step of a rotation.
 #include "lab/sim/onlooker.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -29,7 +28,7 @@ TEST(ARemovedSecret, F956EndsTheLinksOfItsTickets) {
   file.other_secret.reset();
   const auto [plays, watches] = who_is_served();
   EXPECT_FALSE(plays);
-  KNOWN_BUG("F956") EXPECT_FALSE(watches);
+  EXPECT_FALSE(watches);
 }
 
 }  // namespace
