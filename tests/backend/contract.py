@@ -50,5 +50,5 @@ def check(operation, request, status, content_type, reply):
         validator(response["content"]).validate(reply)
     if status >= 400:
         assert reply["error"]["code"] in response["x-codes"], f"{name} answered {status}: {reply}"
-    elif "requestBody" in operation:
+    elif "requestBody" in operation and (request is not None or operation["requestBody"].get("required")):
         validator(operation["requestBody"]["content"]).validate(request)
