@@ -12,9 +12,11 @@ It then admits nobody, founds no match, keeps no result, denies nothing, and tel
 A no at first stood for good. A tester ran one relay for 3 s with an older file and stopped it, and every newer relay stayed unready. It now lapses unless it is repeated within 5 s. `AnOlderFile.KeepsNoNewer...` failed without that.
 
 The same tester had two relays that knew of their removal answer 200 for matches that ended afterwards (`removed-relays-still-save`). Each seat had put a copy on its own disk, and two copies were enough by the old file. Repair could make the second too.
-A removed relay now takes no seat's copy, and hands none to repair. `F762SaveNoneBy...` failed without either.
+A removed relay now takes no seat's copy, and none by repair. `F762SaveNoneBy...` failed without either.
 
-**Left.** Removed relays that reach no present one cannot tell removal from a partition. One with an empty disk finds out only a second after its start.
+At first it refused to *give* copies. That was F925, which a tester found with `older-file-stops-repair-and-drains`: one relay's older file then stopped all repair from a present relay, and its drain. `AnOlderFile.F925...` failed with that rule.
+
+**Left.** Two that wake from a hang can save results in the 0.6 s before they learn (`woken-removed-relays-save`). Doubting after a pause, as after a start, has not been tried. Removed relays that reach no present one cannot tell removal from a partition. One with an empty disk finds out only a second after its start.
 
 **Cost.** Up to 12 small datagrams a second while a listed relay is silent. A relay that one other's file lacks by mistake is no home until that is mended. A relay that has restarted admits nobody and keeps no result until it has tried every peer, which takes 0.65 s if one is down. Without that wait, two removed relays saved a result in their first 250 ms.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A seat that turns it away no longer recalls it, and leaves it out of the next seating. The group becomes [a pair](F821-two-of-three-outlived-nothing.md), which outlives a crash.
 
-A standby's dismissal was at first unknown to the authority, which was the rest of F650. Its answers now say so, for as long as the seating names that seat. `APairOfSeats.F650...` tests that.
+A standby's dismissal was at first unknown to the authority, which was the rest of F650. Its answers now say so, for as long as the seating names that seat. `APairOfSeats.F650...` tests that, but was not run without it.
 
 **Cost.** If that dismissal was lost, the group does without a seat that it could have had.
 

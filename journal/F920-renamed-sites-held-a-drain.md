@@ -10,3 +10,5 @@ And a draining authority that has been refused a third seat for 3 s hands the pa
 **Cost.** If two sites are merged under a new name, a limited match can be seated there until its authority has the new file. It is on a machine that it was allowed before.
 
 **Tests.** `ARenamedSite.F920...`.
+
+No run without the fix was made of these tests.

@@ -9,3 +9,5 @@
 **Left.** `TidewaterSeatsLacking` still needs a joined relay's own metrics.
 
 **Test.** `JoinedRelays.F921...`.
+
+No run without the fix was made of these tests.

@@ -12,3 +12,5 @@ So whatever made both stand can do so again. That accounts for "for good". What 
 **Cost.** A byte in each request for a vote.
 
 **Tests.** `Loss.F922...`.
+
+No run without the fix was made of these tests.

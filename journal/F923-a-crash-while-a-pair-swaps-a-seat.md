@@ -7,3 +7,5 @@
 **Fix.** The old standby stays the heir until the new pair is logged. If either standby fails, the authority logs a pair with the other, once that holds the joint seating. Nobody can have been elected without the authority.
 
 **Test.** `APairOfSeats.F923...`. The model's pairs now swap so too.
+
+No run without the fix was made of these tests.

@@ -5,8 +5,10 @@
 
 #include "base/loopback.h"
 #include "base/recent_peak.h"
+#include "group/timing.h"
 #include "net/clock.h"
 #include "net/progress.h"
+#include "shard/authority/wills.h"
 #include "shard/players/input_sieve.h"
 
 namespace tw {
@@ -48,6 +50,13 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
     // Built here, so that its memory comes from this thread's arena and NUMA node.
     Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);
+    // Its seats will never act again, but their wills go with them, before the watcher could read them.
+    constexpr int kNoticeRounds = 3;
+    for (int round = 0; round < kNoticeRounds && !will_memory_.empty(); ++round) {
+      if (round > 0) net::sleep_until(net::now() + timing::kRepeatMin);
+      Wills::announce(will_memory_, fresh_secret(), *this, net::now());
+      flush();
+    }
   });
 }
 

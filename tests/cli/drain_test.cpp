@@ -59,6 +59,26 @@ TEST_F(Program, PeersTellADrainThatEndedFromOneThatACrashCutShort) {
   EXPECT_EQ(heard_of("london-1").at("drained"), true);
 }
 
+TEST_F(Program, F924APairOutlivesItsAuthoritysDrainBeingCutShort) {
+  start_relays();
+  Json lobby = lobby_near("paris");
+  lobby["sites"] = {"paris", "london"};
+  lobby["pin"] = "paris";
+  std::string match;
+  ASSERT_TRUE(eventually([&] {
+    const api::Answer created = client("paris-1").create(lobby);
+    if (created.ok()) match = created.body.at("match");
+    return created.ok();
+  }));
+  // Neither hands a match to one that drains.
+  relays_.at("london-1").signal(SIGTERM);
+  ASSERT_TRUE(eventually([&] { return look_up(match).value("whole", true) == false; }));
+  ASSERT_EQ(run({"drain", "--relay", "paris-1"}).ending, kSuccess);
+  relays_.at("paris-1").signal(SIGINT);
+  ASSERT_TRUE(eventually([&] { return relays_.at("paris-1").ending().has_value(); }));
+  EXPECT_TRUE(eventually([&] { return client("london-1").status().body.at("leading") == 1; }));
+}
+
 TEST_F(Program, OneSigintCutsShortADrainThatTheApiBegan) {
   start_relays();
   Json lobby = lobby_near("paris");

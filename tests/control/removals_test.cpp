@@ -70,7 +70,8 @@ TEST(RemovedRelays, F762SaveNoneByRepair) {
   replace_two(world);
   world.rewrite_mesh(cities(0, 3));
   const RelayId removed = world.relay_at("london");
-  const store::Copy copy{numbered_match(1), control::pack_result(lab::MockShards::result_of(numbered_match(1)))};
+  const store::Copy copy{numbered_match(1),
+                         control::pack_result(lab::MockShards::result_of(numbered_match(1)))};
   world.machine(removed).disk.execute({{0, store::PutAll{{copy}}}});
   for (const char* city : {"london", "amsterdam"}) world.start(world.relay_at(city));
   world.run_for(30s);
@@ -98,6 +99,22 @@ TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceLi
   for (const char* city : {"amsterdam", "paris"}) world.reload(world.relay_at(city));
   world.run_for(3s);
   EXPECT_TRUE(world.status(removed).ready);
+}
+
+TEST(AnOlderFile, F925KeepsNoOtherRelayFromRepairingFromANewerOne) {
+  Operator world(cities(0, 4));
+  ASSERT_TRUE(world.all_catch_up());
+  const RelayId stale = world.relay_at("london");
+  const RelayId newer = world.relay_at("frankfurt");
+  const auto older = std::make_shared<Mesh>(world.mesh());
+  std::erase_if(older->relays, [&](const Relay& relay) { return relay.id == newer; });
+  ASSERT_FALSE(world.machine(stale).plane->reload(older, world.machine(stale).games, world.now()));
+  world.run_for(4s);
+  const store::Copy copy{numbered_match(1),
+                         control::pack_result(lab::MockShards::result_of(numbered_match(1)))};
+  world.machine(newer).disk.execute({{0, store::PutAll{{copy}}}});
+  world.run_for(60s);
+  EXPECT_TRUE(world.machine(world.relay_at("paris")).disk.copies().contains(copy.match));
 }
 
 TEST(AnOlderFile, KeepsNoNewerRelayUnreadyOnceItsOwnHasStopped) {

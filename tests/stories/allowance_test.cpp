@@ -83,12 +83,7 @@ void take_what_fits(Limit limit) {
 
   fault::crash(cloud, 0, kForGood);
   EXPECT_LT(cloud.watch(2s).longest_wait_ms, 1000);
-  const double frames_per_s = cloud.watch(3s).frames_per_s;
-  if (limit == Limit::kDrops) {
-    KNOWN_BUG("F907") EXPECT_GT(frames_per_s, 118);
-  } else {
-    EXPECT_GT(frames_per_s, 118);
-  }
+  EXPECT_GT(cloud.watch(3s).frames_per_s, 118);
 }
 
 TEST(Allowance, AMeshThatIsToldItRefusesWhatWouldNotFitAfterTheLossOfASite) {
@@ -153,8 +148,7 @@ TEST(Allowance, AlsoWhileThePlayersAreFarShortOfIt) {
 }
 
 /// Probes for bytes go as far as absent players would need, and their padding is datagrams too.
-TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
-  Cloud cloud(Limit::kDrops, 6000, 1);
+void probe_for_absent_players(Cloud& cloud) {
   cloud.offer(4, 1s);
   for (std::size_t count = 0; count < 120; ++count, cloud.run_for(30ms)) {
     request::Create wanted = cloud.lobby(10);
@@ -162,8 +156,24 @@ TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
     cloud.machines[count % 4]->ask(wanted, [](const Reply& /*reply*/) {});
   }
   cloud.run_for(5s);
+}
+
+TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
+  Cloud cloud(Limit::kDrops, 6000, 1);
+  probe_for_absent_players(cloud);
   EXPECT_LT(cloud.watch(5s).dropped, 0.01);
   for (const report::Load& load : cloud.loads()) EXPECT_FALSE(load.link_limit_found);
+}
+
+TEST(Allowance, NorOnAnyOtherSeed) {
+  bool mistaken = false;
+  for (std::uint64_t seed = 2; seed <= 30 && !mistaken; ++seed) {
+    Cloud cloud(Limit::kDrops, 6000, seed);
+    probe_for_absent_players(cloud);
+    cloud.run_for(5s);
+    mistaken = std::ranges::any_of(cloud.loads(), &report::Load::link_limit_found);
+  }
+  KNOWN_BUG("F907") EXPECT_FALSE(mistaken);
 }
 
 TEST(Allowance, NoneIsFoundOnPathsThatLoseAndJitterByThemselves) {

@@ -386,12 +386,7 @@ TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
     for (std::size_t look = 1; look < looks.size(); ++look) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", look " << look);
       EXPECT_GT(std::ranges::min(looks[look]), 0);
-      const double least = least_mean_after(looks[look - 1]);
-      if (seed == 2 && look == 1) {
-        KNOWN_BUG("F830") EXPECT_GT(mean(looks[look]), least);
-      } else {
-        EXPECT_GT(mean(looks[look]), least);
-      }
+      EXPECT_GT(mean(looks[look]), least_mean_after(looks[look - 1]));
     }
   }
 }

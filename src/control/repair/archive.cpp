@@ -102,8 +102,6 @@ void Archive::on(RelayId from, const Compare& compare, Instant arrival) {
 }
 
 void Archive::on(RelayId from, const Fetch& fetch, Instant arrival) {
-  // A second copy, on another removed relay, would make a result saved by their old file.
-  if (context_.removed || context_.listing_in_doubt) return;
   context_.on_disk(store::Get{fetch.ids},
                    [this, from, arrival, question = fetch.question](store::Answer answer) {
                      auto* const found = std::get_if<store::Copies>(&answer);
