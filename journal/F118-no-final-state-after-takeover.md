@@ -44,3 +44,4 @@ window is further behind than that, so it is never held. Where commits take that
 **Left.** Libraries of 0.5.0 and earlier go on as 0.5.0's header says: they have the state and its tick, perhaps without the flag. Only the first two designs reach them.
 
 `LoneFinalState.*` and `BrokenFinalState.*` test it, and the audit now requires the flag of a broken game's final tick.
+`BrokenFinalState.IsFlaggedTheFirstTimeThatItIsSent` shows what is left, and is expected to fail.

@@ -11,4 +11,5 @@ That leaves both gateways cut off, and spectators, who have one interface. So wh
 
 **Cost.** A native player on WebSocket takes a tunnel at two gateways, where one connection was pending before.
 
-**Tests.** `FallbackTest.ItTriesAnotherGatewayIfOneAnswersButTheMatchStaysLost`, which was expected to fail before, and `TunnelTest.F723*`.
+**Tests.** `FallbackTest.ItTriesAnotherGatewayIfOneAnswersButTheMatchStaysLost`, which was expected to fail before, and `TunnelTest.F723*`, which failed without the fix.
+A page's spectators were stranded too (`cut-off-gateway-strands-page-spectator`), and now wait 2.3 s.

@@ -12,3 +12,5 @@ Relays of 0.6.0 answer these already.
 **Cost.** 257 bytes each way every 150 ms while a player is lost. The greeting's link is now proven, so a relay keeps it for 20 s and not 3.
 
 **Tests.** `FallbackTest.ItTunnelsIfUdpPassesLittleMoreThanAGreeting`, which was expected to fail before, and `ItSaysSoIfUdpPasses*`. Their stand-in for a relay now answers tests of size, as a relay does.
+
+**Left,** by reading. A spectator's link answers no test of size, so a spectator behind such a firewall still gets no scenes. No fix was tried.

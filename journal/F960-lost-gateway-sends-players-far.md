@@ -8,4 +8,4 @@
 
 **Cost.** None known.
 
-**Test.** `TunnelTest.F960TheLaneInUseDoesNotLeaveANearGatewayForAFarOne`.
+**Test.** `TunnelTest.F960TheLaneInUseDoesNotLeaveANearGatewayForAFarOne`, which failed without the fix.

@@ -33,4 +33,4 @@ A showing keeps two fifths more events. Where events take half of a line that ca
 Clients of 0.6.0 and earlier send no receipts, and are served as before, with these four bugs.
 
 **Tests.** The four that were expected to fail: `ManyEvents.AllComeOnALineThatBuffersLessThanOneFrame`, `ManyEvents.CatchUpAfterAnOutageOfSuchALineWithJitter`, `BusyGames.EvenTheBusiestIsFollowedFromAfar`
-and `LargeScenes.LeaveRoomForTheEventsOnALineThatTheyWouldFill`. `EventStreams.*` has harder lines, and `WithoutReceipts.*` keeps the old ways tested.
+and `LargeScenes.LeaveRoomForTheEventsOnALineThatTheyWouldFill`. `EventStreams.*` has harder lines, and failed with spectators' receipts ignored; and `WithoutReceipts.*` keeps the old ways tested.

@@ -1,4 +1,6 @@
 // The players of a broken game get its last good state, though its authority dies just then.
+#include "tests/base/known_bug.h"
+#include "tests/stories/handmade.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -245,6 +247,45 @@ TEST(SpectatorsFinalState, GivesWayToTheResultIfTheViewFails) {
   stage.run_until([&] { return viewer.closed.has_value(); }, 20s);
   EXPECT_GT(viewer.states, 0U);
   EXPECT_EQ(viewer.closed, TW_CLOSE_SAVED);
+}
+
+/// Libraries up to 0.5 give out each confirmed tick at once, and never again.
+TEST(BrokenFinalState, IsFlaggedTheFirstTimeThatItIsSent) {
+  Stage stage;
+  stage.game_trusted = false;
+  request::Create lobby = stage.lobby(1, {.fails_at = 200});
+  lobby.sites = {"a"};
+  const reply::Created created = stage.create(lobby);
+  Handmade client(stage, {created.match, 0, ConnectionId{7}}, created.tickets[0].key,
+                  stage.seat(created.match, 0));
+  client.greet(1);
+  client.say(encode(up::Message{up::Join{}}));
+  up::Inputs inputs{.primary = true};
+  Tick head;
+  Tick unflagged;
+  Tick flagged;
+  client.on_message = [&](const down::Message& message) {
+    const auto* const frame = std::get_if<down::Frame>(&message);
+    if (frame == nullptr) return;
+    inputs.epoch = frame->body.epoch;
+    inputs.frame = frame->body.number;
+    head = frame->body.head;
+    (frame->body.final ? flagged : unflagged) = frame->body.confirmed;
+  };
+  for (int turn = 0; turn < 1000; ++turn) {
+    stage.run_for(5ms);
+    Bytes run;
+    if (head > Tick{}) {
+      Writer writer(run);
+      write_input(writer, {}, {head + 2});
+    }
+    inputs.run = run;
+    client.say(encode(up::Message{inputs}));
+    if (!run.empty()) ++inputs.first_open;
+    head = {};
+  }
+  ASSERT_EQ(flagged.value, 199U);
+  KNOWN_BUG("F118") EXPECT_LT(unflagged.value, flagged.value);
 }
 
 }  // namespace
