@@ -13,6 +13,8 @@
 | The report named one end of a cut link, and no spectators | `report.json` lacked the first, and the page the second | Both are there |
 | The demo's sliders took the arrow keys | They kept the focus | A slider gives it back after a click |
 
+The first version also showed what it remembered while the mesh could not be asked, so a relay that had long restarted read "Drained". A tester found that. The page now says "State unknown".
+
 **Left.** Labels of faults that start together overlap in the report's charts. A second tab of the demo overrides the first one's sliders.
 
 **Cost.** A token that itself holds `%` and two hexadecimal digits must now be escaped in a link.

@@ -246,6 +246,8 @@ test("F737: a joined relay that has drained is told from one that died amid its 
       await page.getByText("no such relay").waitFor();
       Object.assign(mesh, { peers: [], departed });
       assert.doesNotMatch(await card(page, title).innerText(), /disk/);
+      await page.route("**/v1/**", (route) => route.fulfill({ body: "a proxy's page" }));
+      await card(page, "State unknown").waitFor();
     });
   }
 });

@@ -179,13 +179,18 @@ export function relayPage(name, query) {
       if (error || !mesh) mesh = (await status()).body;
       const peer = mesh?.peers.find(({ relay }) => relay === name);
       lastSeen = peer ?? lastSeen;
+      if (body && lastSeen) lastSeen = { ...lastSeen, up: true, draining: body.draining, drained: false };
       if (lastSeen && mesh?.departed.includes(lastSeen.id))
         lastSeen = { ...lastSeen, up: false, draining: true, drained: true };
       // A notice is about one run of the relay.
       if (body && drainOutcome && atS - body.uptime_us / 1e6 > drainOutcome.atS) drainOutcome = undefined;
       const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome.text);
       if (error) {
-        return [heading(`Relay ${name}`), outcome, departureCard(lastSeen, !peer) ?? trouble(error)];
+        return [
+          heading(`Relay ${name}`),
+          outcome,
+          (mesh && departureCard(lastSeen, !peer)) ?? trouble(error),
+        ];
       }
       return [
         heading(
