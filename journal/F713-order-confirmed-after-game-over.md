@@ -28,6 +28,8 @@ That wait at first had no bound. A tester kept a game's head over for good, with
 `UnsealedOrders.WaitNoLonger...` failed without that.
 
 **Left to try.** Log every order as a late input would be, for the first tick that is not closed, when the state before it is final. That needs no `Overruled`. But the old ticket's later inputs must wait unjudged meanwhile, and keep their ticks if the order is refused or the authority dies.
+Worked through on paper, it needs three more things. The head must stop a window past the tick before the order, or a pause closes that tick too. A game that breaks on such an order needs a new entry to withdraw it.
+And the three checkers must allow a provisional state that lacks an order of an earlier tick. It was not built.
 
 **Cost.** While a present player sends no inputs, an order's answer takes up to a rewind window longer, and the 8 KiB of commands under way turn over that much more slowly. An order that waits for the end is answered only when its relay repeats it.
 A recording may hold the new entry, which 0.6.0 cannot replay. 0.6.0's entries mean what they did.
