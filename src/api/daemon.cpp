@@ -434,7 +434,11 @@ std::vector<std::pair<MHD_Connection*, Daemon::Connection*>> Daemon::dispensable
   }
   std::ranges::sort(dispensable, {}, [&](const auto& one) {
     const Connection& state = *one.second;
-    return std::pair{state.has_token ? 0 : -strangers_from.at(state.network), state.dispensable_since()};
+    // Those that have had their grace go first, or a flood from many addresses would cost a backend's
+    // handshakes.
+    const bool is_new = now - state.dispensable_since() < kGrace;
+    return std::tuple{state.has_token, is_new, is_new ? -strangers_from.at(state.network) : 0,
+                      state.dispensable_since()};
   });
   return dispensable;
 }

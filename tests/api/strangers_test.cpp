@@ -262,5 +262,21 @@ TEST(Daemon, F28GetsThroughAQueueOfSilentStrangersWithNoWaitForEach) {
   KNOWN_BUG("F28") EXPECT_TRUE(at_its_own_address);
 }
 
+TEST_F(Strangers, F28ThatHaveHadTheirGraceMakeWayBeforeABackendsNewConnections) {
+  start_with_few_places();
+  std::vector<RawConnection> silent;
+  const auto add_silent_up_to = [&](std::size_t count) {
+    while (silent.size() < count)
+      silent.emplace_back(server_->port(), static_cast<std::uint8_t>(2 + silent.size()));
+  };
+  add_silent_up_to(28);
+  ASSERT_THAT(exchange(kHealth + "\r\n"), HasSubstr(" 200 "));
+  std::this_thread::sleep_for(1200ms);
+  const std::array backend{RawConnection(server_->port()), RawConnection(server_->port())};
+  add_silent_up_to(40);
+  ASSERT_EQ(silent[9].read(), "");
+  for (const RawConnection& connection : backend) EXPECT_FALSE(connection.is_closed());
+}
+
 }  // namespace
 }  // namespace tw::api
