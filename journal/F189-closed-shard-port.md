@@ -25,10 +25,10 @@ That code was not kept, and the new one differs. A thread that knocks opens its 
 A thread now reports when no relay has reached it: for a second while it has seats, or for a minute. Its relay's probes then ask neighbours at other sites to greet that port from their control ports.
 After 20 rounds in vain, about 2 s, the port is closed. It founds no match and is given no seat. Others found theirs in a cell without it, if they have one. The status lists it in `closed_ports`, and `mesh check` names it.
 
-At first every thread was greeted as it started, and each probe had one more byte. That drew every story again. Two marks of known bugs passed by luck, and two stories met open bugs that have nothing to do with ports:
+At first every thread was greeted as it started, and each probe had one more byte. That drew every story again. Two marks of known bugs passed by luck, and two stories met open bugs:
 
 - `Links.NoMatchStalls...` waited 2.2 s (F366). 344 ms after all links had narrowed, b1 blamed its own line, and handed three matches to a1, which was as full. They then got four frames a second.
-- `Allowance.OneThatAProbeForBytesMeets...` found a limit of bytes (F907), and failed on 4 of 12 other seeds too.
+- `Allowance.OneThatAProbeForBytesMeets...` found a limit of bytes (F907), and failed on 4 of 12 other seeds too. On later code, with no such greeting, none of 29 seeds found one, so the greeting is not cleared as its cause.
 
 Greeting only threads that were still idle after 2 s upset two others: `PlayersLine.ThatIsTooThinOnTheWayUp...` (F200, on four of seven seeds), and `Overload.AnEgressBudget...`, which passed when its second was timed exactly.
 

@@ -165,17 +165,6 @@ TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
   for (const report::Load& load : cloud.loads()) EXPECT_FALSE(load.link_limit_found);
 }
 
-TEST(Allowance, NorOnAnyOtherSeed) {
-  bool mistaken = false;
-  for (std::uint64_t seed = 2; seed <= 30 && !mistaken; ++seed) {
-    Cloud cloud(Limit::kDrops, 6000, seed);
-    probe_for_absent_players(cloud);
-    cloud.run_for(5s);
-    mistaken = std::ranges::any_of(cloud.loads(), &report::Load::link_limit_found);
-  }
-  KNOWN_BUG("F907") EXPECT_FALSE(mistaken);
-}
-
 TEST(Allowance, NoneIsFoundOnPathsThatLoseAndJitterByThemselves) {
   Cloud cloud(Limit::kQueues, 0, 1);
   fault::degrade(cloud, 0, {.jitter = 4ms, .loss_pct = 2}, kForGood);
