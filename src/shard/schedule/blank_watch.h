@@ -31,13 +31,15 @@ class BlankWatch {
     return false;
   }
 
-  /// Once all that arrived in a suspected blank has been read: what is left of it, which may have no length.
-  /// If the thread stood still for longer than the arrivals, the senders were only quiet.
+  /// Once all that arrived in a suspected blank has been read: the time to slip over, which may be none. It
+  /// lasts until this turn, like any slip. If the thread stood still for much longer than the arrivals, the
+  /// senders were only quiet.
   std::optional<Blank> settle(Instant heard_until, Instant now) {
     if (!suspected_ || heard_until < suspected_->to) return std::nullopt;
-    if (suspected_->to - suspected_->from <= kOrdinaryGapMax || now - suspected_->to > kOrdinaryGapMax)
-      suspected_->from = suspected_->to;
-    return std::exchange(suspected_, std::nullopt);
+    const Blank seen = *suspected_;
+    suspected_.reset();
+    const bool is_real = seen.to - seen.from > kOrdinaryGapMax && now - seen.to <= kOrdinaryGapMax;
+    return Blank{is_real ? seen.from : now, now};
   }
 
  private:
