@@ -44,5 +44,5 @@ Ending the grace for all was dropped on paper: a backend that opens more connect
 
 **Test.** `Daemon.F28*` counts the server's waits, not time. It failed without the fix. Its second case, with a shared address, is expected to fail.
 
-**A regression,** from a tester's `flood-shuts-out-new-backend`: with one silent connection from each of 8,400 addresses, a new backend was the address with most, and lost handshakes. Strangers that have had their grace now go first, oldest first.
+**A regression,** from a tester's `flood-shuts-out-new-backend`: with one silent connection from each of 8,400 addresses, a new backend was the address with most, and lost handshakes. Strangers that have had their grace now go first, oldest first. The script still failed with that alone, so an address now counts as having most only above an eighth of the places.
 `Strangers.F28*` checks that; it was not run without the fix. A flood from very many addresses that renews every place within a second can still cut the handshakes of a backend that has yet to show its token.

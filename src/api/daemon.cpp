@@ -437,8 +437,9 @@ std::vector<std::pair<MHD_Connection*, Daemon::Connection*>> Daemon::dispensable
     // Those that have had their grace go first, or a flood from many addresses would cost a backend's
     // handshakes.
     const bool is_new = now - state.dispensable_since() < kGrace;
-    return std::tuple{state.has_token, is_new, is_new ? -strangers_from.at(state.network) : 0,
-                      state.dispensable_since()};
+    const std::int64_t held = is_new ? strangers_from.at(state.network) : 0;
+    const bool holds_many = held > connections_max_ / 8;
+    return std::tuple{state.has_token, is_new, holds_many ? -held : 0, state.dispensable_since()};
   });
   return dispensable;
 }
