@@ -6,6 +6,7 @@
 
 #include "client/transport_of.h"
 #include "protocol/up.h"
+#include "tests/base/known_bug.h"
 #include "tests/client/fake_gateways.h"
 
 namespace tw::client {
@@ -46,17 +47,19 @@ struct FirewalledRelay {
 class FallbackTest : public ::testing::Test {
  protected:
   /// Returns what carried the last datagram. Frames never stop coming down by UDP.
-  std::string run(Duration length, bool is_lost, Duration step = 10ms) {
+  std::string run(Fallback& subject, Duration length, bool is_lost, Duration step = 10ms) {
     for (const Instant end = now + length; now < end; now += step) {
       gateways.carried_by = {"udp"};
       relay.answers.push_back({static_cast<std::uint8_t>(DatagramType::kDown)});
-      fallback.update(now, is_lost);
-      for (Datagram buffer; fallback.receive(buffer);)
-        EXPECT_EQ(DatagramType{buffer[0]}, DatagramType::kDown);
-      for (tw_event event; fallback.poll(event);) complaints.emplace_back(event.no_way_in);
-      fallback.send(0, {}, Bytes{1});
+      subject.update(now, is_lost);
+      for (Datagram buffer; subject.receive(buffer);) EXPECT_EQ(DatagramType{buffer[0]}, DatagramType::kDown);
+      for (tw_event event; subject.poll(event);) complaints.emplace_back(event.no_way_in);
+      subject.send(0, {}, Bytes{1});
     }
     return gateways.carried_by.back();
+  }
+  std::string run(Duration length, bool is_lost, Duration step = 10ms) {
+    return run(fallback, length, is_lost, step);
   }
 
   FirewalledRelay relay;
@@ -146,6 +149,17 @@ TEST_F(FallbackTest, ItSaysSoIfUdpPassesLittleMoreThanAGreetingAndNoGatewayAnswe
   relay.passes_bytes = 100;
   run(9s, true);
   EXPECT_THAT(complaints, ::testing::ElementsAre(::testing::StartsWith("only the smallest UDP datagrams")));
+}
+
+TEST_F(FallbackTest, F872ASpectatorTunnelsOrIsToldIfUdpPassesLittleMoreThanAGreeting) {
+  Fallback spectator({.player = kSpectatorPlayer, .gateways = {{"wss://a"}}}, transport_of(relay), {},
+                     gateways.dialer({Carrier::kWebSocket}));
+  relay.passes_bytes = 200;
+  const std::string carrier = run(spectator, 20s, true);
+  ASSERT_GT(relay.greetings, 0);
+  KNOWN_BUG("F872") EXPECT_TRUE(carrier != "udp" || !complaints.empty());
+  relay.passes_bytes = 0;
+  EXPECT_EQ(run(spectator, 20s, true), "wss://a");
 }
 
 }  // namespace

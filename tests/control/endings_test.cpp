@@ -1,5 +1,6 @@
 // The feed of endings and the retention of results, on a mock mesh.
 #include "control/endings/endings_feed.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -363,6 +364,39 @@ TEST(Retention, F15SoDoesOneWhoAsksANewKeeperBeforeItsFirstPull) {
   EXPECT_TRUE(reader.missed);
 }
 
+TEST(Retention, F854SoDoesOneWhoseKeepersLeftWhileTheHomesFeedsWereEmpty) {
+  Plan plan = cities(0, 8);
+  for (auto& site : plan) site.relays = 2;
+  World world(plan);
+  set_retention(world, 1min);
+  Follower reader{world};
+  finish_some(world, 0, 1);
+  reader.follow_for(3s);
+  ASSERT_EQ(reader.total, 1U);
+  const std::vector<RelayId> away = keepers(world);
+  std::vector<RelayId> fed = world.homes_of(numbered_match(0));
+  fed.insert(fed.end(), away.begin(), away.end());
+  const auto has_a_fed_home = [&](std::uint64_t number) {
+    const std::vector<RelayId> homes = world.homes_of(numbered_match(number));
+    return std::ranges::find_first_of(homes, fed) != homes.end();
+  };
+  std::uint64_t number = 1;
+  while (has_a_fed_home(number)) ASSERT_LT(++number, 10'000U);
+  const MatchId match = numbered_match(number);
+  for (const RelayId keeper : away) world.kill(keeper);
+  world.finish(world.homes_of(match)[0], match);
+  world.run_for(5s);
+  ASSERT_TRUE(world.shards().saved().contains(match));
+  age(world, 24h * 8);
+  world.run_for(20s);
+  for (const RelayId keeper : away) world.start(keeper);
+  world.run_for(3s);
+  world.finish(world.homes_of(match)[0], numbered_match(number + 1));
+  reader.follow_for(10s);
+  ASSERT_TRUE(reader.ended.contains(numbered_match(number + 1)));
+  KNOWN_BUG("F854") EXPECT_TRUE(reader.missed || reader.ended.contains(match));
+}
+
 TEST(Retention, AReaderWhoKeepsUpMissesNothingAsEveryDiskIsReplaced) {
   World world;
   set_retention(world, 1min);
@@ -419,6 +453,28 @@ TEST(Retention, F773WhatWaitedForASilentHomeWhenItWasLiftedIsEmptiedToo) {
   world.start(homes[0]);
   world.run_for(20s);
   for (const RelayId id : homes) EXPECT_TRUE(world.machine(id).disk.copies().at(match).expired());
+}
+
+TEST(Retention, F773WhatHadExpiredIsEmptiedAgainThoughEveryDiskIsRestored) {
+  World world;
+  const MatchId match = world.play();
+  world.run_for(10s);
+  std::map<RelayId, MemoryStore> backups;
+  for (const Relay& relay : world.mesh().relays) backups.emplace(relay.id, world.machine(relay.id).disk);
+  const auto keeps_contents = [&](RelayId id) {
+    return !world.machine(id).disk.copies().at(match).expired();
+  };
+  age(world, 1h);
+  for (const Duration period : {60s, 0s}) {
+    set_retention(world, period);
+    world.run_for(10s);
+  }
+  ASSERT_EQ(std::ranges::count_if(world.homes_of(match), keeps_contents), 0);
+  for (const auto& [id, backup] : backups) world.restart(id, backup);
+  world.run_for(1min);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  const auto kept = std::ranges::count_if(world.homes_of(match), keeps_contents);
+  KNOWN_BUG("F773") EXPECT_EQ(kept, 0);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Relays that the mesh has gone on without: removed ones, those with an older file, and those with an older
 // disk.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -76,6 +77,25 @@ TEST(RemovedRelays, F762SaveNoneByRepair) {
   for (const char* city : {"london", "amsterdam"}) world.start(world.relay_at(city));
   world.run_for(30s);
   EXPECT_FALSE(is<reply::Saved>(world.ask(removed, request::LookUp{numbered_match(1)})));
+}
+
+TEST(RemovedRelays, F762SaveNoneThoughTheyReachNoPresentRelay) {
+  Operator world(cities(0, 3));
+  replace_two(world);
+  world.rewrite_mesh(cities(0, 3));
+  const RelayId present = world.relay_at("paris");
+  for (const char* city : {"london", "amsterdam"}) {
+    world.machine(world.relay_at(city)).out_of_reach = {present};
+    world.start(world.relay_at(city));
+  }
+  const MatchId match = numbered_match(1);
+  for (int repeat = 0; repeat < 50; ++repeat) {
+    world.finish(world.relay_at("london"), match);
+    world.run_for(100ms);
+  }
+  const bool saved = world.shards().saved().contains(match);
+  const bool denied = is<reply::NoSuchMatch>(world.ask(present, request::ReadResult{match}));
+  KNOWN_BUG("F762") EXPECT_FALSE(saved && denied);
 }
 
 TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceListed) {

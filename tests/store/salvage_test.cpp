@@ -8,6 +8,7 @@
 #include "store/recording_store.h"
 #include "store/sqlite_store.h"
 #include "store/wrecks.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/store/faulty_reads.h"
 
@@ -253,6 +254,24 @@ TEST_F(Results, F855DamageToTheLogsHeaderOrLastTransactionIsNoticedAndCostsNoInt
     EXPECT_TRUE(outcome.damaged);
     EXPECT_EQ(std::get<store::Copies>(outcome.answer).copies.size(), 2U);
   }
+}
+
+TEST_F(Results, F855DamageToTheLastTransactionIsNoticedAfterAPowerCut) {
+  open();
+  put(kCount, kCount + 1);
+  // The count of commits is not synced, so the cut leaves one from before the last confirmed transaction.
+  const ScratchFolder crashed;
+  fs::copy(scratch.path / "results.commits", crashed.path);
+  put(kCount + 1, kCount + 2);
+  fs::copy(scratch.path, crashed.path, fs::copy_options::recursive | fs::copy_options::skip_existing);
+  std::string log = contents(crashed.path / "results.db-wal");
+  log.at(log.size() - kPage / 2) ^= 1;
+  std::ofstream(crashed.path / "results.db-wal", std::ios::binary) << log;
+  const store::Outcome outcome = std::get<std::unique_ptr<Store>>(open_sqlite_store(crashed.path))
+                                     ->execute({{0, store::Get{{id_of(kCount), id_of(kCount + 1)}}}})[0];
+  const std::size_t found = std::get<store::Copies>(outcome.answer).copies.size();
+  ASSERT_GE(found, 1U);
+  KNOWN_BUG("F855") EXPECT_TRUE(found == 2 || outcome.damaged);
 }
 
 TEST_F(Results, F852ALogThatLostEndingsInASalvageBeginsWithAGap) {

@@ -1,5 +1,6 @@
 // Relays' clocks may differ in rate by 3%. A successor must not make up for that at once.
-#include "tests/stories/story.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
@@ -72,6 +73,23 @@ TEST(AClockThatHasJumped, F653AtTheAuthorityCostsNoInputItsTick) {
     EXPECT_GT(since.verdicts, 100U);
     EXPECT_EQ(since.on_tick, since.verdicts);
   }
+}
+
+TEST(AClockThatHasJumped, F653ByLittleCostsNoInputItsTick) {
+  Stage stage(prop_region({}, 3));
+  const reply::Created created = stage.create(stage.lobby(1));
+  Guest& guest = stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{}, 140ms);
+  stage.run_for(3s);
+  int late = 0;
+  guest.on_event = [&](const tw_event& event) {
+    if (event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_TOO_LATE) ++late;
+  };
+  stage.run_for(3s);
+  ASSERT_GT(guest.applied, 100U);
+  ASSERT_EQ(late, 0);
+  fault::jump_clock(stage, stage.seat(created.match, 0), 33ms);
+  stage.run_for(1s);
+  KNOWN_BUG("F653") EXPECT_EQ(late, 0);
 }
 
 TEST(TrueClocks, ASlipMakesNoInputThatCameBeforeItLessLate) {

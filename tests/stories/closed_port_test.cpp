@@ -1,4 +1,5 @@
 // A firewall drops what comes to one thread of a relay, whose control plane is heard as ever.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -28,6 +29,20 @@ TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
     stage.run_for(1s);
     EXPECT_THAT(closed_ports(), testing::IsEmpty());
   }
+}
+
+TEST(AClosedPort, F189OfAnIdleThreadIsReportedSoonAfterARestart) {
+  Stage stage(prop_region({}, 3));
+  const auto closed_ports = [&] {
+    return std::get<reply::Status>(stage.ask(0, request::Status{})).closed_ports.size();
+  };
+  fault::crash(stage, 0, 1s);
+  stage.machines[0]->closed_port = PortIndex{1};
+  stage.run_for(15s);
+  const std::size_t soon = closed_ports();
+  KNOWN_BUG("F189") EXPECT_EQ(soon, 1U);
+  stage.run_for(55s);
+  EXPECT_EQ(closed_ports(), 1U);
 }
 
 TEST(AClosedPort, IsNotBlamedForAPartition) {

@@ -1,4 +1,5 @@
 // Matches that begin with open places, which the backend fills.
+#include "tests/base/known_bug.h"
 #include "tests/stories/holder.h"
 
 namespace tw::sim {
@@ -136,6 +137,16 @@ TEST_F(OpenPlaces, ARefusalOutlastsItsGroundsAndItsAuthority) {
   too_late.wish.team = 1;
   EXPECT_EQ(refusal(too_late), OrderRefusal::kKeyReused);
   EXPECT_EQ(applied(fill("cy", {.team = 0})).player, 1);
+}
+
+TEST_F(OpenPlaces, F911ARefusalOutlastsItsMatch) {
+  create(lobby());
+  const BackendOrder hopeless = fill("bob", {.team = 7});
+  ASSERT_EQ(refusal(hopeless), OrderRefusal::kNoOpenPlace);
+  finish();
+  const OrderRefusal repeated = refusal(hopeless);
+  KNOWN_BUG("F911") EXPECT_EQ(repeated, OrderRefusal::kNoOpenPlace);
+  EXPECT_THAT(repeated, testing::AnyOf(OrderRefusal::kNoOpenPlace, OrderRefusal::kMatchOver));
 }
 
 TEST_F(OpenPlaces, AKickedPlayersPlaceGoesLast) {

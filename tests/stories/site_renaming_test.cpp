@@ -1,4 +1,5 @@
 // A match that is limited to sites, one of which is renamed a relay at a time.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -99,6 +100,25 @@ TEST(ARenamedSite, F920SeatsTheirLimitedMatchesToo) {
   stage.machines[2]->reload(std::make_shared<const Mesh>(file));
   stage.run_for(6s);
   EXPECT_TRUE(stage.roll(match).newest().whole);
+}
+
+TEST(ARenamedSite, F920KeepsItsSeatInALimitedMatchThatARestartedRelayLeads) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = open_limited(stage);
+  Mesh file = *stage.mesh;
+  for (Site& site : file.sites) site.name += "2";
+  for (const int relay : {2, 1, 0}) {
+    Machine& machine = *stage.machines[relay];
+    machine.drain();
+    ASSERT_TRUE(stage.run_until([&] { return !machine.is_running(); }, 70s));
+    machine.reload(std::make_shared<const Mesh>(file));
+    machine.start();
+    stage.run_for(5s);
+  }
+  ASSERT_LT(stage.longest_wait_ms(20s), 1000);
+  const std::size_t seats = stage.roll(match).newest().seats.size();
+  const bool whole = stage.roll(match).newest().whole;
+  KNOWN_BUG("F920") EXPECT_TRUE(whole && seats == 3) << seats;
 }
 
 TEST(ARenamedSite, F920HoldsUpNoDrainThoughItsOldNameIsAnothersNow) {

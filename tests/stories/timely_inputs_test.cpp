@@ -1,5 +1,6 @@
 // Pauses and restarts that must cost no timely input its tick. The auditor judges each verdict.
-#include "tests/stories/story.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
@@ -181,6 +182,49 @@ TEST(TimelyInputs, F641AHandoffWaitsForTheLinksOfARestartedHeir) {
     story.run_for(4s);
     EXPECT_GT(match.roll().newest().epoch, Epoch{1});
   }
+}
+
+/// How many inputs are refused if a restarted relay must take over, `seated_for` after it has a seat again,
+/// because the other standby's log lags.
+int refused_by_a_restarted_heir(Duration seated_for) {
+  Layout layout = prop_region({}, 3);
+  layout.sites = triangle(2).sites;
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(4);
+  lobby.pin = "a";
+  const MatchId match = stage.open(lobby, {.access = {.delay = 50ms}});
+  stage.run_for(3s);
+  const Node first = stage.seat(match, 0);
+  const Node restarted = stage.seat(match, 1);
+  const Node lagging = stage.seat(match, 2);
+  fault::crash(stage, restarted, 1s);
+  stage.run_for(1s);
+  bool is_back = false;
+  stage.on_report = [&](Node /*relay*/, const Report& report) {
+    const auto* const leading = std::get_if<report::Leading>(&report);
+    is_back |= leading != nullptr && !leading->refresh && leading->whereabouts.whole;
+  };
+  EXPECT_TRUE(stage.run_until([&] { return is_back; }, 5s));
+  stage.on_report = nullptr;
+  stage.run_for(seated_for);
+  int refused = 0;
+  for (Guest& guest : stage.guests) {
+    guest.on_event = [&](const tw_event& event) {
+      if (event.kind == TW_EVENT_VERDICT && event.verdict.fate != TW_FATE_APPLIED) ++refused;
+    };
+  }
+  fault::cut(stage, first, lagging, kForGood);
+  stage.run_for(260ms);
+  fault::crash(stage, first, kForGood);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.roll(match).authorities().at(Epoch{2}), restarted);
+  return refused;
+}
+
+TEST(TimelyInputs, F641OutliveATakeoverThatOnlyARestartedHeirCanMake) {
+  ASSERT_EQ(refused_by_a_restarted_heir(5s), 0);
+  const int refused = refused_by_a_restarted_heir(0s);
+  KNOWN_BUG("F641") EXPECT_EQ(refused, 0);
 }
 
 }  // namespace
