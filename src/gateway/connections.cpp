@@ -33,7 +33,9 @@ bool Connections::make_room(const Address& from) {
   std::map<Network, std::size_t> held;
   for (const auto& each : pending_) ++held[network_of(each->from_)];
   (*std::ranges::max_element(pending_, {}, [&](const auto& each) {
-    return held[network_of(each->from_)];
+    // Players who share an address hold more than each of a flood's many addresses, but not so many.
+    const std::size_t count = held[network_of(each->from_)];
+    return count > limits_.pending / 8 ? count : 0;
   }))->close();
   return true;
 }

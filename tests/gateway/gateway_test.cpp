@@ -154,6 +154,17 @@ class GatewayTest : public testing::Test {
     return from;
   }
 
+  /// With room for 16 pending connections.
+  void start_with_few_files() {
+    rlimit usual{};
+    getrlimit(RLIMIT_NOFILE, &usual);
+    const rlimit few{128, usual.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &few);
+    gateway.emplace(Settings{address}, Terms{}, Listing{});
+    setrlimit(RLIMIT_NOFILE, &usual);
+    gateway->start();
+  }
+
   Caller& call(std::uint8_t host = 1) { return callers.emplace_back(address, host); }
 
   static Address own_loopback(std::uint16_t port) {
@@ -304,19 +315,24 @@ TEST_F(GatewayTest, F944SaysThatItCloses) {
 }
 
 TEST_F(GatewayTest, F942PendingConnectionsTakeAQuarterOfTheOpenFilesAtMost) {
-  rlimit usual{};
-  getrlimit(RLIMIT_NOFILE, &usual);
-  const rlimit few{128, usual.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &few);
-  gateway.emplace(Settings{address}, Terms{}, Listing{});
-  setrlimit(RLIMIT_NOFILE, &usual);
-  gateway->start();
+  start_with_few_files();
   Caller& slow = call(3);
   for (int count = 0; count < 60; ++count) call(2);
   ASSERT_EQ(call(4).open(), "");
   EXPECT_EQ(slow.open(), "") << "the address with the most makes way";
   ASSERT_TRUE(comes_true([&] { return gateway->figures().pending >= 16; }));
   EXPECT_EQ(gateway->figures().pending, 16);
+}
+
+TEST_F(GatewayTest, F942AFewPlayersOfOneAddressDoNotMakeWayForOlderStrangers) {
+  start_with_few_files();
+  for (std::uint8_t host = 10; host < 24; ++host) call(host);
+  ASSERT_TRUE(comes_true([&] { return gateway->figures().pending == 14; }));
+  Caller& first = call(2);
+  call(2);
+  ASSERT_TRUE(comes_true([&] { return gateway->figures().pending == 16; }));
+  ASSERT_EQ(call(4).open(), "");
+  EXPECT_EQ(first.open(), "");
 }
 
 TEST_F(GatewayTest, F943MarksTheHellosOnlyOfAnAddressThatSendsMany) {
