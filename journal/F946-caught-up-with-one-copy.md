@@ -14,3 +14,9 @@
 **Cost.** "Catching up" lasts at least 2 s, and as long as the copying at 4 MB/s. Only what is reported changes: no answer about a match waits for it.
 
 **Test.** `Mending.F946*` lost 14 of 100 without the fix.
+
+## What a tester found next
+
+**Open, and not yet tried:** `cut-home-ends-catching-up`. A home was cut off just after a removal, and every relay still said `caught_up`. Losing its disk then cost 4 to 9 of 80 recordings. `Mender::end_sweep` ignores `awaited_`.
+
+**Mended, with no test of its own:** `removal-leaves-mending-on`. A removed relay counted as one that is down, so `tidewater_recordings_mending` stayed 1 for good.

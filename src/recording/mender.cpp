@@ -87,7 +87,9 @@ void Mender::beat() {
   if (!sweep && holds_any) begin_sweep();
   if (sweep) sweep->advance();
   if (sweep && sweep->is_done()) end_sweep();
-  const bool awaits_a_relay = !awaited_.empty() || lost_since_.size() > gone_.size();
+  const bool awaits_a_relay = !awaited_.empty() || std::ranges::any_of(lost_since_, [&](const auto& lost) {
+    return host_.mesh().find(lost.first) != nullptr && !gone_.contains(lost.first);
+  });
   const bool has_work = !doubted_.empty() || !unfinished_.empty() || awaits_a_relay;
   figures_.mending = confessions_owed_ > 0 || sweep || (holds_any && has_work);
 }
