@@ -16,7 +16,12 @@ A removed relay now takes no seat's copy, and none by repair. `F762SaveNoneBy...
 
 At first it refused to *give* copies. That was F925, which a tester found with `older-file-stops-repair-and-drains`: one relay's older file then stopped all repair from a present relay, and its drain. `AnOlderFile.F925...` failed with that rule.
 
-**Left.** Two that wake from a hang can save results in the 0.6 s before they learn (`woken-removed-relays-save`). Doubting after a pause, as after a start, has not been tried. Removed relays that reach no present one cannot tell removal from a partition. One with an empty disk finds out only a second after its start.
+**After a hang.** Two that woke together saved results in the 0.6 s before they learned (`woken-removed-relays-save`). On the mock mesh they also denied a saved result, founded matches and bound a key.
+A relay whose control plane has not run for a second now doubts its listing as after a start, before it reads anything. The doubt ends once every listed relay has answered a new probe, or has been asked for 0.65 s.
+A relay in doubt also denies nothing, notes no birth and gives no vote on a key. `F762SaveDenyAndFoundNothing...` failed in all three ways without the doubt.
+The price is one round trip after a hang, or 0.65 s if a relay is down or the mesh has over nine.
+
+**Left.** Removed relays that reach no present one cannot tell removal from a partition: the same datagrams reach them in both, and in a partition they must save. Nor is a hang seen if the monotonic clock stood still too. One with an empty disk finds out only a second after its start.
 
 **Cost.** Up to 12 small datagrams a second while a listed relay is silent. A relay that one other's file lacks by mistake is no home until that is mended. A relay that has restarted admits nobody and keeps no result until it has tried every peer, which takes 0.65 s if one is down. Without that wait, two removed relays saved a result in their first 250 ms.
 

@@ -52,6 +52,8 @@ class Context {
   [[nodiscard]] const joining::Member& as_member() const { return as_member_; }
   [[nodiscard]] std::string name_of(RelayId id) const;
   [[nodiscard]] std::vector<reply::Seat> seats_of(std::span<const RelayId> ids) const;
+  /// With another such relay, we could save, deny and found matches by a mesh file that the rest have left.
+  [[nodiscard]] bool may_be_removed() const { return removed || listing_in_doubt; }
   [[nodiscard]] const std::string& store_trouble() const { return store_trouble_; }
 
   const RelayId self;
@@ -77,8 +79,9 @@ class Context {
   bool acquainted = !is_joined(self);
   /// The mesh has gone on without us, so nobody will look on our disk. See Removal.
   bool removed = false;
-  /// We have run before, and not every relay has had its chance to tell us so since.
+  /// We have restarted or hung, and not every relay has had its chance to tell us so since.
   bool listing_in_doubt = false;
+  bool rehoming = false;        ///< See recording::Mender.
   bool mesh_is_partial = true;  ///< See MeshView::is_partial.
   reply::Status::Counters counters;
   std::deque<Message> to_self;

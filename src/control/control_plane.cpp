@@ -28,7 +28,7 @@ ControlPlane::ControlPlane(const Settings& settings, std::shared_ptr<const Mesh>
 ControlPlane::~ControlPlane() = default;
 
 Parts& ControlPlane::at(Instant now) {
-  parts_->context.now = std::max(parts_->context.now, now);
+  if (now > parts_->context.now) parts_->directory.note_gap(now - std::exchange(parts_->context.now, now));
   return *parts_;
 }
 

@@ -70,10 +70,13 @@ struct Beacon {
   std::vector<std::uint32_t> games_in_play{};    ///< The places in `games` of those that it has seats of.
   std::vector<RelayId> last_ways_back{};         ///< See Context.
   DrainEnd drain_end = DrainEnd::kNone;          ///< See RelayCondition.
+  bool rehoming = false;                         ///< See recording::Mender.
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,
-       calendar, disk, standing, own_site, thread_standbys, games_in_play, last_ways_back, drain_end);
+       calendar, disk, standing, own_site, thread_standbys, games_in_play, last_ways_back);
+    marked_flag(io, 1, rehoming);
+    io(drain_end);
     io.require(threads > 0 && drain_end <= DrainEnd::kFailed);
   }
 };

@@ -117,7 +117,8 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   capacity_.mesh_changed();
   if (context.homes.layout() == old_layout) return repair_.forget_removed();
   leads_.mesh_changed();
-  recorder.mender.doubt_all();
+  recorder.mender.homes_changed();
+  context.rehoming = recorder.mender.is_rehoming();
   archive_.mesh_changed();
   repair_.start_over();
   if (context.handing_over) hand_over_.start_over();
@@ -190,12 +191,14 @@ reply::Status Parts::status() const {
                        .ready = ready && !context.removed,
                        .draining = context.draining,
                        .drained = drained,
-                       .caught_up = repair_.is_caught_up() && !recorder.mender.is_catching_up(),
+                       .caught_up = repair_.is_caught_up() && recorder.mender.is_caught_up(),
                        .results_unsaved = saver_.unsaved(),
                        .store_trouble = context.store_trouble(),
                        .shards = capacity_.reports(),
                        .counters = context.counters};
-  for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
+  std::set<RelayId> awaited = recorder.mender.awaited();
+  std::ranges::copy(repair_.awaited(), std::inserter(awaited, awaited.end()));
+  for (const RelayId relay : awaited) status.awaited.emplace_back(context.name_of(relay));
   std::ranges::copy(context.custody.stranded_without(), std::back_inserter(status.awaited));
   status.seat_memory_bytes = capacity_.seat_memory().value_or(0);
   for (const PortIndex port : watch.ports.closed())

@@ -41,6 +41,7 @@ void Recorder::beat() {
     eviction_check.beat();
     mender.beat();
   }
+  context_.rehoming = mender.is_rehoming();
   outbox.beat();
   keeper.beat();
   searches.beat();

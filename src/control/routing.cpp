@@ -78,6 +78,7 @@ void Parts::hear_beacon(RelayId from, const Beacon& beacon, Instant arrival) {
   builds.on(from, beacon);
   capacity_.on(from, beacon);
   leads_.on(from, beacon);
+  recorder.mender.hear(from, beacon.rehoming);
   upkeep_.on(from, beacon, arrival);
 }
 

@@ -224,14 +224,7 @@ struct Begun {
   void fields(auto& io) { io(date); }
 };
 
-/// An order was refused for a reason that may pass. Copies of it that come later must be refused too.
-struct Declined {
-  OrderKey key{};
-  std::uint32_t content = 0;
-  OrderRefusal why = OrderRefusal::kNoOpenPlace;
-
-  void fields(auto& io) { io(key, Fixed<4>(content), why); }
-};
+using Declined = DeclinedOrder;
 
 /// The round trips to the match's sites of the newcomer whom the last order brought.
 struct Located {

@@ -158,7 +158,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           },
           [&](const entry::Declined& declined) {
             orders_.declined.push_back(declined);
-            return orders_.declined.size() <= kLoggedRefusalsMax;
+            return orders_.declined.size() <= 2 * kLoggedRefusalsMax;
           },
           [&](const entry::Located& located) {
             if (!orders_.replacements.empty()) orders_.replacements.back().trips = located.trips;

@@ -12,17 +12,20 @@ using Kind = BackendOrder::Kind;
 constexpr std::size_t kOrdersPerTickMax = 15;
 static_assert(kOrdersMax / kOrdersPerTickMax < Ledger::kOpenTicksMax / 2);
 
+std::size_t refusals_over_places(const OrderBook& book) {
+  return static_cast<std::size_t>(std::ranges::count_if(book.declined, [](const DeclinedOrder& declined) {
+    return declined.why == OrderRefusal::kNoOpenPlace || declined.why == OrderRefusal::kPlaceUnfilled;
+  }));
+}
+
 /// Each of these stays true for the rest of the match.
-std::optional<OrderRefusal> lasting_refusal(const BackendOrder& order, const Ledger& ledger) {
+std::optional<OrderRefusal> refusal_by_limit(const BackendOrder& order, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
-  if (ledger.ending()) return OrderRefusal::kMatchOver;
-  if ((order.kind == Kind::kFill ? order.wish.place.value_or(0) : order.player) >= ledger.players().size())
-    return OrderRefusal::kNoSuchPlayer;
   if (book.receipts.size() >= (order.kind == Kind::kCommand ? kOrdersBeforeLastCommand : kOrdersMax))
     return OrderRefusal::kTooManyOrders;
   if (order.kind != Kind::kFill) return limit_met_by(order, order.player, ledger);
   // With no more fills, an unfilled place stays so, and no further refusal needs logging.
-  if (book.declined.size() >= kLoggedRefusalsMax) return OrderRefusal::kTooManyRefusals;
+  if (refusals_over_places(book) >= kLoggedRefusalsMax) return OrderRefusal::kTooManyRefusals;
   return std::nullopt;
 }
 
@@ -47,14 +50,19 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
   const std::vector<entry::Declined>& declined = ledger_.orders().declined;
   if (const auto known = std::ranges::find(declined, order.key, &entry::Declined::key);
       known != declined.end())
-    return known->content == content_of(order) ? known->why : OrderRefusal::kKeyReused;
+    return known->answer_to(order);
   if (order.only_as_repeat) return OrderRefusal::kNoRepeat;
-  if (const std::optional<OrderRefusal> refusal = lasting_refusal(order, ledger_)) return *refusal;
-  if (const std::optional<OrderRefusal> refusal = passing_refusal(order, ledger_)) {
-    if (declined.size() < kLoggedRefusalsMax)
-      ledger_.write(0, entry::Declined{order.key, content_of(order), *refusal}, draft_.entries);
-    return *refusal;
-  }
+  if (order.names_place_beyond(ledger_.players().size())) return OrderRefusal::kNoSuchPlayer;
+  if (ledger_.ending()) return OrderRefusal::kMatchOver;
+  const auto decline = [&](OrderRefusal why, std::size_t of_its_kind) {
+    if (of_its_kind < kLoggedRefusalsMax)
+      ledger_.write(0, entry::Declined{order.key, content_of(order), why}, draft_.entries);
+    return why;
+  };
+  if (const std::optional<OrderRefusal> refusal = refusal_by_limit(order, ledger_))
+    return decline(*refusal, declined.size() - refusals_over_places(ledger_.orders()));
+  if (const std::optional<OrderRefusal> refusal = passing_refusal(order, ledger_))
+    return decline(*refusal, refusals_over_places(ledger_.orders()));
 
   Tick tick = std::max(due_ + 1, receipts.empty() ? Tick{} : receipts.back().tick);
   if (order.kind != Kind::kCommand) {

@@ -138,22 +138,24 @@ std::uint64_t hash_of_outcome(const std::string& outcome) {
 }
 
 MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& game, const Ledger& ledger) {
-  MatchResult result{.match = match,
-                     .reference = spec.reference,
-                     .game_name = game.table().name,
-                     .game = spec.game,
-                     .seed = spec.setup.seed,
-                     .reason = ledger.ending()->reason,
-                     .final_tick = ledger.ending()->final_tick,
-                     .outcome = *ledger.outcome(),
-                     .orders = history_of(spec, ledger),
-                     .diverged = ledger.diverged(),
-                     .settlement = ledger.settlement(),
-                     .checked = ledger.is_cleared(),
-                     .ended = ledger.ended(),
-                     .fills = fills_of(ledger.orders()),
-                     .begun = ledger.begun(),
-                     .doubtful = ledger.is_doubtful()};
+  MatchResult result{
+      .match = match,
+      .reference = spec.reference,
+      .game_name = game.table().name,
+      .game = spec.game,
+      .seed = spec.setup.seed,
+      .reason = ledger.ending()->reason,
+      .final_tick = ledger.ending()->final_tick,
+      .outcome = *ledger.outcome(),
+      .orders = history_of(spec, ledger),
+      .diverged = ledger.diverged(),
+      .settlement = ledger.settlement(),
+      .checked = ledger.is_cleared(),
+      .ended = ledger.ended(),
+      .fills = fills_of(ledger.orders()),
+      .begun = ledger.begun(),
+      .doubtful = ledger.is_doubtful(),
+      .refusals = {static_cast<std::uint16_t>(ledger.orders().declined.size()), ledger.orders().declined}};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

@@ -25,6 +25,31 @@ void Mender::doubt(RelayId relay) {
   queue_sweep(relay);
 }
 
+void Mender::homes_changed() {
+  rehoming_ = true;
+  std::erase_if(others_rehoming_, [&](RelayId id) {
+    const Relay* const relay = host_.mesh().find(id);
+    return relay == nullptr || relay->entry;
+  });
+  doubt(host_.self());
+}
+
+void Mender::hear(RelayId from, bool rehoming) {
+  if (rehoming) {
+    others_rehoming_.insert(from);
+  } else {
+    others_rehoming_.erase(from);
+  }
+}
+
+std::set<RelayId> Mender::awaited() const {
+  std::set<RelayId> relays;
+  if (is_catching_up()) std::ranges::set_difference(awaited_, gone_, std::inserter(relays, relays.end()));
+  relays.insert(others_rehoming_.begin(), others_rehoming_.end());
+  std::erase_if(relays, [&](RelayId relay) { return !host_.is_lost(relay); });
+  return relays;
+}
+
 /// In a full mesh there is always one of these to come, so by itself it is no catching up.
 void Mender::queue_sweep(RelayId doubted) {
   if (!host_.is_lost(doubted)) outbox_.places.note(doubted, true);
@@ -80,7 +105,8 @@ void Mender::beat() {
   confess();
   if (host_.now() >= count_at_) count_absences();
   // A salvage numbers the recordings anew, so a sweep under way may have missed some.
-  if (std::exchange(own_losses_, figures_.usage.losses) != figures_.usage.losses && sweep) doubt_all();
+  if (std::exchange(own_losses_, figures_.usage.losses) != figures_.usage.losses && sweep)
+    doubt(host_.self());
   // Only now can a sweep compare our ages with others'.
   if (!std::exchange(dated_, figures_.usage.dated) && dated_) queue_sweep(host_.self());
   const bool holds_any = figures_.usage.recordings > 0;
@@ -120,7 +146,8 @@ void Mender::end_sweep() {
     const bool in_vain = tally.owed.size() == retried_;
     retry_at_ = std::min(retry_at_, host_.now() + (in_vain ? Sweep::kRetryPause : kRepeatPeriod));
   }
-  if (!owes_sweep_ && unfinished_.empty()) catching_up_ = false;
+  if (!owes_sweep_ && unfinished_.empty() && std::ranges::includes(gone_, awaited_))
+    catching_up_ = rehoming_ = false;
   sweep.reset();
 }
 

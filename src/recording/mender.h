@@ -15,11 +15,18 @@ class Mender {
 
   /// The relay may have lost anything.
   void doubt(RelayId relay);
-  /// So may we, or the homes have moved.
-  void doubt_all() { doubt(host_.self()); }
+  void homes_changed();
 
   /// Since a doubt, it has yet to make all the second copies that it can.
   [[nodiscard]] bool is_catching_up() const { return catching_up_ && figures_.usage.recordings > 0; }
+  /// And that began with a change of homes, so a removed relay may have left it last copies.
+  [[nodiscard]] bool is_rehoming() const { return rehoming_ && is_catching_up(); }
+  /// What a relay last said of its own is_rehoming().
+  void hear(RelayId from, bool rehoming);
+  /// We have, and no other relay is rehoming.
+  [[nodiscard]] bool is_caught_up() const { return !is_catching_up() && others_rehoming_.empty(); }
+  /// The relays that are down, and keep it from that.
+  [[nodiscard]] std::set<RelayId> awaited() const;
 
   void on(RelayId from, Lost lost);
   void beat();
@@ -50,6 +57,8 @@ class Mender {
   bool dated_ = false;
   bool owes_sweep_ = false;  ///< None has begun since the last call of doubt().
   bool catching_up_ = false;
+  bool rehoming_ = false;
+  std::set<RelayId> others_rehoming_;
 
   std::map<RelayId, Instant> lost_since_;
   std::set<RelayId> gone_;

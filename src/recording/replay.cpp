@@ -107,6 +107,8 @@ Replayed replay(FileReader& file, const Game& game) {
   if (!replica.ledger.outcome())
     throw ReplayError(Kind::kDamaged, "it is damaged: its log stops before the match's end");
   replayed.result = result_of(file.match(), file.opening().spec(), game, replica.ledger);
+  // Results of 0.6.0 count none.
+  if (file.saved_result().refusals.count == 0) replayed.result.refusals = {};
   check_result(replayed.result, file.saved_result(), replica, game);
   // Then the authority had stepped no late input that the end withdrew.
   if (replica.ledger.cut_short() &&

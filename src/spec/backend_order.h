@@ -52,6 +52,9 @@ struct BackendOrder {
 
   [[nodiscard]] bool brings_newcomer() const { return kind == Kind::kReplace || kind == Kind::kFill; }
   [[nodiscard]] bool issues_ticket() const { return brings_newcomer() || kind == Kind::kReissue; }
+  [[nodiscard]] bool names_place_beyond(std::size_t places) const {
+    return (kind == Kind::kFill ? wish.place.value_or(0) : player) >= places;
+  }
 
   void fields(auto& io) {
     io(key, kind, player, name, bytes);
@@ -89,12 +92,24 @@ enum class OrderRefusal : std::uint8_t {
   kLast = kNoRepeat
 };
 
+/// An order that was refused. Its repeats get the same answer, though the reason may pass or the match end.
+struct DeclinedOrder {
+  OrderKey key{};
+  std::uint32_t content = 0;
+  OrderRefusal why = OrderRefusal::kNoOpenPlace;
+
+  [[nodiscard]] OrderRefusal answer_to(const BackendOrder& order) const {
+    return content == content_of(order) ? why : OrderRefusal::kKeyReused;
+  }
+  void fields(auto& io) { io(key, Fixed<4>(content), why); }
+};
+
 using OrderOutcome = std::variant<Receipt, OrderRefusal>;
 
 /// What a match remembers, which is every order, is bounded by these. Commands cannot crowd out a kick.
 inline constexpr std::size_t kOrdersBeforeLastCommand = 4096;
 inline constexpr std::size_t kOrdersMax = 5120;
-inline constexpr std::size_t kReplacementsMax = 64;  ///< Not counting the first fill of each place.
-inline constexpr std::size_t kLoggedRefusalsMax = 1024;
+inline constexpr std::size_t kReplacementsMax = 64;      ///< Not counting the first fill of each place.
+inline constexpr std::size_t kLoggedRefusalsMax = 1024;  ///< Over open places, and as many over limits.
 
 }  // namespace tw

@@ -108,6 +108,14 @@ struct OrderHistory {
   void fields(auto& io) { io(count, receipts, kicked, former_players); }
 };
 
+/// The refusals of orders that a match logged.
+struct Refusals {
+  std::uint16_t count = 0;
+  std::vector<DeclinedOrder> all{};  ///< Stored apart, as OrderHistory::earlier is.
+
+  void fields(auto& io) { io(count); }
+};
+
 /// What became of a match's open places.
 struct Fills {
   struct Fill {
@@ -152,6 +160,7 @@ struct MatchResult {
   Fills fills{};
   MatchDate begun{};
   bool doubtful = false;  ///< Some authority may have lacked data that the game had kept outside its state.
+  Refusals refusals{};
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
@@ -164,6 +173,7 @@ struct MatchResult {
     marked_part(io, 0x18, !fills.empty(), fills);
     marked_part(io, 0x19, begun != MatchDate{}, begun);
     marked_flag(io, 0x1a, doubtful);
+    marked_part(io, 0x1b, refusals.count != 0, refusals);
   }
 };
 

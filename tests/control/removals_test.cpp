@@ -79,6 +79,45 @@ TEST(RemovedRelays, F762SaveNoneByRepair) {
   EXPECT_FALSE(is<reply::Saved>(world.ask(removed, request::LookUp{numbered_match(1)})));
 }
 
+TEST(RemovedRelays, F762SaveDenyAndFoundNothingAsTheyWakeFromAHang) {
+  Operator world(cities(0, 3));
+  ASSERT_TRUE(world.all_catch_up());
+  const RelayId woken = world.relay_at("london");
+  const request::Create lobby = world.lobby_in("london");
+  const Instant wake_at = world.now() + 30s;
+  for (const char* hung : {"london", "amsterdam"}) world.machine(world.relay_at(hung)).paused_until = wake_at;
+  world.rewrite_mesh(cities(2, 5));
+  ASSERT_FALSE(world.offer_mesh(world.relay_at("paris"), true));
+  ASSERT_TRUE(world.all_catch_up());
+  world.save(1);
+  ASSERT_TRUE(world.shards().saved().contains(numbered_match(0)));
+  world.rewrite_mesh(cities(0, 3));
+  world.run_for(wake_at - world.now());
+
+  std::vector<Reply> replies;
+  const auto note = [&](Reply reply) { replies.push_back(std::move(reply)); };
+  world.finish(woken, numbered_match(1));
+  world.ask(woken, request::ReadResult{numbered_match(0)}, note);
+  world.ask(woken, lobby, note);
+  world.ask(woken, lab::with_key(lobby, 1), note);
+  ASSERT_TRUE(world.run_until([&] { return replies.size() == 3; }, kRequestTimeout));
+  EXPECT_FALSE(world.shards().saved().contains(numbered_match(1)));
+  EXPECT_TRUE(std::ranges::none_of(replies, is<reply::NoSuchMatch>));
+  EXPECT_EQ(created_in(replies), 0U);
+}
+
+TEST(AWokenRelay, SavesOnceAllHaveAnsweredOrHadTheirChance) {
+  for (const bool one_is_dead : {false, true}) {
+    Operator world(cities(0, 3));
+    if (one_is_dead) world.stop({"paris"});
+    for (const char* city : {"london", "amsterdam"})
+      world.machine(world.relay_at(city)).paused_until = world.now() + 5s;
+    world.run_for(5s);
+    world.finish(world.relay_at("london"), numbered_match(1));
+    EXPECT_TRUE(world.is_saved_within(numbered_match(1), one_is_dead ? 1200ms : 200ms));
+  }
+}
+
 TEST(RemovedRelays, F762SaveNoneThoughTheyReachNoPresentRelay) {
   Operator world(cities(0, 3));
   replace_two(world);

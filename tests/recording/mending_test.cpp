@@ -138,26 +138,68 @@ TEST(Ages, F241AreRightThoughEveryCalendarStepsWhileARelayIsDown) {
   EXPECT_NEAR(static_cast<double>(std::get<recording::Holdings>(held).age_us), 300e6, 5e6);
 }
 
-TEST(Mending, F946NoMeshHasCaughtUpWhileARemovalLeavesARecordingWithOneCopy) {
-  Stocked story({1, 1, 1, 1, 1});
-  const Stocked::Items recordings = story.plant(kRecording, 100);
-  story.let_disks_report();
-  story.run_for(5s);
-  ASSERT_EQ(story.drain(4, 10s), 0);
-  story.lose_recordings(4);
-  const auto smaller = std::make_shared<Mesh>(*story.mesh);
-  smaller->relays.pop_back();
-  smaller->sites.pop_back();
-  for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->reload(smaller);
-  story.run_for(100ms);
-  for (Node relay = 0; relay < 4; ++relay) {
-    for (int looks = 0; !std::get<reply::Status>(story.ask(relay, request::Status{})).caught_up; ++looks) {
-      ASSERT_LT(looks, 500);
-      story.run_for(20ms);
+/// The last of five relays has drained, and the others have just been given a file without it.
+class AfterARemoval : public testing::Test {
+ protected:
+  void remove() {
+    story.let_disks_report();
+    story.run_for(5s);
+    ASSERT_EQ(story.drain(4, 10s), 0);
+    story.lose_recordings(4);
+    story.run_for(stopped_for);
+    const auto smaller = std::make_shared<Mesh>(*story.mesh);
+    smaller->relays.pop_back();
+    smaller->sites.pop_back();
+    for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->reload(smaller);
+    story.run_for(100ms);
+  }
+
+  reply::Status status(Node relay) { return std::get<reply::Status>(story.ask(relay, request::Status{})); }
+
+  void catch_up() {
+    for (Node relay = 0; relay < 4; ++relay) {
+      for (int looks = 0; !status(relay).caught_up; ++looks) {
+        ASSERT_LT(looks, 500);
+        story.run_for(20ms);
+      }
     }
   }
+
+  Stocked story{{1, 1, 1, 1, 1}};
+  Duration stopped_for{};
+};
+
+TEST_F(AfterARemoval, F946NoMeshHasCaughtUpWhileARecordingHasOneCopy) {
+  const Stocked::Items recordings = story.plant(kRecording, 100);
+  remove();
+  catch_up();
   story.lose_with_its_disk(1, kForGood);
   EXPECT_EQ(story.missing(recordings).size(), 0);
+}
+
+TEST_F(AfterARemoval, F946NorWhileAHomeIsCutOffThatMayHaveTheOnlyOne) {
+  const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
+  remove();
+  story.run_for(1500ms);
+  fault::isolate(story, 1, 15s);
+  story.run_for(14s);
+  for (const Node relay : {Node{0}, Node{2}, Node{3}}) {
+    EXPECT_FALSE(status(relay).caught_up);
+    EXPECT_THAT(status(relay).awaited, testing::ElementsAre(story.mesh->relays[1].name));
+  }
+  EXPECT_FALSE(status(1).caught_up);
+  catch_up();
+  story.lose_with_its_disk(1, kForGood);
+  EXPECT_EQ(story.missing(recordings).size(), 0);
+}
+
+TEST_F(AfterARemoval, MendingEndsThoughTheRemovedRelayStaysDown) {
+  story.plant(kRecording, 20);
+  stopped_for = 3s;
+  remove();
+  catch_up();
+  story.run_for(5s);
+  for (Node relay = 0; relay < 4; ++relay) EXPECT_FALSE(story.figures(relay).mending);
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Matches that begin with open places, which the backend fills.
-#include "tests/base/known_bug.h"
+#include "lab/sim/downloads.h"
 #include "tests/stories/holder.h"
 
 namespace tw::sim {
@@ -141,12 +141,40 @@ TEST_F(OpenPlaces, ARefusalOutlastsItsGroundsAndItsAuthority) {
 
 TEST_F(OpenPlaces, F911ARefusalOutlastsItsMatch) {
   create(lobby());
+  // More receipts than the result has room for, and more refusals than one page has.
+  for (std::size_t nth = 1; nth < kTicketsPerPlayerMax; ++nth) applied(order(Kind::kReissue, 0));
+  for (std::size_t nth = 0; nth < OrderHistory::kReceiptsMax; ++nth) applied(order(Kind::kCommand, 0));
   const BackendOrder hopeless = fill("bob", {.team = 7});
-  ASSERT_EQ(refusal(hopeless), OrderRefusal::kNoOpenPlace);
+  std::vector<std::pair<BackendOrder, OrderRefusal>> refused{
+      {hopeless, OrderRefusal::kNoOpenPlace},
+      {{.key = hopeless.key}, OrderRefusal::kKeyReused},
+      {order(Kind::kKick, 1), OrderRefusal::kPlaceUnfilled},
+      {order(Kind::kKick, 9), OrderRefusal::kNoSuchPlayer},
+      {fill("cy", {.place = 9}), OrderRefusal::kNoSuchPlayer},
+      {order(Kind::kReissue, 0), OrderRefusal::kTooManyTickets},
+      {{.key = {++orders}, .only_as_repeat = true}, OrderRefusal::kNoRepeat}};
+  for (unsigned nth = 0; nth < 300; ++nth) {
+    refused.emplace_back(hopeless, OrderRefusal::kNoOpenPlace).first.key = {
+        static_cast<std::uint8_t>(nth), static_cast<std::uint8_t>(1 + nth / 256)};
+  }
+  for (const auto& [given, why] : refused) ASSERT_EQ(refusal(given), why);
   finish();
-  const OrderRefusal repeated = refusal(hopeless);
-  KNOWN_BUG("F911") EXPECT_EQ(repeated, OrderRefusal::kNoOpenPlace);
-  EXPECT_THAT(repeated, testing::AnyOf(OrderRefusal::kNoOpenPlace, OrderRefusal::kMatchOver));
+  for (const auto& [given, why] : refused) ASSERT_EQ(refusal(given), why);
+  EXPECT_EQ(refusal(fill("dee")), OrderRefusal::kMatchOver);
+  EXPECT_EQ(applied({.key = {1}, .kind = Kind::kReissue}).player, 0);
+}
+
+TEST_F(OpenPlaces, ARecordingWithARefusalReplaysThoughItsResultIsOfRelease060) {
+  request::Create recorded = lobby();
+  recorded.record = true;
+  create(recorded);
+  ASSERT_EQ(refusal(fill("bob", {.team = 7})), OrderRefusal::kNoOpenPlace);
+  MatchResult result = finish();
+  ASSERT_EQ(result.refusals.count, 1);
+  EXPECT_FALSE(verify_recording(story, result, 0));
+  result.refusals = {};
+  EXPECT_FALSE(verify_recording(story, result, 0));
+  EXPECT_EQ(story.tally.recordings, 2U);
 }
 
 TEST_F(OpenPlaces, AKickedPlayersPlaceGoesLast) {

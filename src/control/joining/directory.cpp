@@ -411,7 +411,7 @@ void Directory::review_fellows() {
 }
 
 void Directory::beat() {
-  context_.listing_in_doubt &= !watch_.has_tried_everyone();
+  removal_.beat();
   if (context_.now < polled_at_ + kDirectoryPeriod) return;
   if (is_joined(context_.self) && secrets_.review() && dismissal_.empty())
     dismissal_ = "its new secret has not come to the --secret-file";

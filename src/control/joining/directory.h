@@ -23,6 +23,8 @@ class Directory {
   void receive(ByteView datagram, const Address& from);
   void on(PortIndex shard, const report::Load& load) { fellows_[shard] = load.fellows; }
   void beat();
+  /// See Removal.
+  void note_gap(Duration gap) { removal_.note_gap(gap); }
   /// Where to ask while no listed relay answers, since they may all have moved.
   void set_join_addresses(std::vector<Address> addresses) { join_addresses_ = std::move(addresses); }
   /// What a joined relay's file has come to say.

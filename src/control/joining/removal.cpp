@@ -8,6 +8,10 @@ namespace {
 constexpr int kListingChecksAtOnce = 3;
 /// Or a relay that once ran with an older file would have its way after it had stopped.
 constexpr Duration kUnlistedLife = 5s;
+/// Relays of two sites are removed by two edits, so the first of them has hung for longer than this.
+constexpr Duration kHangMin = 1s;
+/// As long as a start gives each relay to answer.
+constexpr Duration kDoubtAfterHang = 650ms;
 
 }  // namespace
 
@@ -21,6 +25,29 @@ void Removal::on(Question question, const joining::Unlisted& unlisted) {
   review();
 }
 
+void Removal::note_gap(Duration gap) {
+  if (gap < kHangMin || is_joined(context_.self)) return;
+  context_.listing_in_doubt = true;
+  woke_at_ = context_.now;
+  doubt_left_ = kDoubtAfterHang;
+}
+
+bool Removal::is_silent(const Relay& relay) const {
+  if (relay.entry || relay.id == context_.self) return false;
+  if (!context_.listing_in_doubt) return watch_.is_lost(relay.id);
+  return !watch_.view()->of(relay).up || watch_.alive_at(relay.id) < woke_at_;
+}
+
+void Removal::beat() {
+  if (!context_.listing_in_doubt) return;
+  const auto silent = [&](const Relay& relay) { return is_silent(relay); };
+  if (doubt_left_ > 0s && std::ranges::any_of(watch_.view()->mesh->listed(), silent)) {
+    doubt_left_ -= kBeat;
+    return ask();
+  }
+  context_.listing_in_doubt = !watch_.has_tried_everyone();
+}
+
 void Removal::ask() {
   review();
   const MeshView& view = *watch_.view();
@@ -30,8 +57,7 @@ void Removal::ask() {
   int asked = 0;
   for (std::size_t step = 0; step < listed.size() && asked < kListingChecksAtOnce; ++step) {
     const Relay& relay = listed[turn_++ % listed.size()];
-    const bool silent = context_.listing_in_doubt ? !view.of(relay).up : watch_.is_lost(relay.id);
-    if (relay.entry || !silent || relay.trunk_address.is_wildcard()) continue;
+    if (!is_silent(relay) || relay.trunk_address.is_wildcard()) continue;
     context_.post(relay.trunk_address, check, context_.run);
     ++asked;
   }

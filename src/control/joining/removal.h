@@ -1,4 +1,4 @@
-// Finds out whether this listed relay was taken out of the mesh file while it was down or cut off.
+// Finds out whether this listed relay was taken out of the mesh file while it was down, hung or cut off.
 //
 // The others drop its trunks' datagrams unread, which looks like their death. So it asks the silent ones,
 // outside the trunks, whether they list it. Their word stands while they repeat it, and answer no later
@@ -18,8 +18,12 @@ class Removal {
   void on(Question question, const joining::Unlisted& unlisted);
   /// Asks the next few.
   void ask();
+  /// Call it whenever the time advances, before anything else is done.
+  void note_gap(Duration gap);
+  void beat();
 
  private:
+  [[nodiscard]] bool is_silent(const Relay& relay) const;
   /// Sets Context::removed.
   void review();
 
@@ -28,6 +32,8 @@ class Removal {
   std::map<RelayId, Instant> unlisted_at_;                   ///< When we asked each relay that lacks us.
   bool all_had_us_ = context_.custody.is_in_every_roster();  ///< At some time in this run.
   std::size_t turn_ = 0;
+  Instant woke_at_ = kLongAgo;
+  Duration doubt_left_{};  ///< Since then. It runs down by beats, so that our own stalls do not count.
 };
 
 }  // namespace tw::control

@@ -162,6 +162,7 @@ Beacon Watch::beacon() {
   }
   beacon.last_ways_back = context_.last_ways_back;
   beacon.drain_end = own_.drain_end;
+  beacon.rehoming = context_.rehoming;
   if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});

@@ -397,7 +397,7 @@ void Repair::on(RelayId from, const Compared& compared, Instant arrival) {
 
 void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
   // Copies on two removed relays would make a result saved by their old file.
-  if (context_.removed || context_.listing_in_doubt) return;
+  if (context_.may_be_removed()) return;
   if (!answered<Fetch>(from, fetched, arrival)) return;
   Claim claim = errands_.at(fetched.question).chore.claim;
   const bool marked = errands_.at(fetched.question).chore.marked;

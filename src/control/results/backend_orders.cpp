@@ -44,12 +44,12 @@ void BackendOrders::conclude(RequestId id, Inquiries::Finding found) {
     if (!pending.search->read(found.packed)) return finish(id, Inquiries::unreadable());
   } else if (const auto* const saved = std::get_if<reply::Saved>(&found.reply)) {
     pending.search.emplace(saved->result, pending.request.order.key);
-    pending.fills = saved->result.fills;
+    pending.result = saved->result;
   } else {
     return finish(id, std::move(found.reply));
   }
   const std::optional<MatchId> page = pending.search->next();
-  if (!page) return finish(id, reply_to(pending.request.order, pending.search->found(), pending.fills));
+  if (!page) return finish(id, reply_to(pending.request.order, pending.result, *pending.search));
   pacer_.answered(pending.tab);
   inquire(id, *page);
 }

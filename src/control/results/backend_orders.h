@@ -26,7 +26,7 @@ class BackendOrders {
     /// Under which it last left for a seat. If it has, it may be applied whatever we hear.
     std::optional<Question> sent_under{};
     std::optional<ReceiptSearch> search{};  ///< Once its match is found saved.
-    Fills fills{};                          ///< Of the result that is being searched.
+    MatchResult result{};                   ///< The one that is being searched.
   };
 
   /// `subject` is the match, or a page of its receipts.

@@ -28,7 +28,8 @@ void Home::on(RelayId from, const Announce& announce) {
   // Tickets wait for the note. So even if every relay dies, some disk knows of a match that was played.
   const auto answer = [this, from, wanted = announce.wants_note,
                        noted = Noted{fresh.match, fresh.epoch, fresh.revision}](bool early) {
-    if (wanted) detours_.answer(from, Noted{noted.match, noted.epoch, noted.revision, early});
+    if (wanted && !context_.may_be_removed())
+      detours_.answer(from, Noted{noted.match, noted.epoch, noted.revision, early});
   };
   if (entry.on_disk == Entry::OnDisk::kWriting) answer(true);
   note_birth(entry, fresh.match, announce.game_name, [answer] { answer(false); });
@@ -110,7 +111,7 @@ void Home::forget(const MatchId& match) {
 
 void Home::keep(RelayId from, store::Put keep) {
   const MatchId match = keep.copy.match;
-  if (context_.removed || context_.listing_in_doubt) return;
+  if (context_.may_be_removed()) return;
   // A copy taken under a mesh file that we have left behind would be where no home has yet to look.
   if (!takes_result_of(match) || !writing_.emplace(match, from).second) return;
   // The two copies that save a result go by two relays' dates.
@@ -120,7 +121,7 @@ void Home::keep(RelayId from, store::Put keep) {
   tails_.write(std::move(keep),
                [this, match, from, layout = context_.homes.layout()](const store::Answer& answer) {
                  writing_.erase({match, from});
-                 if (!std::holds_alternative<store::Done>(answer)) return;
+                 if (!std::holds_alternative<store::Done>(answer) || context_.may_be_removed()) return;
                  if (auto saved = entries_.extract(match))
                    lingering_[match] = {std::move(saved.mapped().whereabouts), context_.now};
                  detours_.answer(from, Kept{match, layout, context_.custody.homes_away_from(slot_of(match))});
@@ -190,7 +191,7 @@ void Home::on(RelayId from, const Ask& ask) {
 }
 
 Home::Certainty Home::certainty(const Ask& ask) const {
-  if (context_.removed) return Certainty::kNone;
+  if (context_.may_be_removed()) return Certainty::kNone;
   const auto entry = entries_.find(ask.match);
   if (entry != entries_.end() && entry->second.whereabouts.seats.empty() && !is_overdue(entry->second))
     return Certainty::kNone;

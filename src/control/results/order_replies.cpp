@@ -29,8 +29,16 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
   return applied;
 }
 
-Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved, const Fills& fills) {
-  if (!saved) return reply::Refused{OrderRefusal::kMatchOver};
+Reply reply_to(const BackendOrder& order, const MatchResult& result, const ReceiptSearch& search) {
+  const std::optional<Receipt>& saved = search.receipt();
+  if (!saved) {
+    if (const std::optional<DeclinedOrder>& known = search.refusal())
+      return reply::Refused{known->answer_to(order)};
+    if (order.only_as_repeat) return reply::Refused{OrderRefusal::kNoRepeat};
+    return reply::Refused{order.names_place_beyond(result.players.size()) ? OrderRefusal::kNoSuchPlayer
+                                                                          : OrderRefusal::kMatchOver};
+  }
+  const Fills& fills = result.fills;
   if (saved->content != content_of(order)) return reply::Refused{OrderRefusal::kKeyReused};
   const auto fill = std::ranges::find(fills.made, order.key, &Fills::Fill::key);
   return reply::Applied{.tick = saved->tick,

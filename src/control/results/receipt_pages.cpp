@@ -18,27 +18,40 @@ MatchId page_id(const MatchId& match, std::size_t number) {
   return in_slot(id, slot_of(match));
 }
 
-std::size_t pages_in(const MatchResult& result) {
-  return (result.orders.count - result.orders.receipts.size() + kReceiptsPerPage - 1) / kReceiptsPerPage;
+std::size_t pages_for(std::size_t rows) {
+  return (rows + kReceiptsPerPage - 1) / kReceiptsPerPage;
 }
 
-std::optional<Receipt> find_in(std::span<const Receipt> receipts, const OrderKey& key) {
-  const auto found = std::ranges::find(receipts, key, &Receipt::key);
-  return found != receipts.end() ? std::optional(*found) : std::nullopt;
+std::size_t pages_of_receipts_in(const MatchResult& result) {
+  return pages_for(result.orders.count - result.orders.receipts.size());
+}
+
+std::size_t pages_in(const MatchResult& result) {
+  return pages_of_receipts_in(result) + pages_for(result.refusals.count);
+}
+
+template <class Row>
+std::optional<Row> find_in(const std::vector<Row>& rows, const OrderKey& key) {
+  const auto found = std::ranges::find(rows, key, &Row::key);
+  return found != rows.end() ? std::optional(*found) : std::nullopt;
+}
+
+template <class Row>
+void add_pages(const MatchId& match, std::vector<Row> rows, std::vector<store::Copy>& pages) {
+  std::ranges::sort(rows, {}, &Row::key);
+  for (std::span rest{rows}; !rest.empty();) {
+    const std::span page = rest.first(std::min(rest.size(), kReceiptsPerPage));
+    pages.push_back({page_id(match, pages.size()), encode(kPageMark, std::vector(page.begin(), page.end()))});
+    rest = rest.subspan(page.size());
+  }
 }
 
 }  // namespace
 
 std::vector<store::Copy> receipt_pages_of(const MatchResult& result) {
-  std::vector<Receipt> sorted = result.orders.earlier;
-  std::ranges::sort(sorted, {}, &Receipt::key);
   std::vector<store::Copy> pages;
-  for (std::span rest{sorted}; !rest.empty();) {
-    const std::span page = rest.first(std::min(rest.size(), kReceiptsPerPage));
-    pages.push_back(
-        {page_id(result.match, pages.size()), encode(kPageMark, std::vector(page.begin(), page.end()))});
-    rest = rest.subspan(page.size());
-  }
+  add_pages(result.match, result.orders.earlier, pages);
+  add_pages(result.match, result.refusals.all, pages);
   return pages;
 }
 
@@ -54,26 +67,35 @@ bool is_receipt_page(ByteView packed) {
 }
 
 ReceiptSearch::ReceiptSearch(const MatchResult& result, const OrderKey& key)
-    : match_(result.match), key_(key), found_(find_in(result.orders.receipts, key)) {
-  if (!found_) end_ = pages_in(result);
-}
+    : match_(result.match),
+      key_(key),
+      receipts_{0, pages_of_receipts_in(result), find_in(result.orders.receipts, key)},
+      refusals_{receipts_.end, pages_in(result)} {}
 
 std::optional<MatchId> ReceiptSearch::next() const {
-  return begin_ < end_ ? std::optional(page_id(match_, middle())) : std::nullopt;
+  if (receipts_.found || (receipts_.empty() && refusals_.empty())) return std::nullopt;
+  return page_id(match_, receipts_.empty() ? refusals_.middle() : receipts_.middle());
+}
+
+template <class Row>
+bool ReceiptSearch::Pages<Row>::read_middle(ByteView rows, const OrderKey& key) {
+  const auto page = decode<std::vector<Row>>(rows);
+  if (!page || page->empty()) return false;
+  if (key < page->front().key) {
+    end = middle();
+  } else if (key > page->back().key) {
+    begin = middle() + 1;
+  } else {
+    found = find_in(*page, key);
+    begin = end;
+  }
+  return true;
 }
 
 bool ReceiptSearch::read(ByteView packed) {
-  const auto page = is_receipt_page(packed) ? decode<std::vector<Receipt>>(packed.subspan(1)) : std::nullopt;
-  if (!page || page->empty()) return false;
-  if (key_ < page->front().key) {
-    end_ = middle();
-  } else if (key_ > page->back().key) {
-    begin_ = middle() + 1;
-  } else {
-    found_ = find_in(*page, key_);
-    begin_ = end_;
-  }
-  return true;
+  if (!is_receipt_page(packed)) return false;
+  const ByteView rows = packed.subspan(1);
+  return receipts_.empty() ? refusals_.read_middle(rows, key_) : receipts_.read_middle(rows, key_);
 }
 
 }  // namespace tw::control

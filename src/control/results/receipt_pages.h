@@ -1,6 +1,6 @@
-// The receipts that a result has no room for. They are sorted by key and cut into pages, and each page is
-// stored as a result is, under an id of the match's slot. So it has the same homes, and is repaired and
-// expires alike.
+// The receipts that a result has no room for, and its refusals. Each kind is sorted by key and cut into
+// pages, and each page is stored as a result is, under an id of the match's slot. So it has the same homes,
+// and is repaired and expires alike.
 #pragma once
 
 #include "control/results/store.h"
@@ -15,7 +15,7 @@ std::vector<MatchId> receipt_page_ids_of(ByteView packed);
 /// Whether a stored copy is such a page, and no result.
 bool is_receipt_page(ByteView packed);
 
-/// Finds an order's receipt by halving, a page at a time.
+/// Finds an order's receipt, or else its refusal, by halving, a page at a time.
 class ReceiptSearch {
  public:
   ReceiptSearch(const MatchResult& result, const OrderKey& key);
@@ -25,16 +25,25 @@ class ReceiptSearch {
   /// False if that is no page.
   [[nodiscard]] bool read(ByteView packed);
   /// Once it is over, nothing means that the match never took the order.
-  [[nodiscard]] const std::optional<Receipt>& found() const { return found_; }
+  [[nodiscard]] const std::optional<Receipt>& receipt() const { return receipts_.found; }
+  [[nodiscard]] const std::optional<DeclinedOrder>& refusal() const { return refusals_.found; }
 
  private:
-  [[nodiscard]] std::size_t middle() const { return (begin_ + end_) / 2; }
+  template <class Row>
+  struct Pages {
+    std::size_t begin = 0;  ///< Those that may yet hold it.
+    std::size_t end = 0;
+    std::optional<Row> found{};
+
+    [[nodiscard]] bool empty() const { return begin >= end; }
+    [[nodiscard]] std::size_t middle() const { return (begin + end) / 2; }
+    bool read_middle(ByteView rows, const OrderKey& key);
+  };
 
   MatchId match_;
   OrderKey key_;
-  std::size_t begin_ = 0;  ///< The pages that may yet hold it.
-  std::size_t end_ = 0;
-  std::optional<Receipt> found_;
+  Pages<Receipt> receipts_;
+  Pages<DeclinedOrder> refusals_;  ///< Their numbers follow those of the receipts' pages.
 };
 
 }  // namespace tw::control

@@ -14,7 +14,7 @@ constexpr Duration kWaitForOthers = 1500ms;
 
 void SeatCopies::on(const report::Unsaved& unsaved) {
   // Copies on two removed relays would make it saved by their old file.
-  if (open_.size() >= kOpenMax || context_.removed || context_.listing_in_doubt) return;
+  if (open_.size() >= kOpenMax || context_.may_be_removed()) return;
   const MatchId& match = unsaved.result.match;
   const Question question = context_.new_question();
   open_.emplace(question, Guest{match});
