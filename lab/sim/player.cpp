@@ -156,6 +156,7 @@ void Player::submit(std::uint32_t tick) {
       tw_client_submit(client_.get(), now_ns(), input.stamp.value, pad_.data.data(), pad_.size,
                        input.if_late == IfLate::kMove ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE, &seq.value);
   if (status != TW_SUBMITTED) return;
+  if (input.stamp.value > tick) strays_.add(seq, input.stamp);
   diaries_.back().write(timeline_.now(), history::Submitted{seq, input});
   auditor_->submitted(info_.player, connection_, seq, input);
 }
@@ -180,6 +181,7 @@ void Player::poll() {
 
 void Player::note(const tw_event& event) {
   const Instant now = timeline_.now();
+  if (strays_.hold_up_verdicts(event)) experience_.last_verdict = experience_.last_acceptance = now;
   if (event.kind == TW_EVENT_FRAME) ++experience_.frames;
   if (event.kind == TW_EVENT_JOINED) timeline_.note("player {} has joined", info_.player);
   if (event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_GAME_EVENT) ++experience_.game_events;

@@ -4,6 +4,7 @@
 #include "lab/history/diary.h"
 #include "lab/sim/auditor.h"
 #include "lab/sim/network.h"
+#include "lab/sim/strays.h"
 #include "tidewater/client.h"
 
 namespace tw::sim {
@@ -123,6 +124,7 @@ class Player : public Host {
   std::vector<std::pair<Bytes, std::int64_t>> socket_;
   InputBytes pad_;
   Experience experience_;
+  Strays strays_;
   std::vector<history::Diary> diaries_;
 };
 

@@ -128,6 +128,8 @@ void Referee::decide(PlayerIndex player, const Input& input, Instant arrival, In
                         input.stamp <= due_ + window_ticks_ && !ledger_.ending();
   const Verdict verdict = is_early ? Verdict{} : judge(player, input, reached);
   ledger_.write(player, verdict, input, draft_.entries);
+  if (verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved) [[unlikely]]
+    due_in_backlog_ = std::max(due_in_backlog_, clock_.tick_at(reached));
   const Tick tick = input.stamp + (verdict.fate == Fate::kMoved ? verdict.late_ticks : 0);
   if (is_accepted(verdict.fate) && !deferral_.holds(player, seq, tick, ledger_.head()))
     rollback_.change(tick);
@@ -210,7 +212,7 @@ bool Referee::begin_turn(Instant heard_until) {
   if (has_backlog()) admit_backlog();
   // A later successor would take the windows that a new head had ended for closed.
   const bool plays = fit_ && !has_backlog() && !unplayed_fault_;
-  if (has_backlog()) due_in_backlog_ = clock_.tick_at(heard_until);
+  if (has_backlog()) due_in_backlog_ = std::max(due_in_backlog_, clock_.tick_at(heard_until));
   if (plays) {
     due_ = std::max(due_, clock_.tick_at(heard_until));
     fit_reach();

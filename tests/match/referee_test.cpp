@@ -77,6 +77,14 @@ TEST_F(RefereeTest, TheWindowClosesAtExactly150Milliseconds) {
   EXPECT_EQ(referee->ledger().ruling(1, InputSeq{1}).applied_at, Tick{30});
 }
 
+/// A thread that has stood still reads one socket further than the other.
+TEST_F(RefereeTest, ARecordThatCallsAnInputLateShowsThatItsWindowHadEnded) {
+  frames_through(20);
+  ASSERT_EQ(send(0, 21, 500ms).fate, Fate::kTooLate);
+  frame(21);
+  EXPECT_GE(referee->lag(), kWindow);
+}
+
 TEST_F(RefereeTest, AnEmptyInputReachesTheGameAndAMissingOneDoesNot) {
   frames_through(30);
   EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 0U);

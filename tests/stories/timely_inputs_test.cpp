@@ -184,6 +184,22 @@ TEST(TimelyInputs, F641AHandoffWaitsForTheLinksOfARestartedHeir) {
   }
 }
 
+/// One player's game hangs while the nearest relay restarts, so it alone keeps a link that is gone.
+TEST(TimelyInputs, F641AMatchDoesNotReturnToARelayThatLacksTheLinkOfASilentPlayer) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Story story(triangle(40), seed);
+    Fixture& match = story.play(wired(2));
+    const Node nearest = match.authority();
+    fault::crash(story, nearest, 300ms);
+    story.run_for(280ms);
+    fault::freeze(story, *match.players[1], 4900ms);
+    story.run_for(1s);
+    const auto is_back = [&] { return match.authority() == nearest; };
+    EXPECT_FALSE(story.run_until(is_back, 3900ms)) << seed;
+    EXPECT_TRUE(story.run_until(is_back, 20s)) << seed;
+  }
+}
+
 /// How many inputs are refused if a restarted relay must take over, `seated_for` after it has a seat again,
 /// because the other standby's log lags.
 int refused_by_a_restarted_heir(Duration seated_for) {

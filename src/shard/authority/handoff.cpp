@@ -91,9 +91,14 @@ bool HandoffPolicy::is_cut_off(const Standby& standby) const {
          context_.egress.couriers.carries(standby.peer->peer());
 }
 
-/// It could not read what some player sent it. A player cannot tell that of a relay that has restarted.
+/// It could not read what some player sent it. A player cannot tell that of a relay that has restarted. One
+/// who is silent for the moment still counts at the other standbys.
 bool HandoffPolicy::lacks_links(const Standby& standby) const {
-  return standby.condition.linked_players < sessions_.attendance(now_ - timing::kHarmAfter).direct;
+  const std::uint8_t linked = standby.condition.linked_players;
+  return linked < sessions_.attendance(now_ - timing::kHarmAfter).direct ||
+         std::ranges::any_of(leader_.standbys(), [&](const Standby& other) {
+           return other.condition.linked_players > linked && !is_cut_off(other);
+         });
 }
 
 bool HandoffPolicy::is_ready(const Standby* heir) const {
