@@ -114,14 +114,17 @@ std::optional<std::string> Certificate::why_unusable() const {
   const int kind = gnutls_x509_crt_get_pk_algorithm(first_of(credentials()).get(), &bits);
   if (kind != GNUTLS_PK_RSA && kind != GNUTLS_PK_ECDSA) return "its key is neither plain RSA nor ECDSA";
   if (kind == GNUTLS_PK_ECDSA && bits != 256 && bits != 384) return "its key's curve is not P-256 or P-384";
-  // Mbed TLS takes no message that is longer than a record.
+  const auto signer = gnutls_sign_get_pk_algorithm(static_cast<gnutls_sign_algorithm_t>(
+      gnutls_x509_crt_get_signature_algorithm(first_of(credentials()).get())));
+  if (signer == GNUTLS_PK_EDDSA_ED25519 || signer == GNUTLS_PK_EDDSA_ED448) return "it is signed with EdDSA";
+  // The client library of 0.6 takes no message that is longer than a record.
   constexpr std::size_t kRecordBytesMax = 16U << 10;
   constexpr std::size_t kLengthBytes = 3;
   std::size_t message_bytes = 1 + 2 * kLengthBytes;
   gnutls_datum_t each{};
   for (unsigned index = 0; gnutls_certificate_get_crt_raw(credentials(), 0, index, &each) == 0; ++index)
     message_bytes += kLengthBytes + each.size;
-  if (message_bytes > kRecordBytesMax) return "its chain is over the 16 KiB that native players take";
+  if (message_bytes > kRecordBytesMax) return "its chain is over the 16 KiB that clients of 0.6 take";
   return std::nullopt;
 }
 

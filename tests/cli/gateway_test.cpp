@@ -87,8 +87,14 @@ TEST_F(GatewayProcess, F700AnAbortEndsNoMatchAndTheNextProcessHasTheLastCertific
 TEST_F(GatewayProcess, F731AReloadKeepsTheOldCertificateIfNoPlayerCouldUseTheNewKey) {
   start_relays();
   fs::rename(files_.certificate, folder_ / "old.pem");
+  certify("ed25519");
+  fs::rename(files_.certificate, folder_ / "authority.pem");
+  fs::rename(files_.key, folder_ / "authority.key");
+  const std::string signed_so =
+      fmt::format("rsa:2048 -CA '{0}/authority.pem' -CAkey '{0}/authority.key'", (folder_ / ".").string());
   for (const auto& [key, why] : {std::pair<std::string, std::string>{"ed25519", "RSA nor ECDSA"},
                                  {"rsa-pss", "RSA nor ECDSA"},
+                                 {signed_so, "signed with EdDSA"},
                                  {"ec -pkeyopt ec_paramgen_curve:P-521", "P-256 or P-384"},
                                  {"rsa:2048 -addext nsComment=" + std::string(17'000, 'a'), "its chain"}}) {
     certify(key);

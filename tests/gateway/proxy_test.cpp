@@ -6,7 +6,6 @@
 #include "gateway/tls.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/gateway/self_signed.h"
 
@@ -42,8 +41,7 @@ bool shakes_hands_with_only(std::string_view version) {
 
 TEST(Proxy, F731ANativePlayerGetsThroughWithEitherVersionOfTls) {
   EXPECT_TRUE(shakes_hands_with_only("TLS1.2"));
-  const bool speaks_the_newer = shakes_hands_with_only("TLS1.3");
-  KNOWN_BUG("F731") EXPECT_TRUE(speaks_the_newer);
+  EXPECT_TRUE(shakes_hands_with_only("TLS1.3"));
 }
 
 }  // namespace

@@ -1,12 +1,8 @@
-// A channel to a gateway, over WebSocket and Mbed TLS.
-#include "client/socket/tcp.h"
-
-#include <mbedtls/error.h>
-#include <mbedtls/ssl.h>
-
+// A channel to a gateway, over WebSocket.
 #include <deque>
 
 #include "client/channel.h"
+#include "client/socket/tls.h"
 #include "protocol/tunnel.h"
 #include "websocket/fields.h"
 #include "websocket/framer.h"
@@ -15,75 +11,6 @@ namespace tw::client {
 namespace {
 
 constexpr std::size_t kAnswerBytesMax = 8192;
-
-/// It is here only because firewalls pass nothing else, and it takes any certificate. What it carries is
-/// sealed with the ticket's key, so an impostor could do no more than any router does to UDP.
-class Tls {
- public:
-  Tls(Tcp& tcp, const std::string& host) : tcp_(tcp) {
-    mbedtls_ssl_config_init(&config_);
-    mbedtls_ssl_init(&session_);
-    moved(mbedtls_ssl_config_defaults(&config_, MBEDTLS_SSL_IS_CLIENT, MBEDTLS_SSL_TRANSPORT_STREAM,
-                                      MBEDTLS_SSL_PRESET_DEFAULT));
-    mbedtls_ssl_conf_authmode(&config_, MBEDTLS_SSL_VERIFY_NONE);
-    // Its own first choice would hold up the game for several frames.
-    static constexpr std::array kCurves{MBEDTLS_ECP_DP_SECP256R1, MBEDTLS_ECP_DP_SECP384R1,
-                                        MBEDTLS_ECP_DP_NONE};
-    mbedtls_ssl_conf_curves(&config_, kCurves.data());
-    mbedtls_ssl_conf_rng(&config_, draw, this);
-    moved(mbedtls_ssl_setup(&session_, &config_));
-    const bool is_name =
-        host.find(':') == std::string::npos && host.find_first_not_of("0123456789.") != std::string::npos;
-    moved(mbedtls_ssl_set_hostname(&session_, is_name ? host.c_str() : nullptr));
-    mbedtls_ssl_set_bio(&session_, this, push, pull, nullptr);
-  }
-  Tls(const Tls&) = delete;
-  ~Tls() {
-    mbedtls_ssl_free(&session_);
-    mbedtls_ssl_config_free(&config_);
-  }
-
-  /// As Tcp's. Both also advance the handshake. After a write that moves nothing, the next must be the same.
-  std::size_t write(ByteView bytes) {
-    return moved(mbedtls_ssl_write(&session_, bytes.data(), bytes.size()));
-  }
-  std::size_t read(ByteSpan buffer) {
-    return moved(mbedtls_ssl_read(&session_, buffer.data(), buffer.size()));
-  }
-
-  [[nodiscard]] std::string failure() const {
-    if (error_ == 0) return "";
-    std::array<char, 120> text{};
-    mbedtls_strerror(error_, text.data(), text.size());
-    return text.data();
-  }
-
- private:
-  static int draw(void* tls, unsigned char* to, std::size_t size) {
-    static_cast<Tls*>(tls)->random_.fill({to, size});
-    return 0;
-  }
-  static int push(void* tls, const unsigned char* from, std::size_t size) {
-    const std::size_t count = static_cast<Tls*>(tls)->tcp_.write({from, size});
-    return count > 0 ? static_cast<int>(count) : MBEDTLS_ERR_SSL_WANT_WRITE;
-  }
-  static int pull(void* tls, unsigned char* to, std::size_t size) {
-    const std::size_t count = static_cast<Tls*>(tls)->tcp_.read({to, size});
-    return count > 0 ? static_cast<int>(count) : MBEDTLS_ERR_SSL_WANT_READ;
-  }
-
-  std::size_t moved(int result) {
-    if (result < 0 && result != MBEDTLS_ERR_SSL_WANT_READ && result != MBEDTLS_ERR_SSL_WANT_WRITE)
-      error_ = result;
-    return static_cast<std::size_t>(std::max(result, 0));
-  }
-
-  Tcp& tcp_;
-  Random random_{fresh_secret()};
-  mbedtls_ssl_config config_;
-  mbedtls_ssl_context session_;
-  int error_ = 0;
-};
 
 struct GatewayUrl {
   explicit GatewayUrl(const std::string& url)
