@@ -40,10 +40,11 @@ void check_content(Case& c, const json& result) {
   // A game that was cut short writes no outcome. The cause of a crash is in its place, and is not for
   // players.
   const bool crashed = result.at("reason") == "game_fault";
+  const bool has_no_right_state = result.at("reason") == "nondeterministic";
   c.require("result-follows-history",
             final_tick > c.newest.tick
                 ? !c.newest.final
-                : final_tick == c.newest.tick && (c.newest.final || !crashed) &&
+                : final_tick == c.newest.tick && (c.newest.final || has_no_right_state) &&
                       (c.cut_short || result.at("outcome") == outcome_due(c, final_tick)),
             evidence);
   const auto check_closing = [&](const Connection& connection) {

@@ -20,8 +20,6 @@ constexpr Duration kReadyMax = 60s;
 /// A relay may take 8 s over a creation, and one that we gave up on would still found its match. But a
 /// machine that has gone sends no refusal, and a request should have time left to try another.
 constexpr Duration kCallMax = 9s;
-/// At the end, in the whole fleet. It is ten times a launch's rate.
-constexpr double kEndingsPerSecond = 4000;
 constexpr Duration kProgressPeriod = 5s;
 /// Winding down gives up when no match has been saved for this long.
 constexpr Duration kPatience = 15s;
@@ -69,7 +67,6 @@ class Part {
         options_(options),
         mesh_(mesh),
         beside_(whole.find_relay(options.beside)),
-        ending_time_(from_ms(1000 * static_cast<double>(whole.matches.concurrent) / kEndingsPerSecond)),
         game_(scenario_, options.venue),
         tally_{.seed = whole.seed,
                .part_count = options.share.count,
@@ -139,12 +136,11 @@ class Part {
   }
 
   void wind_down() {
-    matchmaker_.wind_down(ending_time_);
-    const Instant all_ended = net::now() + ending_time_;
-    Instant progressed = all_ended;
+    matchmaker_.wind_down();
+    Instant progressed = net::now();
     std::size_t saved = 0;
     turn_until([&] {
-      examiner_.hold(net::now() < all_ended);
+      examiner_.hold(!matchmaker_.done());
       if (matchmaker_.progress().saved > saved) progressed = std::max(progressed, net::now());
       saved = matchmaker_.progress().saved;
       if (net::now() - progressed > kPatience) matchmaker_.give_up();
@@ -189,7 +185,6 @@ class Part {
   const PartOptions& options_;
   const MeshFile& mesh_;
   std::optional<RelayNumber> beside_;
-  Duration ending_time_;
   LabGame game_;
   Tally tally_;
   Backend backend_;

@@ -7,10 +7,14 @@ namespace {
 
 constexpr double kOwnLatePctMax = 0.1;
 constexpr double kLiveShareMin = 0.95;
+/// Play must ride out a host's shorter stalls, however many.
+constexpr Duration kExcusingStallMin = 50ms;
 
-Duration long_stalls_in(const HostRecord& host, const Interval& interval) {
+Duration stalls_in(const HostRecord& host, const Interval& interval, Duration shortest = {}) {
   Duration sum{};
-  for (const Interval& stood : host.stalls) sum += stood.within(interval).length();
+  for (const Interval& stood : host.stalls) {
+    if (stood.length() >= shortest) sum += stood.within(interval).length();
+  }
   return sum;
 }
 
@@ -32,12 +36,12 @@ Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally
   Duration longest{};
   for (const auto& [part, host] : all.hosts) {
     if (part != players_part && std::ranges::count(stall.first_seats, host.name) == 0) continue;
-    longest = std::max({longest, long_stalls_in(host, wait), stolen_in(host, wait)});
+    longest = std::max(longest, stalls_in(host, wait, kExcusingStallMin));
   }
   return longest;
 }
 
-/// A host's stall also stops its bots, so the two are never added.
+/// Those in which the bots themselves were not run are listed, but not excused.
 api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
   api::Json by_hosts = api::Json::array();
   api::Json by_bots = api::Json::array();
@@ -54,9 +58,8 @@ api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
   }
   std::uint64_t count = 0;
   for (const auto& [second, sum] : all.stalls_by_second) count += sum.of_a_second;
-  return {{"unexplained", count - by_hosts.size() - by_bots.size()},
-          {"by_host_stalls", by_hosts},
-          {"by_bots_stalls", by_bots}};
+  return {
+      {"unexplained", count - by_hosts.size()}, {"by_host_stalls", by_hosts}, {"by_bots_stalls", by_bots}};
 }
 
 /// From when each relay's cells count as struck. Relays do not say what their cells are, and would be no
@@ -85,7 +88,7 @@ bool follows_host_stall(const std::string& relay, Instant at, bool handoff, cons
   const Interval before{at - (handoff ? 5s : 1s), at + kClocksDiffer};
   for (const auto& [part, host] : all.hosts) {
     if (host.name != relay) continue;
-    const Duration stood = long_stalls_in(host, before);
+    const Duration stood = stalls_in(host, before);
     if (!handoff) return stood >= 60ms;
     return std::max(stood, stolen_in(host, before)) >= before.length() / 10;
   }

@@ -27,7 +27,10 @@ void Successions::overhear(const seat::Append& append) {
     if (record.kind == Record::Kind::kPlay && !record.payload.empty()) {
       Reader payload(record.payload);
       const auto summary = payload.read<Summary>();
-      closed = std::max(summary.sealed, summary.head - std::int64_t{window_ticks_});
+      // A seal may run ahead of the windows, but then no input can be late for it.
+      const Tick ended = summary.head + record.lag - std::int64_t{window_ticks_};
+      closed = std::max({closed.value_or(Tick{}), std::min(summary.sealed, ended),
+                         summary.head - std::int64_t{window_ticks_}});
       owed = summary.head + kOutageTicksMax;
       // An epoch's first record closes what had ended while nobody led.
       if (record.slipped && known != closed_.end())

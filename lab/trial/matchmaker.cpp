@@ -230,13 +230,10 @@ void Matchmaker::reconnect(const Strike& strike, Dice& dice) {
   }
 }
 
-void Matchmaker::wind_down(Duration over) {
+void Matchmaker::wind_down() {
   winding_down_ = true;
-  Instant at = net::now();
-  for (auto& [id, match] : matches_) {
-    match.end_at = std::min(match.end_at, at);
-    at += over / std::ssize(matches_);
-  }
+  const Instant now = net::now();
+  for (auto& [id, match] : matches_) match.end_at = std::min(match.end_at, now);
 }
 
 void Matchmaker::give_up() {

@@ -40,8 +40,8 @@ class Matchmaker {
   void end_surge(const Strike& strike);
   void reconnect(const Strike& strike, Dice& dice);
 
-  /// Asks for no more matches, and ends those that are running, evenly `over` so long.
-  void wind_down(Duration over = {});
+  /// Asks for no more matches, and ends those that are running.
+  void wind_down();
   /// Stops waiting for results, and sends every bot home.
   void give_up();
   /// Whether every match is in the archive.

@@ -161,21 +161,25 @@ TEST_F(Launch, AHostsStallExcusesOnlyAsMuchOfAWaitAsItCovers) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
-TEST_F(Launch, SoDoesTimeThatItTookInSmallSlices) {
-  constexpr std::int64_t kInWarmUp = 1'799'999'990;
-  for (int count = 0; count < 300; ++count) tally.add(Stall{.ms = 1500, .unix_s = kInWarmUp});
-  tally.hosts[0].stolen_ms = {
-      {kInWarmUp - 1, 1000}, {kInWarmUp, 250}, {kInWarmUp + 1, 450}, {kInWarmUp + 2, 1000}};
+TEST_F(Launch, TimeThatAHostTookInSmallSlicesExcusesNoWait) {
+  tally.add(Stall{.ms = 1100, .unix_s = 1'800'000'003});
+  tally.hosts[0].stolen_ms = {{1'800'000'003, 800}};
+  for (Instant from = kStart + 3s; from < kStart + 4s; from += 60ms)
+    tally.hosts[0].stalls.push_back({from, from + 49ms});
+  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 1"));
+}
+
+TEST_F(Launch, EveryWaitCountsEvenInTheWarmUp) {
+  for (int count = 0; count < 300; ++count) tally.add(Stall{.ms = 1500, .unix_s = 1'799'999'990});
   EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 300"));
-  tally.hosts[0].stolen_ms[kInWarmUp] = 300;
+  tally.hosts[0].stalls = {{kStart - 10s, kStart - 9s}};
   EXPECT_THAT(missed(), IsEmpty());
 }
 
-TEST_F(Launch, SoDoesABotsOwnStallButNotOnTopOfItsHosts) {
-  tally.hosts[0].stalls = {{kStart + 3s, kStart + 3400ms}};
+TEST_F(Launch, ABotsOwnStallIsListedApartAndStillMisses) {
   tally.add(Stall{.ms = 1500, .unix_s = 1'800'000'003, .bots_ms = 400});
   tally.add(Stall{.ms = 1500, .unix_s = 1'800'000'003, .bots_ms = 600});
-  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 1"));
+  EXPECT_THAT(missed(), ElementsAre("waits of a second that no host's stall explains: 2"));
   EXPECT_EQ(launch.at("long_waits").at("by_bots_stalls").size(), 1);
 }
 

@@ -220,7 +220,7 @@ TEST(WholeWorld, MissedTicksComeFasterThanNewOnesThoughViewsAreSmall) {
 }
 
 TEST(WholeWorld, SeedsKeepThePromises) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed)
+  for (std::uint64_t seed = 1; seed <= 6; ++seed)
     EXPECT_THAT(run_seed(seed, nullptr, seed % 3 == 0, false, true).failures, testing::IsEmpty()) << seed;
 }
 
