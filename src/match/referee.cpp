@@ -87,9 +87,8 @@ void Referee::admit_backlog() {
 
 /// A clock at its limit stands, and no window ends meanwhile.
 Instant Referee::on_the_clock(Instant arrival) const {
-  if (stood_for_ > Duration{} && arrival < clock_.due(slipped_to_))
-    return std::min(arrival + stood_for_, clock_.due(slipped_to_));
-  return std::min(arrival, clock_.due(clock_limit()));
+  const Instant shifted = standstills_.shift(arrival);
+  return shifted != arrival ? shifted : std::min(arrival, clock_.due(clock_limit()));
 }
 
 [[gnu::noinline]] Verdict Referee::judge(PlayerIndex player, const Input& input, Instant reached) const {
@@ -166,8 +165,8 @@ std::int64_t Referee::slip_to(Tick limit, Instant now) {
   const std::int64_t excess = clock_.tick_at(now) - limit;
   if (excess <= 0) return 0;
   const MatchClock before = std::exchange(clock_, clock_at(now, limit));
-  if (std::exchange(slipped_to_, limit) != limit) stood_for_ = {};
-  stood_for_ += clock_.origin - before.origin;
+  slipped_to_ = limit;
+  standstills_.note(clock_.origin - before.origin, clock_.due(limit));
   slipped_ = true;
   return excess;
 }

@@ -6,6 +6,7 @@
 #include "match/gate.h"
 #include "match/replica.h"
 #include "match/rollback.h"
+#include "match/standstills.h"
 
 namespace tw {
 
@@ -270,12 +271,12 @@ class Referee {
   bool doubts_time_ = false;
   bool may_be_spare_ = false;
   bool is_over_unplayed_ = false;
-  bool slipped_ = false;              ///< Since the last record.
-  Tick seems_over_since_;             ///< The first of the latest heads that were over, or 0.
-  Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
-  Tick players_due_;                  ///< What they may have taken to be due at the last slip_over().
-  Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
-  Duration stood_for_{};              ///< At that tick.
+  bool slipped_ = false;   ///< Since the last record.
+  Tick seems_over_since_;  ///< The first of the latest heads that were over, or 0.
+  Tick first_limit_;       ///< Of the clock, until a record of ours commits.
+  Tick players_due_;       ///< What they may have taken to be due at the last slip_over().
+  Tick slipped_to_;        ///< It is due, though we may not have heard all that came by then.
+  Standstills standstills_;
   Tick due_in_backlog_;               ///< It is due too, though not all that came by then is judged.
   Tick closed_;                       ///< As of the last record.
   Tick due_;                          ///< The newest tick that is known to be due.

@@ -99,6 +99,18 @@ TEST(Stall, NoWindowEndsWhileTheClockStands) {
   }
 }
 
+TEST(Stall, F970AnInputIsAsLateAfterSeveralSlipsAsItWasBefore) {
+  Table table;
+  const Tick stamp = Table::kStart + 46;
+  const Instant arrival = table.clock.due(stamp + 3) + 1ms;
+  table.write(table.clock.due(Table::kStart + 1));
+  EXPECT_EQ(table.referee->keep_time(table.clock.due(Table::kStart + 59)), 7);
+  table.referee->commit_through(table.index);
+  EXPECT_EQ(table.referee->keep_time(table.clock.due(Table::kStart + 62)), 2);
+  table.referee->admit(0, {stamp, IfLate::kRefuse, {}}, arrival);
+  EXPECT_EQ(table.referee->ledger().ruling(0, InputSeq{}).verdict, (Verdict{Fate::kApplied, 4}));
+}
+
 /// Every player's inputs for the ticks after the start, each as large as may be and unlike the last.
 std::vector<Referee::Offer> kept_inputs(const Table& table) {
   std::vector<Referee::Offer> kept;
