@@ -32,7 +32,11 @@ constexpr Duration kQueueForSpareMax = 60ms;
 constexpr Duration kBasePeriod = 30s;
 /// What was lost in a longer silence was lost to an outage, and says nothing of a full link.
 constexpr Duration kSilenceMax = 100ms;
-constexpr std::int32_t kDatagramsToJudgeLoss = 16;
+/// A trunk on a full link rests, and then sends only a dozen in the time that is judged.
+constexpr std::int32_t kDatagramsToJudgeLoss = 8;
+/// Whoever reads the evidence allows for this much.
+constexpr Duration kJitterOrdinary = 2ms;
+constexpr int kDatagramsPerMean = 32;
 
 }  // namespace
 
@@ -99,8 +103,30 @@ void Flow::time(Duration round_trip, Instant now) {
 }
 
 void Flow::hear(std::int64_t missing, Instant arrival) {
-  const auto lost = static_cast<std::int32_t>(std::min<std::int64_t>(missing, kNumberMask));
+  const auto lost = static_cast<std::int32_t>(std::clamp<std::int64_t>(missing, -1, kNumberMask));
   inward_.add(lost + 1, lost, arrival);
+  disorder_.hear(missing, arrival);
+}
+
+void Flow::Disorder::hear(std::int64_t missing, Instant arrival) {
+  const std::int64_t number = next_number_ + missing;
+  next_number_ = std::max(next_number_, number + 1);
+  mean_of_all_ -= mean_of_all_ / kDatagramsPerMean;
+  if (missing > 0) leaps_[leap_count_++ % leaps_.size()] = {number, arrival};
+  if (missing >= 0) return;
+  Instant overtaken = arrival;
+  for (const Leap& leap : leaps_) {
+    if (leap.number > number) overtaken = std::min(overtaken, leap.arrival);
+  }
+  const Duration late = std::clamp(arrival - overtaken - kJitterOrdinary, Duration{}, kSilenceMax);
+  mean_of_all_ += late / kDatagramsPerMean;
+  mean_of_overtaken_ += (late - mean_of_overtaken_) / (late > mean_of_overtaken_ ? 2 : 8);
+}
+
+/// A datagram is overtaken by only a part of its delay, the less the sparser they are, and a round trip has
+/// two such delays. But a rare straggler explains little, since queues are judged by the quickest.
+Duration Flow::Disorder::jitter() const {
+  return std::min(4 * mean_of_overtaken_, 16 * mean_of_all_);
 }
 
 void Flow::Losses::add(std::int32_t all, std::int32_t lost, Instant now) {
@@ -125,7 +151,7 @@ std::optional<Evidence> Flow::testify(Instant now) {
   const double loss = std::max(outward_.turn_over(), inward_.turn_over());
   latest_is_told_ = true;
   if (now - timed_at_ > kSilenceMax) return std::nullopt;
-  return Evidence{figures().queueing, loss};
+  return Evidence{std::max(figures().queueing - disorder_.jitter(), Duration{}), loss};
 }
 
 }  // namespace tw

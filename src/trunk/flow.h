@@ -65,7 +65,8 @@ class Flow {
 
   /// `peer_run` changes when the peer restarts, and its counts with it.
   void confirm(const TrunkReceipt& receipt, std::uint64_t peer_run, Instant arrival);
-  /// A datagram came the other way, and showed so many to be missing; -1 if it was one of those.
+  /// A datagram came the other way, and showed so many to be missing. Negative if it was one of those: the
+  /// newest so far would have -1.
   void hear(std::int64_t missing, Instant arrival);
 
   [[nodiscard]] TrunkFigures figures() const;
@@ -88,6 +89,27 @@ class Flow {
 
     void add(std::int32_t all, std::int32_t lost, Instant now);
     double turn_over();
+  };
+
+  /// A queue keeps datagrams in order, so the time by which one was overtaken was not spent in a queue.
+  class Disorder {
+   public:
+    void hear(std::int64_t missing, Instant arrival);
+    /// How much of a round trip that may explain.
+    [[nodiscard]] Duration jitter() const;
+
+   private:
+    /// A datagram that came before its turn.
+    struct Leap {
+      std::int64_t number = 0;
+      Instant arrival = kNever;
+    };
+
+    std::int64_t next_number_ = 0;
+    Duration mean_of_all_{};
+    Duration mean_of_overtaken_{};
+    std::size_t leap_count_ = 0;
+    std::array<Leap, 16> leaps_{};
   };
 
   void time(Duration round_trip, Instant now);
@@ -115,6 +137,7 @@ class Flow {
   bool latest_is_told_ = false;
   Instant timed_at_ = kLongAgo;
 
+  Disorder disorder_;
   std::array<Request, 64> requests_{};
 };
 

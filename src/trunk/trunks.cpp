@@ -358,7 +358,7 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   Inbound* channel = known_run(header.from, header.run);
   std::int64_t missing = 0;
   if (channel != nullptr) {
-    missing = std::max<std::int64_t>(static_cast<std::int64_t>(header.number - channel->opener.end()), -1);
+    missing = static_cast<std::int64_t>(header.number - channel->opener.end());
     payload = channel->opener.open(header.number, datagram, header.bytes());
   } else {
     // Nothing is remembered of a run until one of its datagrams is authenticated.

@@ -2,7 +2,6 @@
 #include "lab/sim/fallible_host.h"
 #include "lab/sim/onlooker.h"
 #include "spectate/scene_encoder.h"
-#include "tests/base/known_bug.h"
 #include "tests/match/summing_game.h"
 #include "tests/stories/story.h"
 
@@ -41,7 +40,21 @@ TEST(ASpectator, IsNotFrozenByJitterOnTrunksThatHaveRoom) {
     ASSERT_LT(match.players[0]->experience().longest_gap, 1s);
     longest = std::max({longest, one.longest_wait, story.timeline.now() - one.state_at});
   }
-  KNOWN_BUG("F728") EXPECT_LT(to_ms(longest), 1000);
+  EXPECT_LT(to_ms(longest), 1000);
+}
+
+TEST(ASpectator, F728NorByADelayThatWandersAndKeepsTheirOrder) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  Onlookers crowd(story, story.play(wired(2)), {});
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  story.run_for(2s);
+  for (int step = 0; step < 2000; ++step, story.run_for(2ms)) {
+    for (const Node other : {Node{1}, Node{2}})
+      story.network.degrade(0, other, {.delay = 20ms + std::abs(step % 100 - 50) * 1ms}, true);
+  }
+  EXPECT_LT(to_ms(std::max(one.longest_wait, story.timeline.now() - one.state_at)), 1000);
 }
 
 TEST(AScene, F759IsMadeAgainOnceTheGameHasAProcess) {

@@ -25,7 +25,7 @@ class Path {
   /// Offers as much of the class as is admitted, and returns how many bytes a second that was.
   double run_for(Duration span, std::optional<Traffic> offered = {}) {
     double admitted = 0;
-    for (const Instant end = now_ + span; now_ < end; now_ += kStep) {
+    for (const Instant end = now_ + span; now_ < end; now_ += step) {
       sender_.receive(receiver_, now_);
       if (receiver_runs) receiver_.receive(sender_, now_);
       trunks().send(kReceiver, Bytes(50, 1));
@@ -40,6 +40,7 @@ class Path {
   }
 
   lab::Link link;
+  Duration step = kStep;
   bool receiver_runs = true;
 
  private:
@@ -159,6 +160,36 @@ TEST(TrunkFlow, ATrialOfLossThatBeginsAsTheLinkComesBackIsCutShort) {
     if (flow.admits(Traffic::kBulk, now)) send(true);
   }
   EXPECT_GT(sent - before, 30U);  // The least rate allows 22.
+}
+
+/// The mean of what the trunk says in each review of two seconds.
+Evidence mean_evidence(Path& path) {
+  constexpr int kReviews = 80;
+  Evidence mean;
+  for (int review = 0; review < kReviews; ++review) {
+    path.run_for(25ms);
+    const Evidence evidence = path.trunks().testify(path.now()).value_or(Trunks::Testimony{}).evidence;
+    mean = {mean.queueing + evidence.queueing / kReviews, mean.loss + evidence.loss / kReviews};
+  }
+  return mean;
+}
+
+TEST(TrunkFlow, F728JitterIsNoQueueAndHidesNoLongOne) {
+  Path path({.delay = 5ms});
+  path.run_for(1s);
+  path.link.jitter = 55ms;
+  path.run_for(200ms);
+  EXPECT_LT(to_ms(mean_evidence(path).queueing), 2);
+  path.link = {.delay = 45ms, .jitter = 10ms};
+  path.run_for(1s);
+  EXPECT_GT(to_ms(mean_evidence(path).queueing), 70);
+}
+
+TEST(TrunkFlow, F465LossShowsThoughTheTrunkRests) {
+  Path path({.delay = 5ms, .loss_pct = 20});
+  path.step = DatagramBudget::kRestMax + 1ms;
+  path.run_for(1s);
+  EXPECT_GT(mean_evidence(path).loss, 0.12);
 }
 
 TEST(TrunkFlow, ASilentPeerIsSentOnlyTheLogAndEverythingOnceItAnswers) {

@@ -12,7 +12,7 @@ constexpr double kBulkShareMin = 0.08;
 constexpr double kBulkMin = 16'000;
 /// While a queue stands.
 constexpr double kRepairShare = 0.15;
-/// For repairs, and for frames. To pace either more slowly would relieve no link that a relay can live on.
+/// For repairs, frames and scenes. To pace any more slowly would relieve no link that a relay can live on.
 constexpr double kPaceMin = 8000;
 constexpr double kTurnsMax = 4;
 /// How far above the truth the limit of a link that stays full may be.
@@ -298,7 +298,7 @@ void LinkGovernor::set_budgets(const Frames& frames) {
       context_.egress.flooded ? std::clamp(frames.now * overhead_ / for_frames, 1.0, kTurnsMax) : 1);
   context_.egress.budgets.set_rates(
       {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
-       .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, 0.0) : Budgets::kUnlimited,
+       .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, kPaceMin) : Budgets::kUnlimited,
        .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
        .repair = tight ? std::max(kRepairShare * link, kPaceMin) : Budgets::kUnlimited,
        .all = demand(frames) > limit_.allowed() && known
