@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kRepeatBytesMax = 1024;
 /// A seat that did not vote for us may lack this many of our predecessor's records without having lost any.
 constexpr std::int64_t kRecordsInFlight = 3;
+/// What a successor sends one seat at once.
+constexpr std::size_t kFirstFlightBytesMax = 64 << 10;
 constexpr std::uint8_t kTagCount = 64;
 /// Of records kept behind a snapshot. It is nearly a minute of the largest inputs at the highest rate.
 constexpr std::size_t kSeedingBytesMax = 8 << 20;
@@ -41,7 +43,10 @@ Leader::Leader(Group& group, LogIndex shortest_log, Instant now)
   group.note_authority(group.self());
   const LogIndex presumed = std::min(log_.last() - kRecordsInFlight, shortest_log);
   for (const SeatId id : log_.seating().members()) {
-    if (id != group.self()) add_standby(id, now).presumed = presumed;
+    if (id == group.self()) continue;
+    Standby& standby = add_standby(id, now);
+    standby.presumed = presumed;
+    if (presumed >= log_.base()) standby.sent = presumed;
   }
   note_halves();
 }
@@ -164,6 +169,11 @@ void Leader::replicate(Standby& standby, Instant now, Traffic traffic) {
   const LogIndex previous = start_for(standby, now);
   standby.sent = send_run(standby, previous, Group::kRunBytesMax,
                           previous < standby.sent ? class_of_repeats(established()) : traffic, now);
+  // Play waits for a successor's first commit, so what that needs does not wait for further ticks.
+  while (standby.sent < log_.last() && !established() && standby.is_member() &&
+         log_.bytes_after(previous) - log_.bytes_after(standby.sent) < kFirstFlightBytesMax &&
+         group_.admits(standby, Traffic::kRepair, 0))
+    standby.sent = send_run(standby, standby.sent, Group::kRunBytesMax, Traffic::kRepair, now);
 }
 
 /// A member keeps what came after a gap. So where the link has nothing to spare, one datagram from the gap

@@ -127,7 +127,7 @@ void Allowance::follow_probe(const Evidence& evidence) {
   if (findings_ > 1)
     probe.yielded = std::max(std::midpoint(probe.yielded, last_.offered - probe.from - padding()), 0.0);
   // One narrow peer would raise the count too, but not the loss that the paths have in common.
-  const bool drops = count_drops() && evidence.loss > usual_.loss + kLossToExplain;
+  const bool drops = count_drops() && (last_.most_lose || evidence.loss > usual_.loss + kLossToExplain);
   if (drops || probe.troubled >= 2) {
     // The evidence is of the four reviews before the last two, which is a tenth of a second.
     const double offered = std::reduce(offered_.begin() + 2, offered_.end()) / 4;

@@ -24,7 +24,8 @@ class Allowance {
     bool has_limit = false;        ///< For that reason, or because a probe for bytes has met one.
     bool peers_are_short = false;  ///< Of datagrams. Their machines are probably like this one.
     std::optional<Evidence> evidence;
-    LossCount count{};  ///< Of all trunks together, since the last review.
+    LossCount count{};       ///< Of all trunks together, since the last review.
+    bool most_lose = false;  ///< Of those trunks. Each carries too few to show a small loss for sure.
   };
   /// Once each review of the link.
   void review(const Reading& reading, Duration elapsed);

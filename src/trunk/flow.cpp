@@ -123,10 +123,10 @@ void Flow::Disorder::hear(std::int64_t missing, Instant arrival) {
   mean_of_overtaken_ += (late - mean_of_overtaken_) / (late > mean_of_overtaken_ ? 2 : 8);
 }
 
-/// A datagram is overtaken by only a part of its delay, the less the sparser they are, and a round trip has
-/// two such delays. But a rare straggler explains little, since queues are judged by the quickest.
+/// A datagram is overtaken by only a part of its delay, the less the sparser they are.
+/// But a rare straggler explains little, since queues are judged by the quickest.
 Duration Flow::Disorder::jitter() const {
-  return std::min(4 * mean_of_overtaken_, 16 * mean_of_all_);
+  return std::min(2 * mean_of_overtaken_, 8 * mean_of_all_);
 }
 
 void Flow::Losses::add(std::int32_t all, std::int32_t lost, Instant now) {
@@ -139,7 +139,8 @@ double Flow::Losses::turn_over() {
   const LossCount sum = std::reduce(counts.begin(), counts.end());
   std::shift_right(counts.begin(), counts.end(), 1);
   counts[0] = {};
-  return sum.all < kDatagramsToJudgeLoss ? 0 : std::max(sum.lost, 0) / static_cast<double>(sum.all);
+  is_judged = sum.all >= kDatagramsToJudgeLoss;
+  return is_judged ? std::max(sum.lost, 0) / static_cast<double>(sum.all) : 0;
 }
 
 TrunkFigures Flow::figures() const {
@@ -151,7 +152,8 @@ std::optional<Evidence> Flow::testify(Instant now) {
   const double loss = std::max(outward_.turn_over(), inward_.turn_over());
   latest_is_told_ = true;
   if (now - timed_at_ > kSilenceMax) return std::nullopt;
-  return Evidence{std::max(figures().queueing - disorder_.jitter(), Duration{}), loss};
+  const Duration jitter = (jitter_ms() + last_receipt_.jitter_ms) * 1ms;
+  return Evidence{std::max(figures().queueing - jitter, Duration{}), loss};
 }
 
 }  // namespace tw

@@ -18,22 +18,29 @@ struct TrunkFigures {
   bool stalled = false;   ///< So much is unconfirmed that only probes go.
 };
 
-/// Confirms a datagram that asked for it. All but `held` are the low bits of larger numbers.
+/// Confirms a datagram that asked for it. The first three are the low bits of larger numbers.
 struct TrunkReceipt {
   using Held = std::chrono::duration<std::uint32_t, std::ratio<1, 16'000>>;
   static constexpr std::size_t kBytesMax = 10;
-  static constexpr std::uint32_t kNumberMask = 0xffffff;
+  static constexpr std::uint32_t kNumberMask = 0x7fffff;
 
   std::uint8_t run = 0;
   std::uint32_t number = 0;
-  std::uint16_t arrived = 0;  ///< How many of the run's datagrams had arrived by then.
-  std::uint32_t held = 0;     ///< Since it arrived, as Held.
+  std::uint16_t arrived = 0;   ///< How many of the run's datagrams had arrived by then.
+  std::uint32_t held = 0;      ///< Since it arrived, as Held.
+  std::uint8_t jitter_ms = 0;  ///< Of the way that it came, by Flow::jitter_ms().
 
   static TrunkReceipt of(std::uint64_t run, std::uint64_t number, std::uint16_t arrived) {
     return {static_cast<std::uint8_t>(run), static_cast<std::uint32_t>(number & kNumberMask), arrived};
   }
 
-  void fields(auto& io) { io(run, Fixed<3>(number), Fixed<2>(arrived), held); }
+  void fields(auto& io) {
+    // One that was held for minutes has no room for the jitter.
+    std::uint32_t marked = number | (jitter_ms > 0 && held < 1U << 21 ? kNumberMask + 1 : 0);
+    io(run, Fixed<3>(marked), Fixed<2>(arrived), held);
+    if (marked > kNumberMask) io(jitter_ms);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) number = marked & kNumberMask;
+  }
 };
 
 /// What one path says of the queues on it. Of many paths, what they have in common.
@@ -69,9 +76,16 @@ class Flow {
   /// newest so far would have -1.
   void hear(std::int64_t missing, Instant arrival);
 
+  /// How much delay on the way in is known not to be a queue's.
+  [[nodiscard]] std::uint8_t jitter_ms() const {
+    return static_cast<std::uint8_t>(to_ms(disorder_.jitter()));
+  }
+
   [[nodiscard]] TrunkFigures figures() const;
   /// Once each review of the link. Nothing unless the peer has confirmed something lately.
   [[nodiscard]] std::optional<Evidence> testify(Instant now);
+  /// Enough datagrams went for the last testimony to say anything of loss.
+  [[nodiscard]] bool has_judged_loss() const { return outward_.is_judged || inward_.is_judged; }
   /// Both ways, in the one review that testify() last ended.
   [[nodiscard]] LossCount last_count() const { return outward_.counts[1] + inward_.counts[1]; }
 
@@ -86,6 +100,7 @@ class Flow {
   struct Losses {
     std::array<LossCount, 4> counts{};
     Instant counted = kLongAgo;
+    bool is_judged = false;
 
     void add(std::int32_t all, std::int32_t lost, Instant now);
     double turn_over();
@@ -95,7 +110,6 @@ class Flow {
   class Disorder {
    public:
     void hear(std::int64_t missing, Instant arrival);
-    /// How much of a round trip that may explain.
     [[nodiscard]] Duration jitter() const;
 
    private:

@@ -291,6 +291,7 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   if (flags.answers) {
     const Duration held = std::clamp<Duration>(now_ - channel.asked_at, {}, 1h);
     channel.owed->held = std::chrono::duration_cast<TrunkReceipt::Held>(held).count();
+    channel.owed->jitter_ms = channel.flow.jitter_ms();
     Writer{header_}(*std::exchange(channel.owed, std::nullopt));
   }
   const ByteSpan datagram = outlet_.datagram(to, header_.size() + batch.payload.size() + kTagBytes,
@@ -309,16 +310,23 @@ std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
   witnesses_.clear();
   testimonies_.clear();
   Testimony common;
+  int losing_majority = 0;
+  std::optional<RelayId> loser;
+  bool several_lose = false;
   for (const auto& [key, channel] : outbound_) {
     const std::optional<Evidence> evidence = channel->flow.testify(now);
     if (!evidence) continue;
     witnesses_.push_back(channel.get());
     testimonies_.push_back(*evidence);
     common.count = common.count + channel->flow.last_count();
+    if (channel->flow.has_judged_loss()) losing_majority += evidence->loss > 0 ? 1 : -1;
+    if (const RelayId relay = channel->to.relay; evidence->loss > 0)
+      several_lose |= std::exchange(loser, relay).value_or(relay) != relay;
     common.ask_for_rest |= channel->rest > Duration{};
     common.of_several_relays |= channel->to.relay != witnesses_.front()->to.relay;
   }
   if (witnesses_.empty()) return std::nullopt;
+  common.most_lose = several_lose && losing_majority > 0;
   common.trunks = witnesses_.size();
   // Not the least of many: a trunk that opened while the link was full takes that queue for its route.
   const auto lower_quartile = testimonies_.begin() + (std::ssize(testimonies_) - 1) / 4;

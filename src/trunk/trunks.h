@@ -81,7 +81,8 @@ class Trunks {
   /// What the trunks that have lately been confirmed have in common.
   struct Testimony {
     Evidence evidence;
-    LossCount count;  ///< Since the last review, so it shows a loss sooner than the evidence does.
+    LossCount count;         ///< Since the last review, so it shows a loss sooner than the evidence does.
+    bool most_lose = false;  ///< Of the trunks that are busy enough to tell, and of more than one relay.
     bool of_several_relays = false;
     std::size_t trunks = 0;
     bool ask_for_rest = false;  ///< Any of their peers.

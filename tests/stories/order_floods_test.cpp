@@ -1,6 +1,5 @@
 // Orders that stay open are repeated, and must not take the line that the match needs in order to answer
 // them.
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -68,7 +67,6 @@ TEST(OrderFloods, ABurstOnWideLinesIsAnsweredWithinOneRequest) {
   EXPECT_TRUE(story.run_until([&] { return flood.applied == 1000; }, 2s));
 }
 
-// Over half of all seeds show it.
 TEST(OrderFloods, OfLargeCommandsStopPlayOnNarrowLinesForUnderASecond) {
   Duration longest{};
   for (std::uint64_t seed = 1; seed <= 12 && longest < 1s; ++seed) {
@@ -80,7 +78,7 @@ TEST(OrderFloods, OfLargeCommandsStopPlayOnNarrowLinesForUnderASecond) {
     ASSERT_TRUE(story.run_until([&] { return flood.applied == 300; }, 1min));
     longest = match.players[0]->experience().longest_gap;
   }
-  KNOWN_BUG("F152") EXPECT_LT(to_ms(longest), 1000);
+  EXPECT_LT(to_ms(longest), 1000);
 }
 
 }  // namespace

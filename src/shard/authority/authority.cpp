@@ -193,7 +193,7 @@ void Authority::take_commits(Instant now) {
   if (!duties_.is_serving()) duties_.begin_serving(accession_, now);
   if (referee_.gate().committed().concluded) duties_.concluded();
   sessions_.answer_settled(now);
-  if (orders_.owes_answers()) orders_.answer(duties_.whereabouts().seats);
+  if (orders_.owes_answers()) orders_.answer(duties_.whereabouts().seats, group_.log().last());
 }
 
 }  // namespace tw

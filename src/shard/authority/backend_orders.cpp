@@ -1,5 +1,7 @@
 #include "shard/authority/backend_orders.h"
 
+#include <numeric>
+
 #include "match/open_places.h"
 #include "mesh/player_trips.h"
 
@@ -8,6 +10,9 @@ namespace {
 
 /// Beyond this, an order gets no answer, and whoever asked repeats it.
 constexpr std::size_t kAnswersOwedMax = 256;
+/// Of one match's commands that are in the log and not yet committed, whichever relays they came by.
+constexpr std::size_t kCommandBytesMax = 8 << 10;
+constexpr std::size_t kCommandBytesOnAFullLink = 2 << 10;
 
 std::vector<SiteTrip> trips_to(std::span<const SiteLag> sites, std::span<const SiteTrip> measured,
                                const MeshView& view) {
@@ -23,6 +28,28 @@ std::vector<SiteTrip> trips_to(std::span<const SiteLag> sites, std::span<const S
 }  // namespace
 
 void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
+  if (obey.order.kind != BackendOrder::Kind::kCommand) return decide(obey, logged);
+  const auto is_the_same = [&](const order::Obey& other) {
+    return other.asker == obey.asker && other.question == obey.question;
+  };
+  if (waiting_commands_.size() < kAnswersOwedMax && std::ranges::none_of(waiting_commands_, is_the_same))
+    waiting_commands_.push_back(obey);
+  decide_commands(logged);
+}
+
+/// The log never waits for room on the link, and every tick waits for the log. So commits set the pace.
+void BackendOrders::decide_commands(LogIndex logged) {
+  const std::size_t window = context_.egress.congested ? kCommandBytesOnAFullLink : kCommandBytesMax;
+  const auto uncommitted = [&] {
+    return std::transform_reduce(answers_owed_.begin(), answers_owed_.end(), std::size_t{0}, std::plus{},
+                                 std::mem_fn(&OwedAnswer::command_bytes));
+  };
+  auto next = waiting_commands_.begin();
+  while (next != waiting_commands_.end() && uncommitted() < window) decide(*next++, logged);
+  waiting_commands_.erase(waiting_commands_.begin(), next);
+}
+
+void BackendOrders::decide(const order::Obey& obey, LogIndex logged) {
   const bool decidable = referee_.has_room() || referee_.ledger().outcome();
   if (!decidable || referee_.must_wait(obey.order) || answers_owed_.size() >= kAnswersOwedMax) return;
   const tw_game& game = charter_.game->table();
@@ -37,6 +64,7 @@ void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
   const SecretMark mark =
       receipt != nullptr ? ledger().orders().secret_mark_of(player, receipt->ticket) : SecretMark{};
   answers_owed_.push_back({logged,
+                           order.bytes.size(),
                            {.asker = obey.asker,
                             .question = obey.question,
                             .outcome = outcome,
@@ -50,7 +78,7 @@ void BackendOrders::obey(const order::Obey& obey, LogIndex logged) {
                                                                            : charter_.spec.allowed_sites}}});
 }
 
-void BackendOrders::answer(const std::vector<RelayId>& seats) {
+void BackendOrders::answer(const std::vector<RelayId>& seats, LogIndex logged) {
   std::erase_if(answers_owed_, [&](OwedAnswer& owed) {
     if (owed.decided_after >= referee_.gate().committed().index) return false;
     const std::optional<OrderOutcome> outcome = referee_.answer_for(owed.answer.outcome);
@@ -60,6 +88,7 @@ void BackendOrders::answer(const std::vector<RelayId>& seats) {
     context_.host.report(std::move(owed.answer));
     return true;
   });
+  decide_commands(logged);
 }
 
 }  // namespace tw

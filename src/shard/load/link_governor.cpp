@@ -14,6 +14,9 @@ constexpr double kBulkMin = 16'000;
 constexpr double kRepairShare = 0.15;
 /// For repairs, frames and scenes. To pace any more slowly would relieve no link that a relay can live on.
 constexpr double kPaceMin = 8000;
+/// Frames always get this share of what cannot be given up. Players repeat their inputs until a frame answers
+/// them, so fewer would cost the way in far more than they spared the way out.
+constexpr double kFramesShareMin = 0.4;
 constexpr double kTurnsMax = 4;
 /// How far above the truth the limit of a link that stays full may be.
 constexpr double kSwingMax = 1.3;
@@ -131,7 +134,8 @@ void LinkGovernor::review_allowance(const Datagrams& rates, const std::optional<
                      .has_limit = trunks_link().limit() > 0,
                      .peers_are_short = trunks_heard_.ask_for_rest,
                      .evidence = is_clear ? evidence : std::nullopt,
-                     .count = trunks_heard_.count},
+                     .count = trunks_heard_.count,
+                     .most_lose = trunks_heard_.most_lose},
                     elapsed);
   if (allowance_.found() > 0 && to_limit > 0 &&
       players + datagram_rates_.trunks + to_limit > allowance_.found())
@@ -293,7 +297,8 @@ void LinkGovernor::set_budgets(const Frames& frames) {
   const bool tight = limit_.is_tight() || trunks_link().is_tight();
   const double bytes = known ? std::max(kFullFrom * link - useful, 0.0) : Budgets::kUnlimited;
   const double room = tight ? 0 : std::min(bytes, datagram_budget_.spare() * kDatagramBytesMax);
-  const double for_frames = std::max(limit_.allowed() - beside_frames_, kPaceMin);
+  const double for_frames =
+      std::max({limit_.allowed() - beside_frames_, kFramesShareMin * beside_frames_, kPaceMin});
   context_.egress.frame_turns = static_cast<std::uint8_t>(
       context_.egress.flooded ? std::clamp(frames.now * overhead_ / for_frames, 1.0, kTurnsMax) : 1);
   context_.egress.budgets.set_rates(
@@ -301,9 +306,7 @@ void LinkGovernor::set_budgets(const Frames& frames) {
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, kPaceMin) : Budgets::kUnlimited,
        .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
        .repair = tight ? std::max(kRepairShare * link, kPaceMin) : Budgets::kUnlimited,
-       .all = demand(frames) > limit_.allowed() && known
-                  ? std::max(limit_.allowed(), beside_frames_ + kPaceMin)
-                  : 0});
+       .all = demand(frames) > limit_.allowed() && known ? beside_frames_ + for_frames : 0});
 }
 
 void LinkGovernor::describe(const Frames& frames, report::Load& load) const {
