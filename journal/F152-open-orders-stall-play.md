@@ -20,6 +20,19 @@ of a region takes 1.2 s. A larger burst gets some `503`s.
 
 **What I ruled out.** A window of open requests: each that times out lets in another that is about to, so the window turns over as fast as orders come.
 
-**What is left.** While 300 KiB of commands pass through a line of 2 Mbit/s, play still stumbles. In the worst run that I read it stopped for 3.9 s: a standby had
-fallen 30 records behind, and the log that was sent to catch it up overran the line's 25 KB of buffer in four epochs running. Look-ups and reads of results
-keep their limit of 150 repeats a second.
+Look-ups and reads of results keep their limit of 150 repeats a second.
+
+## Large commands
+
+300 KiB of commands on a line of 2 Mbit/s still stopped play, once for 3.9 s. Each of five relays had its own window of 8 KiB, and the authority logged all that came, for two standbys: 80 KiB into a buffer of 25.
+
+**Fix.** The authority holds commands back while 8 KiB of them are uncommitted, or 2 KiB while its link is congested. Other orders do not wait.
+
+| | Seeds | Longest wait of a player | All 300 applied in |
+|---|---|---|---|
+| Before | 8 | 451 to 1,062 ms | 5.5 to 9.8 s |
+| After | 24 | 148 to 322 ms | 8.2 to 10.5 s |
+
+**Cost.** A match takes 8 KiB of commands for each commit, however many relays pass them on.
+
+**Test.** `OrderFloods.OfLargeCommandsStopPlayOnNarrowLinesForUnderASecond`, which was expected to fail, and did.

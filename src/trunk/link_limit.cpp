@@ -337,6 +337,8 @@ double LinkLimit::rate_that_queues(Duration queue, std::size_t span) const {
 
 void LinkLimit::follow_probe(double loss, Instant now) {
   Probe& probe = *probe_;
+  // A queue that has gone by itself was not usual, and must not hide the beginning of the probe's own.
+  probe.usual_queueing = std::min(probe.usual_queueing, std::max(at(0).queueing, at(1).queueing));
   // A short queue must show in two reviews in a row, which jitter seldom spoils.
   const Duration added = at(0).queueing - probe.usual_queueing;
   const Duration added_before = at(1).queueing - probe.usual_queueing;

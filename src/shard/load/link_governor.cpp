@@ -20,6 +20,7 @@ constexpr double kFramesShareMin = 0.4;
 constexpr double kTurnsMax = 4;
 /// How far above the truth the limit of a link that stays full may be.
 constexpr double kSwingMax = 1.3;
+constexpr Duration kQueueAtOneLook = 60ms;
 /// Leaves room for the frames' sizes to waver.
 constexpr double kBudgetUsed = 0.95;
 
@@ -212,9 +213,13 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
     backbone_.review({totals_.on_trunks, rate_of(&Totals::on_trunks), true, of_bytes}, now);
   const auto is_congested = [](const LinkLimit& link) { return link.is_tight() || link.was_full_lately(); };
   context_.egress.congested = is_congested(limit_) || is_congested(trunks_link());
+  // A link that fills at once swallows its evidence for a while, and peers must not take that for room.
+  const bool may_have_filled =
+      frames.matches > 0 && (trunks_heard_.trunks == 0 || trunks_link().queueing() > kQueueAtOneLook);
   context_.egress.short_of_link =
-      limit_.is_untried() || (context_.egress.congested && (!limit_.was_full_lately() || limit_.is_tight() ||
-                                                            limit_.is_met() || excess(frames) > 0));
+      may_have_filled || limit_.is_untried() ||
+      (context_.egress.congested &&
+       (!limit_.was_full_lately() || limit_.is_tight() || limit_.is_met() || excess(frames) > 0));
   context_.egress.flooded = limit_.was_flooded_lately() && frames.exhausted;
   using enum Exodus::Link;
   context_.exodus.review(!limit_.was_flooded_lately() ? kNotFlooded
