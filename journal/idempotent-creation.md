@@ -50,6 +50,6 @@ A key needs more of the mesh than a creation does: most of its own homes, caught
 ## What the tests can see
 
 120 seeds of `churn --keys` gave 25,000 repeats their match, and none a second. But 12 seeds also passed with homes that answer before they have caught up, since that sweep loses few disks.
-So `NoKeyGetsASecondMatch...` loses one disk after another. It convicts that mistake in 4 of 60 seeds, and the real code in none. The suite runs two of those seeds, one of which convicts it. It misses a home that leaves its run out of a claim, which no test covers.
+So `NoKeyGetsASecondMatch...` loses one disk after another. It convicts that mistake in 4 of 60 seeds, and the real code in none. The suite runs 24 of those seeds, or two under the sanitizers. It misses a home that leaves its run out of a claim, which no test covers.
 
 **Tests.** `KeyedCreation.*`, `RepeatedCreation.*` in the simulator, `backend.faults_test.Creations` on real relays, and `mesh_scale churn --keys`.

@@ -346,12 +346,14 @@ struct Survey {
   std::vector<std::uint64_t> former_keys;  ///< Of the former rosters that we know.
   std::uint64_t run = 0;
   bool wants_births = false;
-  Absences::Count absence = 0;  ///< Ours. Whoever answers takes nothing more in our place, if we are back.
-  bool only_taking = false;     ///< We answer your Take, whatever your layout, and conclude nothing else.
+  Absences::Count absence = 0;    ///< Ours. Whoever answers takes nothing more in our place, if we are back.
+  bool only_taking = false;       ///< We answer your Take, whatever your layout, and conclude nothing else.
+  Custody::Stint to_sponsor = 0;  ///< Ours, if we seek Sponsors.
 
   void fields(auto& io) {
     io(question, Fixed<8>(layout), first, span, former_keys, Fixed<8>(run), wants_births, absence,
        only_taking);
+    marked_part(io, 1, to_sponsor != 0, to_sponsor);
     io.require(first < kSlotCount && span <= kSlotCount);
   }
 };
@@ -370,9 +372,13 @@ struct Surveyed {
   std::uint32_t held_us = 0;  ///< Since the question arrived, as in the other answers.
   Custody::Legacy legacy;
   std::vector<Births>
-      births;  ///< If they are wanted: the matches there that we know of, and have no result of.
+      births;             ///< If they are wanted: the matches there that we know of, and have no result of.
+  bool sponsors = false;  ///< We knew that stint, and may vote on all of these slots that we share.
 
-  void fields(auto& io) { io(question, covered, slots, held_us, legacy, births); }
+  void fields(auto& io) {
+    io(question, covered, slots, held_us, legacy, births);
+    marked_flag(io, 1, sponsors);
+  }
 };
 
 using PartDigests = std::array<Digest, IdRange::kParts>;

@@ -103,7 +103,7 @@ class Parts {
   DrainProof drain_proof_{context, recorder, hand_over_};
   Taker taker_{context, repair_, endings_feed_};
   MeshStop mesh_stop_{context, watch};
-  Archive archive_{context, home_, hand_over_};
+  Archive archive_{context, home_, hand_over_, repair_};
   SilentMatches silent_matches_{context, home_, inquiries_};
   FeedReaders feed_readers_{context, watch};
   ActivityLog feed_;

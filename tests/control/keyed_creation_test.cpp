@@ -185,18 +185,68 @@ TEST(KeyedCreation, TheWordOfAHomeThatHasSinceLostItsDiskDoesNotCount) {
 /// Rivals race for fresh keys over cut links and slow disks, while one disk after another is lost.
 class Contest : public Keyed {
  public:
-  explicit Contest(std::uint64_t seed) : Keyed(cities(0, seed % 2 == 0 ? 3 : 5), seed), dice_(seed) {}
+  Contest(std::size_t sites, std::uint64_t seed) : Keyed(cities(0, sites), seed), dice_(seed) {}
 
   void step() {
+    trouble_links_and_disks();
+    const auto is_refilled = [&](RelayId id) { return !machine(id).disk.lineage.refilling; };
+    if (dice_.chance(0.3) && std::ranges::all_of(running(), is_refilled)) restart(some_relay(), {});
+    race();
+  }
+
+  /// Keys are bound by a bare majority. Then one home dies and the rest restart, fewer than a majority of
+  /// them with an old or empty folder.
+  void outage() {
+    std::map<RelayId, MemoryStore> old_folders;
+    while (old_folders.size() < homes.size() / 2) {
+      const RelayId id = some_relay();
+      old_folders[id] = dice_.chance(0.5) ? machine(id).disk : MemoryStore{};
+    }
+    std::set<RelayId> most;
+    for (const auto& [id, folder] : old_folders) most.insert(id);
+    while (most.size() == old_folders.size()) most.insert(some_relay());
+    part(most);
+    for (int nth = 0; nth < 5; ++nth) race();
+    const RelayId dead = some_relay();
+    kill(dead);
+    for (int nth = 0; nth < 40; ++nth) {
+      for (int restarts = nth == 0 ? 2 : dice_.chance(0.1) ? 1 : 0; restarts > 0; --restarts) {
+        const RelayId id = some_relay();
+        const auto old = old_folders.extract(id);
+        restart(id, old ? old.mapped() : machine(id).disk);
+      }
+      trouble_links_and_disks();
+      race();
+    }
+    start(dead);
+    loss = 0;
+    for (const RelayId id : homes) {
+      machine(id).cut_off = false;
+      machine(id).disk_delay = 2ms;
+    }
+    part({});
+    ASSERT_TRUE(all_catch_up());
+    run_for(16s);  // For a routine pass of repair.
+  }
+
+  std::size_t same = 0;
+  std::size_t second = 0;
+
+ private:
+  RelayId some_relay() {
     const std::vector<RelayId> relays = running();
-    const auto some_relay = [&] { return relays[dice_.below(relays.size())]; };
+    return relays[dice_.below(relays.size())];
+  }
+
+  void trouble_links_and_disks() {
     if (dice_.chance(0.3)) machine(some_relay()).disk_delay = dice_.chance(0.3) ? 400ms : 2ms;
     if (dice_.chance(0.1)) machine(some_relay()).out_of_reach = {some_relay(), some_relay()};
     if (dice_.chance(0.3)) machine(some_relay()).out_of_reach.clear();
     if (dice_.chance(0.1)) machine(some_relay()).cut_off = dice_.chance(0.3);
     if (dice_.chance(0.05)) loss = dice_.chance(0.5) ? 0.2 : 0;
-    const auto is_refilled = [&](RelayId id) { return !machine(id).disk.lineage.refilling; };
-    if (dice_.chance(0.3) && std::ranges::all_of(relays, is_refilled)) restart(some_relay(), {});
+  }
+
+  void race() {
     bound_.resize(bound_.size() + 2);
     for (int nth = 0; nth < 8; ++nth) {
       const std::size_t key =
@@ -211,23 +261,34 @@ class Contest : public Keyed {
     run_for(dice_.between(10ms, 300ms));
   }
 
-  std::size_t same = 0;
-  std::size_t second = 0;
-
- private:
   lab::Dice dice_;
   std::vector<std::optional<MatchId>> bound_;
 };
 
-TEST(KeyedCreation, NoKeyGetsASecondMatchAmidLostDisksAndCutLinks) {
+/// Each takes the first of two seeds.
+class KeyContest : public testing::TestWithParam<std::uint64_t> {};
+#ifdef TW_SANITIZED
+INSTANTIATE_TEST_SUITE_P(, KeyContest, testing::Values(23));
+#else
+INSTANTIATE_TEST_SUITE_P(, KeyContest, testing::Range<std::uint64_t>(1, 25, 2));
+#endif
+
+TEST_P(KeyContest, NoKeyGetsASecondMatchAmidLostDisksAndCutLinks) {
   std::size_t same = 0;
-  for (const std::uint64_t seed : {23, 24}) {
-    Contest world(seed);
+  for (const std::uint64_t seed : {GetParam(), GetParam() + 1}) {
+    Contest world(seed % 2 == 0 ? 3 : 5, seed);
     for (int nth = 0; nth < 150; ++nth) world.step();
     EXPECT_EQ(world.second, 0U) << "seed " << seed;
     same += world.same;
   }
   EXPECT_GT(same, 250U);
+}
+
+TEST_P(KeyContest, NorWhileAHomeIsDeadAndOthersRestartWithAnyFolder) {
+  Contest world(GetParam() % 4 == 1 ? 4 : 5, GetParam());
+  for (int nth = 0; nth < 4; ++nth) world.outage();
+  EXPECT_EQ(world.second, 0U);
+  EXPECT_GT(world.same, 50U);
 }
 
 TEST(KeyedCreation, OutlivesNewHomesAndTheEndButNotTheRetention) {
@@ -321,8 +382,21 @@ TEST(KeyedCreation, GoesOnWhileOneHomeIsDeadAndOthersRestartInTurn) {
     world.run_for(15s);
   }
   ASSERT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
-  const bool created = world.match_at(world.any()).has_value();
-  KNOWN_BUG("F729") EXPECT_TRUE(created);
+  EXPECT_TRUE(world.match_at(world.any()));
+}
+
+TEST(KeyedCreation, KeepsItsMatchWhileOneHomeIsDeadAndEveryOtherLosesItsDiskInTurn) {
+  for (const std::size_t sites : {4, 5, 8}) {
+    SCOPED_TRACE(sites);
+    Keyed world(cities(0, sites));
+    const MatchId match = world.match_at(world.any()).value();
+    world.kill(world.homes[0]);
+    for (const RelayId id : world.running()) {
+      world.restart(id, {});
+      world.run_for(2s);
+      EXPECT_EQ(world.match_at(id), match);
+    }
+  }
 }
 
 TEST(KeyedCreation, GoesOnWhileTwoEntryRelaysAreOffAndTheHomesRestartInTurn) {

@@ -5,7 +5,7 @@ namespace tw::control {
 bool KeyHome::may_answer(const PutKeyRow& put) const {
   const Slot slot = slot_of(row_id(put.key, put.rank));
   return put.layout == context_.homes.layout() && context_.homes.includes(slot, context_.self) &&
-         !context_.may_be_removed() && repair_.may_vote(slot);
+         repair_.may_vote(slot);
 }
 
 /// A claim names our run, so one that repair brought is never granted: a lost disk may have granted another.

@@ -72,19 +72,16 @@ void KeyedCreations::on(RelayId from, KeyRows rows) {
 }
 
 /// A home may have answered, lost its disk, and caught up with the others before they had our row. They then
-/// know of its new stint.
+/// know of its new stint, or of none if they have restarted since.
 void KeyedCreations::drop_outdated_answers(Attempt& attempt) const {
   std::vector<RelayId> outdated;
   for (std::size_t place = 0; const RelayId home : homes_of(attempt)) {
     const auto own = attempt.answers.find(home);
-    const auto knows_better = [&](const auto& other) {
-      const std::uint64_t stint = other.second.stints[place];
-      return stint != 0 && stint != own->second.stints[place];
-    };
-    // Stints have no order, so either may be the old one, and both are asked again.
-    for (const auto& other : attempt.answers) {
-      if (own != attempt.answers.end() && knows_better(other))
-        outdated.insert(outdated.end(), {home, other.first});
+    for (const auto& [other, rows] : attempt.answers) {
+      if (own == attempt.answers.end() || rows.stints[place] == own->second.stints[place]) continue;
+      outdated.push_back(home);
+      // Stints have no order, so either may be the old one, and both are asked again.
+      if (rows.stints[place] != 0) outdated.push_back(other);
     }
     ++place;
   }

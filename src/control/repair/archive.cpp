@@ -70,14 +70,28 @@ Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summ
   return page;
 }
 
+/// On each of those slots that it is a home of with us.
+bool Archive::votes_beside(RelayId home, Slot first, std::uint16_t count) const {
+  for (std::uint16_t offset = 0; offset < count; ++offset) {
+    const auto slot = static_cast<Slot>((first + offset) % kSlotCount);
+    if (context_.homes.includes(slot, home) && context_.homes.includes(slot, context_.self) &&
+        !repair_.may_vote(slot))
+      return false;
+  }
+  return true;
+}
+
 void Archive::on(RelayId from, const Survey& survey, Instant arrival) {
   context_.custody.learn_absence({from, survey.absence});
   if (!may_answer(context_, survey)) return;
-  context_.on_disk(store::Summarize{}, [this, from, survey, arrival](const store::Answer& answer) {
+  const bool known = survey.to_sponsor != 0 && survey.to_sponsor == context_.custody.stint_of(from);
+  context_.on_disk(store::Summarize{}, [this, from, survey, arrival, known](const store::Answer& answer) {
     const auto* const summary = std::get_if<store::Summary>(&answer);
     if (summary == nullptr || !may_answer(context_, survey)) return;
     context_.custody.note_slots(summary->slots);
-    answer_with(from, page_for(from, survey, *summary), arrival);
+    Surveyed page = page_for(from, survey, *summary);
+    page.sponsors = known && votes_beside(from, survey.first, page.covered);
+    answer_with(from, std::move(page), arrival);
   });
 }
 

@@ -12,8 +12,8 @@ namespace tw::control {
 
 class Archive {
  public:
-  Archive(Context& context, const Home& home, const HandOver& hand_over)
-      : context_(context), home_(home), hand_over_(hand_over) {}
+  Archive(Context& context, const Home& home, const HandOver& hand_over, const Repair& repair)
+      : context_(context), home_(home), hand_over_(hand_over), repair_(repair) {}
 
   void on(RelayId from, const Survey& survey, Instant arrival);
   void on(RelayId from, const Compare& compare, Instant arrival);
@@ -29,11 +29,13 @@ class Archive {
 
   void answer_with(RelayId asker, auto answer, Instant asked_at);
   void add_births(RelayId home, const Survey& survey, Surveyed& page) const;
+  [[nodiscard]] bool votes_beside(RelayId home, Slot first, std::uint16_t count) const;
   [[nodiscard]] Surveyed page_for(RelayId home, const Survey& survey, const store::Summary& summary) const;
 
   Context& context_;
   const Home& home_;
   const HandOver& hand_over_;
+  const Repair& repair_;
   std::map<Slot, Stray> strays_;
 };
 

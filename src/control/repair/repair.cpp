@@ -68,6 +68,7 @@ void Repair::start_over() {
     hurry(relay.id);
   }
   passed_settled_.clear();
+  sponsors_ = {};
   gained_.reset();
   said_caught_up_ = second_passes_due_ = false;
   note_former_homes();
@@ -121,6 +122,7 @@ void Repair::note_former_homes() {
   }
   second_passes_due_ = false;
   passed_settled_.clear();
+  sponsors_ = {};
   for (auto& [peer, pass] : passes_) pass.settled = false;
 }
 
@@ -130,9 +132,21 @@ bool Repair::needs_second_pass(RelayId peer) const {
          !passed_settled_.contains(peer);
 }
 
+bool Repair::is_unmet(RelayId home) const {
+  return behind_.contains(home) || needs_second_pass(home);
+}
+
+bool Repair::wants_as_sponsor(RelayId peer) const {
+  return peer != context_.self && fellow_homes_.contains(peer) && !sponsors_.includes(peer) &&
+         context_.custody.is_settled() &&
+         std::ranges::any_of(fellow_homes_, [&](RelayId home) { return home != peer && is_unmet(home); });
+}
+
 bool Repair::may_vote(Slot slot) const {
-  return is_caught_up(slot) &&
-         std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return needs_second_pass(home); });
+  const std::span<const RelayId> homes = context_.homes.of(slot);
+  return lacks_only_what_homes_hold() && !context_.may_be_removed() &&
+         (std::ranges::none_of(homes, [&](RelayId home) { return is_unmet(home); }) ||
+          sponsors_.meet_every_majority_of(homes));
 }
 
 bool Repair::is_refilling() const {
@@ -178,6 +192,7 @@ void Repair::count_stragglers() {
 }
 
 void Repair::beat() {
+  sponsors_.confirm(context_.custody, watch_);
   if (context_.handing_over) {
     while (!passes_.empty()) end_pass(passes_.begin()->first, false);
     return;
@@ -212,7 +227,7 @@ void Repair::begin_due_passes() {
   if (!second_passes_due_ && context_.custody.is_settled() && has_done_what_it_can()) {
     second_passes_due_ = true;
     for (const RelayId peer : fellow_homes_) {
-      if (needs_second_pass(peer)) hurry(peer);
+      if (needs_second_pass(peer) || (holders_behind_ && wants_as_sponsor(peer))) hurry(peer);
     }
   }
   scheduled_at_ = context_.now;
@@ -224,7 +239,7 @@ void Repair::begin_due_passes() {
     const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
     passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
                                context_.custody.stint_of(peer), takes_[peer].question,
-                               context_.custody.is_settled(), only_taking});
+                               context_.custody.is_settled(), only_taking, wants_as_sponsor(peer)});
     advance(peer);
   }
 }
@@ -246,7 +261,8 @@ void Repair::advance(RelayId peer) {
       send(errands_.at(question),
            Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys(),
                   context_.run, context_.custody.may_lack_births_from(peer),
-                  context_.custody.absences().count_of(context_.self), pass.only_taking});
+                  context_.custody.absences().count_of(context_.self), pass.only_taking,
+                  pass.sponsored ? context_.custody.standing().stint : 0});
     } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
       Chore chore = std::move(pass.chores.front());
       pass.chores.pop_front();
@@ -343,6 +359,7 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
   Pass& pass = passes_.at(from);
   const Question question = surveyed.question;
   pass.surveying = false;
+  pass.sponsored &= surveyed.sponsors;
   const bool has_all =
       pass.only_taking || context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh);
   note_former_homes();
@@ -515,6 +532,7 @@ void Repair::note_compared(RelayId peer, const Pass& pass) {
   if (behind_.erase(peer) != 0) count_stragglers();
   if (!context_.custody.compared(peer, pass.stint)) hurry(peer);
   if (pass.settled) passed_settled_.insert(peer);
+  if (pass.settled && pass.sponsored) sponsors_.offered(peer, pass.stint, context_.now);
   if (second_passes_due_ && needs_second_pass(peer)) hurry(peer);
 }
 

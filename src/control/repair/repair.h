@@ -16,6 +16,7 @@
 #include "control/endings/endings_feed.h"
 #include "control/peers/watch.h"
 #include "control/repair/request_window.h"
+#include "control/repair/sponsors.h"
 
 namespace tw::control {
 
@@ -55,7 +56,8 @@ class Repair {
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
   /// And all that its other homes took over from former ones. A change of homes ends once two of them have
-  /// that, which is enough for a result, but not for a row that any majority must know.
+  /// that, which is enough for a result, but not for a row that any majority must know. Or else Sponsors have
+  /// given us those.
   [[nodiscard]] bool may_vote(Slot slot) const;
   /// Whether whatever we lack of any slot is with that slot's other homes.
   [[nodiscard]] bool lacks_only_what_homes_hold() const;
@@ -87,6 +89,7 @@ class Repair {
     Question take = 0;         ///< The peer's last Take before that.
     bool settled = false;      ///< Custody has been, since before that.
     bool only_taking = false;  ///< The peer has another layout, so the pass serves only its Take.
+    bool sponsored = false;    ///< We asked for that, and every page so far has offered it.
     std::uint16_t span = kSlotCount;
     bool surveying = false;
     bool disputed = false;  ///< The peer has a result that our old mark keeps out until its date is fixed.
@@ -150,6 +153,8 @@ class Repair {
   void count_stragglers();
   void note_former_homes();
   [[nodiscard]] bool needs_second_pass(RelayId peer) const;
+  [[nodiscard]] bool is_unmet(RelayId home) const;
+  [[nodiscard]] bool wants_as_sponsor(RelayId peer) const;
   void say_if_caught_up();
   [[nodiscard]] bool has_done_what_it_can() const;
 
@@ -162,6 +167,7 @@ class Repair {
   std::set<RelayId> behind_;                      ///< Peers with no complete pass since we started over.
   std::set<RelayId> fellow_homes_;                ///< Of our slots.
   std::set<RelayId> passed_settled_;              ///< Peers with a complete pass that was Pass::settled.
+  Sponsors sponsors_;                             ///< Among those.
   bool had_former_homes_ = false;
   bool second_passes_due_ = false;
   bool few_behind_ = false;
