@@ -32,3 +32,11 @@ After a power cut the note can be half a minute old, and damage to the last tran
 **Cost.** One more page in the log, and one small unsynced write, for each transaction that changes anything. results.db is version 6.
 
 **Test.** `Results.F855DamageToTheLogsHeader...` failed without the fix. The older test called a *confirmed* transaction torn; it now crashes before the confirmation, and demands the same.
+
+## After a power cut
+
+**Fix.** The note is now synced too, before any outcome leaves. So it has every confirmed transaction, and a file that lacks one is damaged, whatever its log looks like.
+
+**Cost.** A second sync, of one block in place, for each batch that writes. On a busy machine `mesh_scale store` made 397 single puts a second with it, and 370 and 1,009 in two runs without, so the noise hid it. Expect up to half the rate where syncs are slow.
+
+**Test.** `Results.F855DamageToTheLastTransaction...` took for granted that a cut leaves the old note. It now leaves the note as it was last synced, and demands the same. That form failed without the fix.

@@ -32,6 +32,7 @@ void note_commits(const fs::path& database, std::int64_t count) {
   const int descriptor = ::open(note_of(database).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) return;
   std::ignore = ::write(descriptor, text.data(), text.size());
+  ::fdatasync(descriptor);
   ::close(descriptor);
 }
 

@@ -9,7 +9,7 @@ namespace tw {
 
 /// 0 if the note is missing or damaged.
 std::int64_t noted_commits(const std::filesystem::path& database);
-/// Once they are durable. The note is not synced, and may fail: it is then behind, which claims nothing.
+/// Once they are durable. The note is synced too, but may fail: it is then behind, which claims nothing.
 void note_commits(const std::filesystem::path& database, std::int64_t count);
 
 /// Of a database that is not open. It leaves the file and its log as they are. 0 if the file is missing,

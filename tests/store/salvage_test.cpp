@@ -8,9 +8,9 @@
 #include "store/recording_store.h"
 #include "store/sqlite_store.h"
 #include "store/wrecks.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/store/faulty_reads.h"
+#include "tests/store/sync_watch.h"
 
 namespace tw {
 namespace {
@@ -259,10 +259,15 @@ TEST_F(Results, F855DamageToTheLogsHeaderOrLastTransactionIsNoticedAndCostsNoInt
 TEST_F(Results, F855DamageToTheLastTransactionIsNoticedAfterAPowerCut) {
   open();
   put(kCount, kCount + 1);
-  // The count of commits is not synced, so the cut leaves one from before the last confirmed transaction.
+  // The cut leaves the count of commits from before the last transaction, unless that was synced since.
   const ScratchFolder crashed;
   fs::copy(scratch.path / "results.commits", crashed.path);
-  put(kCount + 1, kCount + 2);
+  {
+    const SyncWatch watch(scratch.path / "results.commits", [&] {
+      fs::copy(scratch.path / "results.commits", crashed.path, fs::copy_options::overwrite_existing);
+    });
+    put(kCount + 1, kCount + 2);
+  }
   fs::copy(scratch.path, crashed.path, fs::copy_options::recursive | fs::copy_options::skip_existing);
   std::string log = contents(crashed.path / "results.db-wal");
   log.at(log.size() - kPage / 2) ^= 1;
@@ -271,7 +276,7 @@ TEST_F(Results, F855DamageToTheLastTransactionIsNoticedAfterAPowerCut) {
                                      ->execute({{0, store::Get{{id_of(kCount), id_of(kCount + 1)}}}})[0];
   const std::size_t found = std::get<store::Copies>(outcome.answer).copies.size();
   ASSERT_GE(found, 1U);
-  KNOWN_BUG("F855") EXPECT_TRUE(found == 2 || outcome.damaged);
+  EXPECT_TRUE(found == 2 || outcome.damaged);
 }
 
 TEST_F(Results, F852ALogThatLostEndingsInASalvageBeginsWithAGap) {
