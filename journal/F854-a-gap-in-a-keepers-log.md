@@ -9,7 +9,8 @@ Gaps are not pulled: each keeper reads every log itself, and finds its own.
 
 A source whose disk was replaced or restored also seems to have skipped. So the table of marks now has the date of each last pull, and there is no gap if that is under half of the 7 days for which endings stay.
 
-**Not covered.** A log from which the keeper had never pulled a row has no mark, and leaves no gap. That hides a loss only if all five homes of each missed match had empty logs when the keeper left.
+**A log with no mark.** One from which the keeper had never pulled a row left no gap. The date of the keeper's first pull from *any* log now stands in for its mark. That is one more row in `pulled`, made when it is needed, so the format is the same.
+A mark for each empty log would have missed relays that were added meanwhile. `Retention.F854SoDoesOne...` was expected to fail before this.
 
 **Cost.** A relay that returns after a week with endings that no keeper had pulled costs every reader one `missed`, though other homes may have fed them.
 

@@ -11,6 +11,8 @@ std::int64_t stored(std::uint64_t word) {
 
 /// In `pulled`, in place of a relay: the log is EndingsPage::partial.
 constexpr std::int64_t kPartial = -1;
+/// Likewise: the date of our first pull from any log. It stands for those that have yet to give us a row.
+constexpr std::int64_t kFirstPull = -2;
 
 constexpr std::uint64_t kDateMask = 0xffff'ffff;
 
@@ -87,9 +89,13 @@ LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
     if (const LogMark held = pulled_from(after.relay).value_or(LogMark{after.relay}); held != after)
       return held;
     const auto source = static_cast<std::int64_t>(after.relay);
-    if (sqlite::Rows last = database_.query("SELECT pulled_at FROM pulled WHERE relay = ?", source);
+    if (sqlite::Rows last =
+            database_.query("SELECT pulled_at FROM pulled WHERE relay IN (?, ?) ORDER BY relay = ?", source,
+                            kFirstPull, kFirstPull);
         last.next() && task.stretch->leaves_gap(date_in(last.integer(0)), now_s))
       add_gap(now_s);
+    if (now_s != store::kUndated)
+      database_.run("INSERT OR IGNORE INTO pulled VALUES(?, 0, 0, ?)", kFirstPull, checked_date(now_s));
     database_.run("REPLACE INTO pulled VALUES(?, ?, ?, ?)", source, stored(end.position), stored(end.chain),
                   checked_date(now_s));
   }

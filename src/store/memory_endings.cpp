@@ -22,7 +22,9 @@ LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
     if (const LogMark held = found != pulled_.end() ? found->second.mark : LogMark{after.relay};
         held != after)
       return held;
-    if (found != pulled_.end() && task.stretch->leaves_gap(found->second.at_s, now_s)) append({}, now_s);
+    const std::optional<std::int64_t> last_s = found != pulled_.end() ? found->second.at_s : first_pull_s_;
+    if (last_s && task.stretch->leaves_gap(*last_s, now_s)) append({}, now_s);
+    if (!first_pull_s_ && now_s != store::kUndated) first_pull_s_ = now_s;
     pulled_[after.relay] = {end, now_s};
   }
   for (const MatchEnding& ending : task.endings) add(ending, now_s);

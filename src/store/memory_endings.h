@@ -33,6 +33,7 @@ class MemoryEndings {
   std::deque<Row> rows_{Row{}};  ///< The first stands for all that was trimmed.
   std::set<std::pair<MatchId, bool>> known_;
   std::map<RelayId, Pulled> pulled_;
+  std::optional<std::int64_t> first_pull_s_;
   bool partial_ = false;
 };
 

@@ -394,7 +394,7 @@ TEST(Retention, F854SoDoesOneWhoseKeepersLeftWhileTheHomesFeedsWereEmpty) {
   world.finish(world.homes_of(match)[0], numbered_match(number + 1));
   reader.follow_for(10s);
   ASSERT_TRUE(reader.ended.contains(numbered_match(number + 1)));
-  KNOWN_BUG("F854") EXPECT_TRUE(reader.missed || reader.ended.contains(match));
+  EXPECT_TRUE(reader.missed || reader.ended.contains(match));
 }
 
 TEST(Retention, AReaderWhoKeepsUpMissesNothingAsEveryDiskIsReplaced) {
