@@ -17,3 +17,8 @@ its address, and is asked for again sooner.
 `Resolving.F69KeepsToIpv4WhileAnyRelayIsBoundToIt` failed before that.
 
 **Test.** `test_a_failure_of_only_the_ipv4_look_up_keeps_the_last_address`.
+
+## Relays that start meanwhile
+
+A relay that joined or restarted had no address to keep, and took the IPv6 one, to which it could not send. A name that needs IPv4 now never takes another address, and its failure says why.
+`Resolving.F69AndTakesNoIpv6Address...` failed before that. The price: a relay that binds IPv4 behind a translator needs `bind = "[::]:PORT"` if its name has only IPv6 addresses.

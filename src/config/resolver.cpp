@@ -89,14 +89,15 @@ struct Resolver::Shared {
 
   void note(Name& name, const Resolution& resolution) const {
     const bool is_of_no_use = name.needs_ipv4 && std::ranges::none_of(resolution.addresses, &Address::is_v4);
-    const bool may_still_hold =
-        (resolution.ipv4_unknown || is_of_no_use) && name.address && name.address->is_v4();
+    const bool may_still_hold = resolution.ipv4_unknown && name.address && name.address->is_v4();
     const std::optional<Address> address =
-        may_still_hold ? std::nullopt : choose(resolution.addresses, name.address);
+        is_of_no_use || may_still_hold ? std::nullopt : choose(resolution.addresses, name.address);
     name.changed |= address ? address != name.address || !name.failure.empty() : name.failure.empty();
     if (address) {
       name.address = address;
       name.failure.clear();
+    } else if (is_of_no_use && !resolution.addresses.empty() && !resolution.ipv4_unknown) {
+      name.failure = "It has only IPv6 addresses, and a relay is bound to IPv4";
     } else {
       name.failure = resolution.failure.empty() ? "It has no address to send to" : resolution.failure;
     }

@@ -149,6 +149,16 @@ TEST_F(Resolving, F69KeepsToIpv4WhileAnyRelayIsBoundToIt) {
   EXPECT_EQ(where(), "[2001:db8::2]:7000");
 }
 
+TEST_F(Resolving, F69AndTakesNoIpv6AddressAtItsStartEither) {
+  file.relays[0].bind = Address::from_v4({}, 7000);
+  resolver.follow(file);
+  answer("b.test", {"[2001:db8::2]"});
+  EXPECT_EQ(where(), "0.0.0.0:7000");
+  EXPECT_THAT(resolver.failing(), testing::Contains("b.test"));
+  answer("b.test", {"192.0.2.1", "[2001:db8::2]"});
+  EXPECT_EQ(where(), "192.0.2.1:7000");
+}
+
 TEST_F(Resolving, PrefersIpv4AndThenTheAddressInUse) {
   resolver.follow(file);
   answer("b.test", {"[::1]", "192.0.2.9"});
