@@ -6,8 +6,14 @@
 
 **Cause.** A relay with room to spare owes its oldest recordings to another that has room, and the only such relay is stopping too.
 
-**Still open.** Exiting with 0 would be F90 again, since a relay cannot tell a restart from a removal. Pushing the recordings into full homes would displace newer ones. The second minute was probably that of [F142](F142-new-relay-cannot-drain.md).
-`UnevenSites.AllOfTheLargeSiteStopsPromptlyThoughTheOthersAreFull` is expected to fail.
+**Status 0 is not possible.** Exiting with 0 would be F90 again, since a relay cannot tell a restart from a removal. Pushing the recordings into full homes would displace newer ones. The second minute was probably that of [F142](F142-new-relay-cannot-drain.md).
 
 **The attempt that failed.** I let a drain give up any recording that another home had evicted for its age, if nobody could take it. This test and F90's then passed, but the last copy was let go by a relay with room to spare,
 and `UnevenSites.ADrainWithRoomToSpareWaitsIfNobodyElseHasAny` failed. The relay has the only copy, and no other can take it without evicting a newer one. So an exit with 0, which says that the disk can go, would be untrue.
+
+**Fix for the wait, and for F90's.** The minute is for a relay that may come back, or find room. If every other relay has spent its budget on newer recordings, or is of our own site and stops with us, there is none.
+The drain then gives up after 10 s, in which a site-mate that is only being restarted returns. It still waits the minute for a relay that is down, silent or short of disk.
+
+**Cost.** An operator has 10 s, and not 60, to add room before such a drain exits with 1.
+
+**Tests.** `UnevenSites.AllOfTheLargeSiteStopsPromptly...` and `ARelayWithALargerBudgetStopsPromptly...` were expected to fail before. Both now also demand status 1.

@@ -26,4 +26,4 @@ unless it is full itself and all have answered. A request for an evicted recordi
 budgets, when all of a large site is stopped (F120). Exiting 0 there would be this bug again, and pushing the recordings into full homes would displace newer ones. [F120](F120-large-site-drains-slowly.md) has the attempt that showed the first.
 
 **Tests.** `UnevenSites.*` in `tests/recording/uneven_sites_test.cpp`. All four failed before, and the one for the search also failed with only the sweep mended.
-`UnevenSites.ARelayWithALargerBudgetStopsPromptly...` shows what is left, and is expected to fail.
+`UnevenSites.ARelayWithALargerBudgetStopsPromptly...` belongs to [the fix of F120](F120-large-site-drains-slowly.md).

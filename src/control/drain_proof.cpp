@@ -12,7 +12,7 @@ void DrainProof::Account::take(Debt fresh) {
 
 bool DrainProof::Account::is_hopeless(MeshStop::Verdict stop) const {
   const bool nobody_is_left = stop == MeshStop::Verdict::kUnsure && debt.own_reads > 0 && !debt.owed.empty();
-  return nobody_is_left || is_unreadable() || stalled_for > kPatience;
+  return nobody_is_left || is_unreadable() || stalled_for > (debt.in_vain ? kPatienceInVain : kPatience);
 }
 
 std::string DrainProof::owed_in(const Account& account) const {

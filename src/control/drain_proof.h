@@ -18,6 +18,8 @@ class DrainProof {
  public:
   /// How long it waits for a debt with which it gets no further.
   static constexpr Duration kPatience = 1min;
+  /// If that is Debt::in_vain. A relay of our site that is only being restarted is back by then.
+  static constexpr Duration kPatienceInVain = 10s;
 
   DrainProof(Context& context, Recorder& recorder, HandOver& results)
       : context_(context), recorder_(recorder), results_(results) {}

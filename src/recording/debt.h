@@ -16,6 +16,7 @@ struct Debt {
   Instant confirmed_at = kNever;
   std::uint64_t progress = 0;   ///< Rises while we are getting on, which cannot be for ever.
   std::uint64_t own_reads = 0;  ///< Rises while our own disk can be read.
+  bool in_vain = false;         ///< All others have answered, and no wait would make any take what is owed.
 };
 
 }  // namespace tw

@@ -56,6 +56,7 @@ void HandOver::sweep_on() {
 void HandOver::end_sweep() {
   const Sweep::Tally& tally = sweep->tally();
   owed_ = tally.owed.size();
+  debt_.in_vain = owed_ > 0 && tally.unwanted == owed_;
   doubted_.insert(tally.owed.begin(), tally.owed.end());
   copied_.insert(tally.copied.begin(), tally.copied.end());
   for (const Sweep::Counted& copy : tally.counted) {

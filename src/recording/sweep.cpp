@@ -290,8 +290,21 @@ bool Sweep::conclude_leaving(Check& check) {
     ++tally_.safe;
   } else {
     owe(check);
+    tally_.unwanted += may_room_come(check) ? 0 : 1;
   }
   return true;
+}
+
+/// Not if each other relay has spent its budget on newer recordings, or is of our site and stops with us.
+bool Sweep::may_room_come(const Check& check) const {
+  return std::ranges::any_of(host_.mesh().listed(), [&](const Relay& relay) {
+    if (relay.entry || relay.id == host_.self()) return false;
+    if (host_.is_leaving(relay.id)) return host_.are_apart(relay.id, host_.self());
+    const auto heard = check.heard.find(relay.id);
+    if (heard == check.heard.end()) return true;
+    const Room& room = heard->second.room;
+    return !room.takes_pieces() || room.is_shrinking() || would_keep(heard->second, ours_in(check).age_us);
+  });
 }
 
 /// Any other relay may have room, or a copy from an earlier sweep.

@@ -43,6 +43,7 @@ class Sweep {
     std::size_t safe = 0;
     std::set<MatchId> owed;     ///< Found short, or not found to be safe. Only another sweep can clear them.
     std::set<MatchId> copied;   ///< Of those.
+    std::size_t unwanted = 0;   ///< Of those too: no wait would bring room for them.
     bool met_silence = false;   ///< A relay that is up said nothing of one of those.
     std::set<RelayId> awaited;  ///< Homes that are down, and hold up the mending of some recording.
     std::vector<Counted> counted;
@@ -88,6 +89,7 @@ class Sweep {
   [[nodiscard]] std::vector<RelayId> those_in(const Check& check, const Test& test) const;
   [[nodiscard]] std::vector<Span> short_in(const Check& check, const Test& counts, std::size_t wanted) const;
   [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, const Test& takes) const;
+  [[nodiscard]] bool may_room_come(const Check& check) const;
   void begin_checks();
   void compare_ages(const Check& check);
   void seek(RelayId relay, Question question, const MatchId& match);

@@ -1,5 +1,4 @@
 // With equal budgets, the lone relay of a small site is full long before the relays of a large one.
-#include "tests/base/known_bug.h"
 #include "tests/recording/recorded.h"
 
 namespace tw::sim {
@@ -104,9 +103,9 @@ TEST(UnevenSites, ARelayWithALargerBudgetStopsPromptlyThoughTheOthersAreFull) {
   for (std::size_t rank = 1; rank < 5; ++rank) crowd_out(story, story.home(match, rank), match);
   large.drain();
   const auto has_exited = [&] { return !large.is_running(); };
-  const bool prompt = story.run_until(has_exited, 20s);
-  KNOWN_BUG("F90") EXPECT_TRUE(prompt);
-  EXPECT_TRUE(story.run_until(has_exited, 2min));
+  EXPECT_TRUE(story.run_until(has_exited, 20s));
+  story.run_for(1ms);
+  EXPECT_EQ(large.drain_debt, "another relay to take 1 of its recordings");
 }
 
 TEST(UnevenSites, NothingIsMendedOntoARelayThatIsLeaving) {
@@ -138,9 +137,9 @@ TEST(UnevenSites, AllOfTheLargeSiteStopsPromptlyThoughTheOthersAreFull) {
   const Node holder = leave_last_copy(story).holder;
   for (Node relay = 0; relay < kLargeSiteRelays; ++relay) story.machines[relay]->drain();
   const auto has_exited = [&] { return !story.machines[holder]->is_running(); };
-  const bool prompt = story.run_until(has_exited, 20s);
-  KNOWN_BUG("F120") EXPECT_TRUE(prompt);
-  EXPECT_TRUE(story.run_until(has_exited, 2min));
+  EXPECT_TRUE(story.run_until(has_exited, 20s));
+  story.run_for(1ms);
+  EXPECT_EQ(story.machines[holder]->drain_debt, "another relay to take 1 of its recordings");
 }
 
 TEST(UnevenSites, ARecordingIsNotCalledEvictedWhileARelayThatIsNoHomeHasIt) {
