@@ -13,6 +13,26 @@ TEST(Saving, AMeshOfOneSiteKeepsAResultOnTwoOfItsThreeDisks) {
   EXPECT_GE(world.copies_of(match), 2U);
 }
 
+TEST(Saving, NoLookUpSaysEndingOnceAnotherHasSaidSaved) {
+  World world(europe(8));
+  const reply::Created created = world.create("london");
+  const RelayId authority = created.seats.front().id;
+  std::vector<RelayId> homes = world.homes_of(created.match);
+  std::erase(homes, authority);
+  // The authority does not hear from the only two that take the result.
+  for (const Relay& relay : world.mesh().relays) {
+    if (relay.id != homes[0] && relay.id != homes[1]) world.machine(relay.id).disk_delay = 8s;
+  }
+  ASSERT_TRUE(is<reply::Ending>(world.ask(authority, request::End{created.match})));
+  for (const Relay& relay : world.mesh().relays) {
+    if (relay.id == homes[0] || relay.id == homes[1]) continue;
+    for (const RelayId home : std::span(homes).first(2)) world.machine(home).out_of_reach.insert(relay.id);
+  }
+  world.run_for(500ms);
+  ASSERT_TRUE(is<reply::Saved>(world.ask(homes[0], request::LookUp{created.match})));
+  EXPECT_FALSE(is<reply::Live>(world.ask(authority, request::LookUp{created.match})));
+}
+
 TEST(Saving, GoesOnWhileThreeSitesAreUpThoughFourHomesAreDown) {
   World world(europe(7));
   const auto is_seat = [&](const MatchId& match, RelayId relay) {

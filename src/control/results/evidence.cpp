@@ -41,6 +41,7 @@ void Evidence::add(RelayId from, Tell tell) {
     known.whereabouts = std::move(tell.whereabouts);
     known.silent_ms = tell.silent_ms;
     known.game = tell.game;
+    known.lingering = std::move(tell.lingering);
   } else {
     known = std::move(tell);
   }
@@ -133,6 +134,10 @@ void Evidence::weigh_homes(Summary& summary) const {
     const auto found = told_.find(home);
     if (found == told_.end()) continue;
     summary.sure_homes += found->second.has_read() && found->second.sure ? 1 : 0;
+    const bool is_slow = found->second.disk == Tell::Disk::kReading && !is_awaited(home);
+    const bool lacks = is_slow ? !found->second.lingering
+                               : found->second.has_read() && found->second.disk != Tell::Disk::kHeld;
+    summary.lacking_homes += lacks ? 1 : 0;
     absent += found->second.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += found->second.disk == Tell::Disk::kUnsure && vouched_.contains(home) ? 1 : 0;
   }

@@ -26,8 +26,9 @@ class Evidence {
     std::size_t aged_homes = 0;           ///< Homes that have such a one.
     std::int64_t due_through_s = store::kUndated;  ///< The latest date of those copies.
     std::size_t young_homes = 0;                   ///< They have a dated copy that is neither.
-    std::size_t sure_homes = 0;                    ///< See Tell::sure.
-    std::size_t awaited = 0;                       ///< Relays that may yet answer, and are worth waiting for.
+    std::size_t lacking_homes = 0;  ///< They found no copy or, if slow to read, have taken none lately.
+    std::size_t sure_homes = 0;     ///< See Tell::sure.
+    std::size_t awaited = 0;        ///< Relays that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
   };

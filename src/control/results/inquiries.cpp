@@ -103,7 +103,11 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
     judge(entry);
   } else {
     std::vector<reply::Seat> seats = context_.seats_of(visited.live.whereabouts.seats);
-    finish(entry, reply::Live{std::move(visited.live), std::move(seats)});
+    reply::Live live{std::move(visited.live), std::move(seats)};
+    if (!live.details.whereabouts.ending) return finish(entry, std::move(live));
+    // Another look-up may have found the result saved before the authority hears of that.
+    inquiry.ending = std::move(live);
+    judge(entry);
   }
 }
 
@@ -145,6 +149,8 @@ void Inquiries::judge(Open::iterator entry) {
     return read(entry, evidence.copy->result);
   if (context_.now >= inquiry.started_at + kTimeMax) return give_up(entry, evidence);
   if (evidence.aged || evidence.saved) return;
+  if (inquiry.ending && evidence.lacking_homes + needed > context_.homes.of(inquiry.match).size())
+    return finish(entry, *inquiry.ending);
 
   const bool live = evidence.is_live();
   if (live && inquiry.purpose == Purpose::kLocate) {
@@ -199,8 +205,8 @@ void Inquiries::give_up(Open::iterator entry, const Evidence::Summary& evidence)
   const bool live = evidence.is_live();
   if (is_running(entry->second, evidence)) return finish(entry, reply::Running{});
   const char* const why =
-      evidence.copy != nullptr ? "the result is on one site, and no second one has taken it yet"
-      : live                   ? "the match's authority does not answer"
+      evidence.copy != nullptr        ? "the result is on one site, and no second one has taken it yet"
+      : live && !entry->second.ending ? "the match's authority does not answer"
       : evidence.unsaved && evidence.whereabouts != nullptr
           ? "the match has fallen silent, and nothing proves it lost; the feed of endings will tell"
           : "too few of the match's homes are up and caught up to be sure";

@@ -75,6 +75,8 @@ class Inquiries {
     bool seats_asked = false;                    ///< In this round.
     std::optional<Epoch> visited{};              ///< The epoch whose seats were last visited.
     std::optional<Whereabouts> first_seen{};     ///< As the latest authority to answer first gave them.
+    std::optional<reply::Live>
+        ending{};  ///< An authority's answer to a look-up, if it awaits the homes' word.
   };
   using Open = std::map<Question, Inquiry>;
 
