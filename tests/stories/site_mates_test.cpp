@@ -62,6 +62,25 @@ TEST_P(ASiteMate, IsSeatedBeforeTicketsAreGivenOut) {
   story_.conclude();
 }
 
+TEST(SiteMates, RelieveADrainingSeatOfAMatchThatIsLimitedToOneOrTwoSites) {
+  for (const auto& [sites, rank] : {std::pair{1, 0}, {2, 0}, {2, 1}}) {
+    SCOPED_TRACE(testing::Message() << sites << " sites, seat " << rank);
+    Layout layout = region();
+    layout.sites[0].relays = layout.sites[1].relays = 2;
+    Story story(layout);
+    auto plan = FourRelays::plan();
+    plan.sites = {"a", "b"};
+    plan.sites.resize(sites);
+    const Fixture& match = story.play(plan);
+    const Node leaver = node_of(match.roll().newest().seats.at(rank));
+    fault::drain(story, leaver, kForGood);
+    EXPECT_TRUE(story.run_until([&] { return !story.machines[leaver]->is_running(); }, 5s));
+    EXPECT_FALSE(match.roll().newest().ending);
+    EXPECT_EQ(match.roll().newest().seats.size(), sites);
+    story.conclude();
+  }
+}
+
 TEST(SiteMates, AreNotCalledWholeAndPartWhenAThirdSiteReturns) {
   for (const std::size_t doubled : {0U, 1U}) {
     FourRelays story(doubled);

@@ -175,6 +175,7 @@ void Membership::review(const Moment& moment) {
   seek_sites(now);
   seek_site_mates(now);
   seek_relief(now);
+  seek_an_heir(now);
   if (awaits_a_fit_seat(now)) reinforce(now);
   send_invitations(now);
   if (leader_.may_change_seats()) seating().is_joint() ? finish_change(now) : begin_change(now);
@@ -215,6 +216,13 @@ void Membership::seek_site_mates(Instant now) {
         !invite_one(choose_site_mate, where))
       return;
   }
+}
+
+/// A match of one seat has no standby to leave to. It moves as any does within its authority's site.
+void Membership::seek_an_heir(Instant now) {
+  if (!context_.draining || full_size() > 1 || !leader_.standbys().empty() || !invitations_.empty()) return;
+  if (invite_one(choose_site_mate, placing(now)))
+    destination_ = {invitations_.back().relay, now + timing::kSeatWaitMax};
 }
 
 /// Drains take turns. If the group's first relay to leave would leave no majority on two sites, one that

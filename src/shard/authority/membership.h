@@ -135,6 +135,7 @@ class Membership {
   void seek_sites(Instant now);
   void seek_site_mates(Instant now);
   void seek_relief(Instant now);
+  void seek_an_heir(Instant now);
   void notice_losses(Instant now);
   void release_a_leaver(Instant now);
   [[nodiscard]] std::optional<SeatId> seat_to_recall() const;
