@@ -1,5 +1,6 @@
 // Whether a recording is whole after faults, and what a download is told if it is not to be had.
 #include "control/results/homes.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -260,6 +261,31 @@ TEST(RecordedMatches, AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPiece
   story.run_for(1min);
   const std::optional<Why> why = story.why_missing(0);
   EXPECT_EQ(why, std::nullopt);
+}
+
+TEST(RecordedMatches, AreSoThoughThosePiecesAreMoreThanASnapshotCarries) {
+  Recording story(6);
+  story.begin();
+  const std::vector<RelayId> founders = story.roll(story.match).newest().seats;
+  for (const RelayId founder : founders) story.machines[node_of(founder)]->loses_cuts = true;
+  BackendOrder command{.bytes = Bytes(TW_COMMAND_BYTES_MAX)};
+  const auto noise = [&] { return static_cast<std::uint8_t>(story.dice.next()); };
+  for (int count = 0; count < 1200; ++count) {
+    std::ranges::generate(command.key, noise);
+    std::ranges::generate(command.bytes, noise);
+    story.machines[0]->ask(request::Order{story.match, command}, [](const Reply& /*reply*/) {});
+    story.run_for(40ms);
+  }
+  for (const RelayId founder : founders) {
+    fault::crash(story, node_of(founder), 10s);
+    story.machines[node_of(founder)]->loses_cuts = false;
+    ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founder); }, 5s));
+  }
+  story.run_for(15s);
+  ASSERT_TRUE(story.saves(0, story.match));
+  story.run_for(1min);
+  const std::optional<Why> why = story.why_missing(0);
+  KNOWN_BUG("F263") EXPECT_EQ(why, std::nullopt);
 }
 
 TEST(RecordedMatches, F350AreWholeThoughNoDiskTookWhatTheSeatThatSavesThemSkipped) {
