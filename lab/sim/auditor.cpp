@@ -362,10 +362,9 @@ bool Auditor::hear(const Appeal& appeal) {
   const bool inherited = vote != first_vote_.end() && run->at < vote->second;
   const Epoch epoch = appeal.loss.epoch;
   std::optional<Duration> late = lateness(epoch, submission.input.stamp, run->clock);
-  if (late && appeal.loss.later_slip && clocks_.precedes_readings({epoch, *appeal.loss.later_slip})) {
-    const Duration gain = clocks_.gain(epoch, successions_.inherited_by(epoch).value()).value_or(Duration{});
-    *late += std::max(-gain, Duration{});  // The slip. keeps_time() judges a clock that is ahead.
-  }
+  if (late && appeal.loss.first_slip)
+    *late += clocks_.unread_slip({epoch, *appeal.loss.first_slip}, successions_.inherited_by(epoch).value(),
+                                 run->clock);
   if (!(inherited || late) || !links_.was_held(*run->link, run->clock)) return false;
   ++arrivals_checked_;
   if (!inherited && *late >= kRewindWindow) return true;

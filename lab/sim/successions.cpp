@@ -32,9 +32,8 @@ void Successions::overhear(const seat::Append& append) {
       closed = std::max({closed.value_or(Tick{}), std::min(summary.sealed, ended),
                          summary.head - std::int64_t{window_ticks_}});
       owed = summary.head + kOutageTicksMax;
-      // An epoch's first record closes what had ended while nobody led.
-      if (record.slipped && known != closed_.end())
-        office.slips.emplace(before.first < record.epoch ? *closed : known->second, position.second);
+      if (record.slipped)
+        office.first_slip = std::min(office.first_slip.value_or(position.second), position.second);
       if (in_turn) read_entries(payload, summary.head + record.lag, office);
     }
     if (closed) closed_[position] = *closed;
@@ -79,10 +78,8 @@ std::optional<Successions::Loss> Successions::find_loss(PlayerIndex player, Inpu
     if (epoch > told_by || found == office.late.end()) continue;
     // A stray stamp may be used twice, and then its entry does not say which input it is.
     if (!office.inherited_closed || std::count_if(found, office.late.end(), is_this) > 1) break;
-    Loss loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due};
-    if (const auto slip = office.slips.lower_bound(stamp); slip != office.slips.end())
-      loss.later_slip = slip->second;
-    return loss;
+    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due,
+                office.first_slip};
   }
   return std::nullopt;
 }

@@ -30,8 +30,8 @@ class Successions {
     InputSeq first_decided;  ///< The player's first input that the epoch's inherited log lacked.
     Tick closed;             ///< By that log.
     Tick due;                ///< When the verdict was logged.
-    /// The epoch's first record to tell of a slip that came after the tick's window had ended.
-    std::optional<LogIndex> later_slip{};
+    /// The epoch's first record to tell of a slip.
+    std::optional<LogIndex> first_slip{};
   };
 
   explicit Successions(std::uint32_t window_ticks) : window_ticks_(window_ticks) {}
@@ -68,7 +68,7 @@ class Successions {
     LogIndex read_through;
     std::array<std::uint32_t, TW_PLAYERS_MAX> decided{};
     std::vector<Lateness> late;
-    std::map<Tick, LogIndex> slips;  ///< By the last tick that was closed before each.
+    std::optional<LogIndex> first_slip;
   };
 
   static void read_entries(Reader entries, Tick due, Office& office);

@@ -51,6 +51,13 @@ std::optional<Duration> TrueClocks::time_by(Position record, Instant true_time) 
   return match_time(last_of(readings_.at(record.epoch), is_before_record), true_time);
 }
 
+Duration TrueClocks::unread_slip(Position record, Position inherited, Instant arrival) const {
+  const Reading& first = readings_.at(record.epoch).front();
+  if (record.index > first.kept.last_record.index + 1) return {};
+  const Duration slip = -gain(record.epoch, inherited).value_or(Duration{});
+  return std::max(Duration{}, std::min(slip, first.at - arrival));
+}
+
 std::optional<Duration> TrueClocks::gain(Epoch epoch, Position record) const {
   if (!readings_.contains(epoch) || !readings_.contains(record.epoch)) return std::nullopt;
   const Reading& first = readings_.at(epoch).front();

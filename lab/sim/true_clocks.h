@@ -31,11 +31,9 @@ class TrueClocks {
   [[nodiscard]] Duration least_time(Epoch epoch, Instant reading) const;
   /// How far the clock by which a record was written would have run by then.
   [[nodiscard]] std::optional<Duration> time_by(Position record, Instant true_time) const;
-  /// Whether a slip that this record tells of can have come before its epoch's clock was first read.
-  [[nodiscard]] bool precedes_readings(Position record) const {
-    return readings_.contains(record.epoch) &&
-           record.index <= readings_.at(record.epoch).front().kept.last_record.index + 1;
-  }
+  /// How much of the slip that a record tells of came after `arrival`, and before its epoch's clock was first
+  /// read.
+  [[nodiscard]] Duration unread_slip(Position record, Position inherited, Instant arrival) const;
   /// How far an epoch's first clock is ahead of the one by which a record was written, had that run on.
   [[nodiscard]] std::optional<Duration> gain(Epoch epoch, Position record) const;
 

@@ -10,7 +10,7 @@
 #include "relay/control_thread.h"
 #include "relay/layout_record.h"
 #include "relay/shard_ports.h"
-#include "store/memory_store.h"
+#include "store/diskless_store.h"
 #include "store/results_format.h"
 #include "store/sqlite_store.h"
 
@@ -51,15 +51,6 @@ void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& set
     throw std::runtime_error(layout.refusal_for_expiry(*objection));
   setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
 }
-
-/// A joined relay is no home, so it is given no result. This tells it the date.
-class DisklessStore final : public MemoryStore {
- public:
-  std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) override {
-    set_time(std::time(nullptr));
-    return MemoryStore::execute(jobs);
-  }
-};
 
 /// What the operator was told would go if `layout` were deleted.
 struct Stake {

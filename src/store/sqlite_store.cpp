@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "store/commit_count.h"
+#include "store/dating.h"
 #include "store/directory.h"
 #include "store/results_file.h"
 #include "store/results_format.h"
@@ -20,11 +21,6 @@ namespace fs = std::filesystem;
 /// Several times what the running matches of a launch will need, and half of what recordings leave free.
 constexpr std::uint64_t kLowBytesMax = 1U << 30;
 constexpr std::uint64_t kLowShareOfSmallDisk = 8;
-
-std::int64_t calendar_ms() {
-  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch())
-      .count();
-}
 
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
@@ -165,9 +161,7 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
   for (std::size_t index = outcomes.size(); index < jobs.size(); ++index)
     outcomes.push_back({jobs[index].number, failure});
   if (!outcomes.empty()) outcomes.front().damaged |= std::exchange(damaged_, false);
-  const std::int64_t now_ms = calendar_ms();
-  for (store::Outcome& outcome : outcomes) outcome.calendar_ms = now_ms;
-  return outcomes;
+  return dated_now(std::move(outcomes));
 }
 
 }  // namespace

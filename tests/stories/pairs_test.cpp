@@ -251,6 +251,21 @@ TEST(APairOfSeats, F923OutlivesAnyCrashWhileItSwapsItsStandby) {
   }
 }
 
+TEST(APairOfSeats, F971OutlivesItsAuthoritysCrashAfterItsStandbysQuickRestart) {
+  for (Duration away = 2ms; away < 100ms; away += 8ms) {
+    SCOPED_TRACE(to_ms(away));
+    Story story({.sites = {{{0, 0}}, {{0, 0}}, {{0, 10}}}});
+    fault::crash(story, 2, kForGood);
+    story.run_for(2s);
+    const Fixture& match = story.play(wired(1));
+    fault::crash_aloud(story, 1 - match.authority(), away);
+    story.run_for(2s);
+    fault::crash_aloud(story, match.authority(), kForGood);
+    story.machines[2]->start();
+    expect_play_and_a_result(story, match);
+  }
+}
+
 TEST(APairOfSeats, F201OutlivesEitherCrashDuringItsElection) {
   for (const Node victim : {Node{0}, Node{1}}) {
     for (Duration after = 0ms; after < 800ms; after += 40ms) {

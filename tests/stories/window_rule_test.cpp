@@ -42,21 +42,21 @@ TEST_F(WindowRule, ButItDoesThoseWhoseWindowsEndedWhileTheHeadLagged) {
   EXPECT_EQ(loss_of(Tick{95}).closed, Tick{96});
 }
 
-TEST_F(WindowRule, ASlipCountsOnlyForTicksThatWereClosedBeforeIt) {
-  log({Epoch{1}}, {.head = {100}, .sealed = {91}});
-  log({Epoch{2}}, {.head = {120}, .sealed = {111}}, Tick{111});
-  log({.epoch = {2}, .slipped = true}, {.head = {152}, .sealed = {143}}, Tick{112});
-  EXPECT_EQ(loss_of(Tick{111}).later_slip, LogIndex{3});
-  EXPECT_FALSE(loss_of(Tick{112}).later_slip);
-}
-
-TEST_F(WindowRule, AndOnlyIfTheClockWasNotReadBeforeIt) {
+TEST_F(WindowRule, ASlipCountsOnlyAsFarAsItFollowedTheArrivalAndWasNotRead) {
+  const LocalClock machine;
+  const Position inherited{Epoch{1}, LogIndex{5}};
+  const Instant woke{4s};
   TrueClocks clocks;
-  TrueClocks::Reading first;
-  first.kept.last_record = {Epoch{2}, LogIndex{2}};
-  clocks.note(first);
-  EXPECT_TRUE(clocks.precedes_readings({Epoch{2}, LogIndex{3}}));
-  EXPECT_FALSE(clocks.precedes_readings({Epoch{2}, LogIndex{4}}));
+  clocks.note({{{machine.read(Instant{}), 60}, {Epoch{1}, LogIndex{1}}}, &machine});
+  clocks.note(
+      {{{machine.read(Instant{2s}), 60}, {Epoch{2}, LogIndex{6}}}, &machine, machine.read(woke), woke});
+  const auto slip_after = [&](Duration ago, LogIndex told_by) {
+    return clocks.unread_slip({Epoch{2}, told_by}, inherited, machine.read(woke - ago));
+  };
+  EXPECT_EQ(slip_after(3s, {7}), 2s);
+  EXPECT_EQ(slip_after(500ms, {7}), 500ms);
+  EXPECT_EQ(slip_after(-1ms, {7}), 0s);
+  EXPECT_EQ(slip_after(3s, {8}), 0s);
 }
 
 }  // namespace

@@ -121,7 +121,7 @@ void Duties::revise_will() {
     if (standby.is_member() && &standby != heir) names[count++] = standby.id;
   }
   const std::span<const SeatId> named = std::span(names).first(count);
-  if (!std::ranges::equal(named, willed_)) {
+  if (!std::ranges::equal(named, willed_) || will_.is_outdated_by(*context_.view)) {
     willed_.assign(named.begin(), named.end());
     will_.name(group_.self().token, named, *context_.view);
   }

@@ -91,4 +91,13 @@ void Will::name(SeatToken own, std::span<const SeatId> standbys, const MeshView&
   slot_->epoch = epoch_.value;
 }
 
+bool Will::is_outdated_by(const MeshView& view) const {
+  return slot_ != nullptr && std::ranges::any_of(slot_->standbys, [&](const Wills::Addressee& to) {
+           const Relay* const relay = to.threads != 0 ? view.mesh->find(to.relay) : nullptr;
+           return relay != nullptr &&
+                  (view.of(*relay).life != to.life || relay->trunk_address != to.trunk_address ||
+                   relay->threads != to.threads);
+         });
+}
+
 }  // namespace tw

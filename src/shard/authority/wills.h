@@ -70,6 +70,9 @@ class Will {
   }
   /// The heir first. It ends a bequest.
   void name(SeatToken own, std::span<const SeatId> standbys, const MeshView& view);
+  /// A standby that has restarted can take a seat before the view has its new life, and would drop the
+  /// notice.
+  [[nodiscard]] bool is_outdated_by(const MeshView& view) const;
   /// Whether the heir gets a seat::Bequest. That must end before a seating is logged.
   void bequeath(bool whether) {
     if (slot_ != nullptr) slot_->bequeathed_by = whether ? own_ : SeatToken{};
