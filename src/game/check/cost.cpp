@@ -37,6 +37,8 @@ constexpr double kXdpUsPerPlayer = 3;
 constexpr double kGameUsPerUs = 4;
 /// Of the cores of four sites: one site is lost, and admission keeps the rest this busy at most.
 constexpr double kUsableShare = 0.75 * 0.7;
+/// Of the matches that these sums allow, the share that trials have held with some room.
+constexpr double kMeasuredShare = 0.8;
 
 /// Each tick keeps its best time, so that being preempted in one pass does not count.
 class Timings {
@@ -145,7 +147,7 @@ std::string report_cost(const Game& game, const Game& build, const Recording& re
       time_in_a_crowd(build, recording, audiences).value_or(steps.mean_us() + views.mean_us());
   const auto matches_per_core = [&](double us_per_player) {
     const auto players = static_cast<double>(recording.setup.players.size());
-    return kUsableShare * 1e6 / table.tick_rate /
+    return kMeasuredShare * kUsableShare * 1e6 / table.tick_rate /
            (kGameUsPerUs * game_us + kRelayUsPerMatch + players * us_per_player);
   };
   return fmt::format(
