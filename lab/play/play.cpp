@@ -96,7 +96,7 @@ void run_play(const Scenario& scenario, const TrialOptions& options, std::uint16
   Arcade arcade(scenario, options.venue, options.out);
   Bridge bridge(arcade);
   const net::Descriptor listener = api::listen_on(Address::from_v4({127, 0, 0, 1}, port));
-  api::Daemon daemon(listener, 1, nullptr, bridge);
+  api::Daemon daemon(listener, {}, nullptr, bridge);
 
   const MeshFile& mesh = arcade.mesh();
   *options.log << fmt::format("Play:    http://127.0.0.1:{}/#token={}\n", api::port_of(listener), mesh.token)

@@ -296,13 +296,14 @@ struct Daemon::Callbacks {
   }
 };
 
-Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
+Daemon::Daemon(const net::Descriptor& listener, const Sharers& sharers,
                std::shared_ptr<const Certificate> certificate, Handler& handler)
     : handler_(handler),
       certificate_(std::move(certificate)),
-      connections_max_(affordable_connections() / sharers),
-      backends_{kHeldBytesMax / sharers},
-      strangers_{kStrangersBytesMax / sharers} {
+      sharers_(sharers),
+      connections_max_(affordable_connections() / sharers.count),
+      backends_{kHeldBytesMax / sharers.count},
+      strangers_{kStrangersBytesMax / sharers.count} {
   // clang-format off
   daemon_ = MHD_start_daemon(
       MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | (certificate_ ? MHD_USE_TLS : 0), 0, nullptr, nullptr,
@@ -377,6 +378,7 @@ bool Daemon::refuse_if_full(RequestKey key) {
 }
 
 void Daemon::opened(MHD_Connection* connection) {
+  ++*sharers_.connections;
   connections_[connection] = {.certificate = certificate_,
                               .awaited_since = net::now(),
                               .opened_at = net::now(),
@@ -391,6 +393,7 @@ void Daemon::closed(MHD_Connection* connection) {
   hold(connections_.at(connection), 0);
   handshakes_.forget(connection);
   connections_.erase(connection);
+  --*sharers_.connections;
 }
 
 void Daemon::await_client(MHD_Connection* connection, std::size_t bytes) {
@@ -456,6 +459,7 @@ void Daemon::close_stalled(Instant now) {
 
   // Enough goes that the next few in line need not wait for another sweep.
   std::size_t places_wanted = connections_.size() >= connections_max_ ? connections_max_ / 8 + 1 : 0;
+  const bool all_are_full = *sharers_.connections >= sharers_.count * connections_max_;
   std::size_t backends_bytes_wanted = backends_.bytes_to_free();
   std::size_t strangers_bytes_wanted = strangers_.bytes_to_free();
   for (const auto& [connection, state] : dispensable) {
@@ -465,8 +469,9 @@ void Daemon::close_stalled(Instant now) {
     std::size_t& bytes_wanted = state->budget == &backends_ ? backends_bytes_wanted : strangers_bytes_wanted;
     const bool overdue =
         (state->in_exchange || handshakes_.is_waiting(connection)) && waited > kTransferTimeout;
-    // A backend keeps its place if a stranger's will be free within the grace.
-    const bool in_the_way = places_wanted > (state->has_token ? new_strangers : 0);
+    // A backend keeps its place if another thread has one, or a stranger's will be free within the grace.
+    const bool in_the_way =
+        state->has_token ? all_are_full && places_wanted > new_strangers : places_wanted > 0;
     if (!overdue && !in_the_way && !(hoards && bytes_wanted != 0)) continue;
     if (in_the_way && !state->has_token) {
       flooded_until_ = now + kGrace;

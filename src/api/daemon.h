@@ -1,6 +1,7 @@
 // HTTP and TLS, on libmicrohttpd. A request that waits for the mesh holds no thread.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -56,10 +57,16 @@ class Daemon {
     virtual bool go_on(RequestKey /*key*/, Question&& /*sequel*/) { return false; }
   };
 
-  /// Plain HTTP without a certificate. It is one of `sharers` that take connections from the listener, and
-  /// has that share of kConnectionsMax and of the bytes held.
-  Daemon(const net::Descriptor& listener, unsigned sharers, std::shared_ptr<const Certificate> certificate,
-         Handler& handler);
+  /// Those that take connections from one listener. Each has its share of kConnectionsMax and of the bytes
+  /// held.
+  struct Sharers {
+    unsigned count = 1;
+    std::shared_ptr<std::atomic<unsigned>> connections = std::make_shared<std::atomic<unsigned>>();
+  };
+
+  /// Plain HTTP without a certificate.
+  Daemon(const net::Descriptor& listener, const Sharers& sharers,
+         std::shared_ptr<const Certificate> certificate, Handler& handler);
   Daemon(const Daemon&) = delete;
   /// Every request that the handler put off must have been responded to.
   ~Daemon();
@@ -136,6 +143,7 @@ class Daemon {
 
   Handler& handler_;
   std::shared_ptr<const Certificate> certificate_;
+  Sharers sharers_;
   unsigned connections_max_;
   Budget backends_;
   Budget strangers_;

@@ -69,7 +69,8 @@ class Inbox {
 
 class Server::Thread final : Daemon::Handler {
  public:
-  Thread(const net::Descriptor& listener, unsigned sharers, std::shared_ptr<const Context> context, Ask ask)
+  Thread(const net::Descriptor& listener, const Daemon::Sharers& sharers,
+         std::shared_ptr<const Context> context, Ask ask)
       : context_(std::move(context)),
         ask_(std::move(ask)),
         daemon_(listener, sharers, context_->certificate, *this),
@@ -183,8 +184,9 @@ class Server::Thread final : Daemon::Handler {
 Server::Server(const Address& address, const std::shared_ptr<const Context>& context, const Ask& ask) {
   const net::Descriptor listener = listen_on(address);
   port_ = port_of(listener);
-  const unsigned count = threads_for(*context);
-  while (threads_.size() < count) threads_.push_back(std::make_unique<Thread>(listener, count, context, ask));
+  const Daemon::Sharers sharers{threads_for(*context)};
+  while (threads_.size() < sharers.count)
+    threads_.push_back(std::make_unique<Thread>(listener, sharers, context, ask));
 }
 
 /// They all stop at once, and only then is each waited for.

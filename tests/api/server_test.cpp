@@ -226,7 +226,7 @@ class Unasked : public Daemon::Handler {
 TEST_F(TlsTest, SleepsWhileAHandshakeIsStalled) {
   Unasked handler;
   const net::Descriptor listener = listen_on(loopback(0));
-  Daemon daemon(listener, 1, std::make_shared<Certificate>(self_signed("relay")), handler);
+  Daemon daemon(listener, {}, std::make_shared<Certificate>(self_signed("relay")), handler);
   ASSERT_GE(to_ms(daemon.patience()), 100);
   const RawConnection stranger(port_of(listener));
   stranger.write("\x16\x03\x01");  // The start of a record's header.

@@ -206,7 +206,7 @@ class Generous : public Daemon::Handler {
 TEST(Daemon, PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend) {
   Generous handler;
   const net::Descriptor listener = listen_on(loopback(0));
-  Daemon daemon(listener, 16, nullptr, handler);
+  Daemon daemon(listener, {16}, nullptr, handler);
   const auto settle = [&] {
     for (int turn = 0; turn < 100; ++turn) daemon.run();
   };
@@ -224,6 +224,32 @@ TEST(Daemon, PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend) {
       deaf, [](const RawConnection& stranger) { return stranger.read_some().starts_with("HTTP/1.1 503"); }));
 }
 
+TEST(Daemon, F974ClosesNoBackendWhileAnotherThreadHasRoom) {
+  Generous handler;
+  const net::Descriptor listener = listen_on(loopback(0));
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit for_sixteen_places_each{64, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &for_sixteen_places_each);
+  const Daemon::Sharers sharers{2};
+  Daemon first(listener, sharers, nullptr, handler);
+  Daemon second(listener, sharers, nullptr, handler);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  std::vector<RawConnection> backends;
+  const auto closed_after_filling = [&](Daemon& daemon) {
+    for (int count = 0; count < 16; ++count)
+      backends.emplace_back(port_of(listener))
+          .write("GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer a\r\n\r\n");
+    for (int turn = 0; turn < 150; ++turn) {
+      daemon.run();
+      std::this_thread::sleep_for(10ms);
+    }
+    return backends.size() - *sharers.connections;
+  };
+  EXPECT_EQ(closed_after_filling(first), 0);
+  EXPECT_GT(closed_after_filling(second), 0);
+}
+
 /// The backend is at host 1.
 bool gets_past_silent_strangers_at(std::uint8_t host) {
   constexpr unsigned kSharers = 64;
@@ -233,7 +259,7 @@ bool gets_past_silent_strangers_at(std::uint8_t host) {
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit for_eight_places{16 * kSharers, usual.rlim_max};
   setrlimit(RLIMIT_NOFILE, &for_eight_places);
-  Daemon daemon(listener, kSharers, nullptr, handler);
+  Daemon daemon(listener, {kSharers}, nullptr, handler);
   setrlimit(RLIMIT_NOFILE, &usual);
   if (host == 1) {
     const RawConnection earlier(port_of(listener));
