@@ -17,7 +17,11 @@ class ResultsFile : public Refuge {
  public:
   /// Makes the file if there is none, and brings one of an earlier format up to date. May throw TooNew.
   /// It counts its commits on from `noted_commits`, if it has fewer.
-  explicit ResultsFile(const std::filesystem::path& file, std::int64_t noted_commits = 0);
+  /// Unless the disk `takes_writes`, a migration stays in memory, and nothing can be written after it.
+  explicit ResultsFile(const std::filesystem::path& file, std::int64_t noted_commits = 0,
+                       bool takes_writes = true);
+
+  [[nodiscard]] bool has_unwritten_migration() const { return has_unwritten_migration_; }
 
   /// For filling it in bulk, out of order.
   void enlarge_cache() { database_.run("PRAGMA cache_size = -3000000"); }
@@ -33,7 +37,9 @@ class ResultsFile : public Refuge {
                                       const std::optional<Refusal>& refusal);
   void roll_back();
   /// Moves the log into the file, so that its room is used again.
-  void checkpoint() { database_.run("PRAGMA wal_checkpoint(PASSIVE)"); }
+  void checkpoint() {
+    if (!has_unwritten_migration()) database_.run("PRAGMA wal_checkpoint(PASSIVE)");
+  }
   /// Inside the file.
   store::Space space();
 
@@ -90,6 +96,7 @@ class ResultsFile : public Refuge {
 
   std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.
   sqlite::Database database_;
+  bool has_unwritten_migration_ = false;
   EndingsTables endings_{database_};
   TailsTable tails_{database_};
   LooseEndings loose_endings_;

@@ -125,7 +125,7 @@ void bring_up_to_date(sqlite::Database& database) {
   database.run_script("PRAGMA secure_delete = OFF; BEGIN; " + steps);
   add_checksums_to_unfinished(database);
   database.run_script(
-      fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT; PRAGMA secure_delete = ON",
+      fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}; PRAGMA secure_delete = ON",
                   kApplicationId, kFormatVersion));
 }
 

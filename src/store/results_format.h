@@ -21,7 +21,8 @@ inline constexpr int kRowidColumn = 5;
 inline constexpr std::int64_t kSettledFlag = 1;
 inline constexpr std::int64_t kDateFixedFlag = 2;
 
-/// Makes the tables in an empty file, and migrates those of an earlier version.
+/// Makes the tables in an empty file, and migrates those of an earlier version. That leaves a transaction
+/// open.
 void bring_up_to_date(sqlite::Database& database);
 
 /// As in store::Summary, of a file that is up to date. Unless `reading_rows`, which can take long, it says

@@ -37,8 +37,8 @@ class SqliteStore : public Store {
   std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) override;
 
  private:
-  void open();
-  void open_file();
+  void open(bool takes_writes);
+  void open_file(bool takes_writes = true);
   store::Space space();
   std::vector<store::Outcome> attempt(const std::vector<store::Job>& jobs,
                                       std::optional<ResultsFile::Refusal> refusal);
@@ -69,7 +69,7 @@ std::optional<std::string> SqliteStore::start() {
   return std::nullopt;
 }
 
-void SqliteStore::open_file() {
+void SqliteStore::open_file(bool takes_writes) {
   damaged_ |= salvager_.set_aside_if_damaged();
   noted_commits_ = noted_commits(path_);
   if (noted_commits_ > 0 && commits_in(path_) < noted_commits_) {
@@ -80,19 +80,20 @@ void SqliteStore::open_file() {
       salvager_.set_aside_if_damaged();
     }
   }
-  file_.emplace(path_, noted_commits_);
+  file_.emplace(path_, noted_commits_, takes_writes);
 }
 
-void SqliteStore::open() {
+void SqliteStore::open(bool takes_writes) {
   if (file_ && file_->has_moved()) {
     file_.reset();
     damaged_ = true;
   }
-  if (salvager_.wants_a_look()) file_.reset();
+  if (salvager_.wants_a_look() || (file_ && file_->has_unwritten_migration())) file_.reset();
   if (!file_) {
     create_private_directory(path_.parent_path());
     if (const std::optional<std::string> why = folder_.claim()) throw std::runtime_error(*why);
-    open_file();
+    // A salvage must not take what it brings for saved.
+    open_file(takes_writes || salvager_.has_work());
   }
   if (salvager_.has_work()) damaged_ |= salvager_.salvage_into(*file_);
 }
@@ -108,7 +109,7 @@ store::Space SqliteStore::space() {
 
 std::vector<store::Outcome> SqliteStore::attempt(const std::vector<store::Job>& jobs,
                                                  std::optional<ResultsFile::Refusal> refusal) {
-  open();
+  open(!(refusal && refusal->all_writes));
   store::Space room = space();
   while (room.low && delete_oldest_wreck(path_)) room = space();
   if (room.free_bytes == 0 && !refusal) refusal = {store::Failed{"the disk is full"}};

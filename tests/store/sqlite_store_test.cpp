@@ -94,6 +94,12 @@ class SqliteStore : public testing::Test {
 
   /// In the place of the store's file, from the dump of one that a released relay wrote. Returns its results.
   std::vector<store::Copy> restore(const char* dump, const char* then = "") {
+    std::vector<store::Copy> copies = restore_unopened(dump, then);
+    reopen();
+    return copies;
+  }
+
+  std::vector<store::Copy> restore_unopened(const char* dump, const char* then) {
     store.reset();
     fs::remove(file);
     fs::remove(directory / "results.commits");
@@ -104,7 +110,6 @@ class SqliteStore : public testing::Test {
       for (sqlite::Rows rows = old.query("SELECT id, result FROM results ORDER BY rowid"); rows.next();)
         copies.push_back({decode<MatchId>(rows.blob(0)).value(), {rows.blob(1).begin(), rows.blob(1).end()}});
     }
-    reopen();
     return copies;
   }
 
@@ -828,6 +833,26 @@ TEST_F(SqliteStore, AFullDiskFailsWritesButNotReads) {
   EXPECT_EQ(readable(2000), 100);
   EXPECT_FALSE(damaged);
   fill(2000);
+}
+
+TEST_F(SqliteStore, F973AFileThatHasNoRoomToMigrateIsStillRead) {
+  const store::Copy saved = restore_unopened("released_results_5.sql", "PRAGMA journal_mode = WAL").at(1);
+  sqlite::Database keeps_the_logs_index(file, SQLITE_OPEN_READWRITE);
+  ASSERT_EQ(keeps_the_logs_index.integer("PRAGMA user_version"), 5);
+  {
+    const FileSizeLimit limit(4096);
+    reopen();
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_TRUE(std::holds_alternative<store::Failed>(run(store::Put{copy_number(1)})));
+      EXPECT_EQ(held(saved.match).result, saved.result);
+    }
+  }
+  EXPECT_EQ(keeps_the_logs_index.integer("PRAGMA user_version"), 5);
+  fill(10);
+  reopen();
+  EXPECT_EQ(readable(10), 10);
+  EXPECT_EQ(held(saved.match).result, saved.result);
+  EXPECT_FALSE(damaged);
 }
 
 TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
