@@ -160,15 +160,57 @@ TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceLi
   EXPECT_TRUE(world.status(removed).ready);
 }
 
+/// Those cities' relays load the file as it was before its last relay was added.
+void go_back(Operator& world, std::initializer_list<const char*> stale) {
+  const auto older = std::make_shared<Mesh>(world.mesh());
+  older->relays.pop_back();
+  for (const char* city : stale) {
+    const MockMesh::Machine& its = world.machine(world.relay_at(city));
+    ASSERT_FALSE(its.plane->reload(older, its.games, world.now()));
+  }
+  world.run_for(4s);
+}
+
+TEST(AnOlderFile, F1062OnAFewRelaysStopsNoneThatWereAddedSince) {
+  for (const auto& [first_sites, stale] : {std::pair{1U, 1U}, {3U, 1U}, {3U, 2U}}) {
+    SCOPED_TRACE(testing::Message() << stale << " of " << first_sites);
+    Operator world(cities(0, first_sites));
+    ASSERT_EQ(world.roll_out(cities(0, 5)), 0);
+    ASSERT_TRUE(world.all_catch_up());
+    const std::vector<RelayId> all = world.running();
+    world.rewrite_mesh(cities(0, first_sites));
+    for (const RelayId id : std::span(all).first(stale)) world.restart(id, {});
+    world.rewrite_mesh(cities(0, 5));
+    world.run_for(4s);
+    for (const RelayId id : std::span(all).subspan(stale)) EXPECT_TRUE(world.status(id).ready);
+    EXPECT_TRUE(is<reply::Created>(world.ask(all.back(), world.lobby_in("milan"))));
+    world.finish(all.back(), numbered_match(1));
+    EXPECT_TRUE(world.is_saved_within(numbered_match(1), 1s));
+  }
+}
+
+TEST(RemovedRelays, SaveNoResultThoughTheyOutnumberTheMesh) {
+  Operator world(cities(0, 5));
+  for (const std::size_t left : {4, 3, 2}) {
+    world.stop({kCities.at(left)});
+    ASSERT_EQ(world.roll_out(cities(0, left)), 0);
+    ASSERT_TRUE(world.all_catch_up());
+  }
+  world.rewrite_mesh(cities(0, 5));
+  for (const char* city : {"paris", "frankfurt", "milan"}) world.start(world.relay_at(city));
+  for (int repeat = 0; repeat < 50; ++repeat) {
+    world.finish(world.relay_at("milan"), numbered_match(1));
+    world.run_for(100ms);
+  }
+  EXPECT_FALSE(world.shards().saved().contains(numbered_match(1)));
+}
+
 TEST(AnOlderFile, F925KeepsNoOtherRelayFromRepairingFromANewerOne) {
   Operator world(cities(0, 4));
   ASSERT_TRUE(world.all_catch_up());
-  const RelayId stale = world.relay_at("london");
   const RelayId newer = world.relay_at("frankfurt");
-  const auto older = std::make_shared<Mesh>(world.mesh());
-  std::erase_if(older->relays, [&](const Relay& relay) { return relay.id == newer; });
-  ASSERT_FALSE(world.machine(stale).plane->reload(older, world.machine(stale).games, world.now()));
-  world.run_for(4s);
+  go_back(world, {"london", "amsterdam"});
+  ASSERT_FALSE(world.status(newer).ready);
   const store::Copy copy{numbered_match(1),
                          control::pack_result(lab::MockShards::result_of(numbered_match(1)))};
   world.machine(newer).disk.execute({{0, store::PutAll{{copy}}}});
@@ -179,14 +221,10 @@ TEST(AnOlderFile, F925KeepsNoOtherRelayFromRepairingFromANewerOne) {
 TEST(AnOlderFile, KeepsNoNewerRelayUnreadyOnceItsOwnHasStopped) {
   Operator world(cities(0, 4));
   ASSERT_TRUE(world.all_catch_up());
-  const RelayId stale = world.relay_at("london");
   const RelayId newer = world.relay_at("frankfurt");
-  const auto older = std::make_shared<Mesh>(world.mesh());
-  std::erase_if(older->relays, [&](const Relay& relay) { return relay.id == newer; });
-  ASSERT_FALSE(world.machine(stale).plane->reload(older, world.machine(stale).games, world.now()));
-  world.run_for(4s);
+  go_back(world, {"london", "amsterdam"});
   ASSERT_FALSE(world.status(newer).ready);
-  world.kill(stale);
+  world.stop({"london", "amsterdam"});
   world.run_for(6s);
   EXPECT_TRUE(world.status(newer).ready);
 }

@@ -162,7 +162,7 @@ void Directory::on(const Envelope& asked, const joining::Missed& missed) {
 
 void Directory::on(const Envelope& asked, const joining::ListingCheck& check) {
   if (context_.mesh->find(check.from) == nullptr)
-    answer(asked, check.trunk_address, joining::Unlisted{context_.self, check.clock_us});
+    answer(asked, check.trunk_address, removal_.denial_of(check));
 }
 
 /// With the asker's secret, which may be the only one of a rotation that it has yet.

@@ -176,8 +176,10 @@ struct ListingCheck {
 struct Unlisted {
   RelayId by{};
   std::int64_t clock_us = 0;  ///< The ListingCheck's.
+  std::uint16_t backers = 1;  ///< The homes that it knows to share that file, itself included.
+  bool unanimous = false;     ///< They are all that the file has, and more than one.
 
-  void fields(auto& io) { io(by, clock_us); }
+  void fields(auto& io) { io(by, clock_us, backers, unanimous); }
 };
 
 /// Answers a Poll: the sender has been removed from the mesh, so follow another.

@@ -20,9 +20,23 @@ void Removal::on(Question question, const joining::Unlisted& unlisted) {
       unlisted.clock_us > to_us(context_.now.time_since_epoch())) {
     return;
   }
-  Instant& asked_at = unlisted_at_.try_emplace(unlisted.by, kLongAgo).first->second;
-  asked_at = std::max(asked_at, Instant(std::chrono::microseconds(unlisted.clock_us)));
+  const Instant asked_at{std::chrono::microseconds(unlisted.clock_us)};
+  if (Denial& last = denials_[unlisted.by]; asked_at >= last.asked_at) last = {asked_at, unlisted};
   review();
+}
+
+joining::Unlisted Removal::denial_of(const joining::ListingCheck& check) const {
+  joining::Unlisted word{.by = context_.self, .clock_us = check.clock_us, .unanimous = true};
+  for (const Relay& relay : context_.mesh->listed()) {
+    if (relay.entry || relay.id == context_.self) continue;
+    if (watch_.shares_layout(relay.id) && watch_.alive_at(relay.id) >= woke_at_) {
+      ++word.backers;
+    } else {
+      word.unanimous = false;
+    }
+  }
+  word.unanimous &= word.backers > 1;
+  return word;
 }
 
 void Removal::note_gap(Duration gap) {
@@ -46,6 +60,7 @@ void Removal::beat() {
     return ask();
   }
   context_.listing_in_doubt = !watch_.has_tried_everyone();
+  review();
 }
 
 void Removal::ask() {
@@ -64,25 +79,30 @@ void Removal::ask() {
 }
 
 void Removal::review() {
-  std::erase_if(unlisted_at_, [&](const auto& word) {
-    return !holds_results(*context_.mesh, word.first) || watch_.alive_at(word.first) >= word.second ||
-           context_.now > word.second + kUnlistedLife;
+  std::erase_if(denials_, [&](const auto& entry) {
+    const auto& [by, denial] = entry;
+    return !holds_results(*context_.mesh, by) || watch_.alive_at(by) >= denial.asked_at ||
+           context_.now > denial.asked_at + kUnlistedLife;
   });
   const MeshView& view = *watch_.view();
-  const auto lists_us = [&](const Relay& relay) {
-    return relay.id != context_.self && !relay.entry && view.of(relay).up;
+  const auto backers = 1 + std::ranges::count_if(view.mesh->listed(), [&](const Relay& relay) {
+                         return relay.id != context_.self && !relay.entry && view.of(relay).up &&
+                                watch_.alive_at(relay.id) >= woke_at_;
+                       });
+  const auto prevails = [&](const auto& entry) {
+    return entry.second.word.unanimous || entry.second.word.backers >= backers;
   };
-  // A roster settles only once all of it have had it, so a file that lacks us is then a later one. Otherwise
-  // it may be from before we were added, and counts only while nobody has us.
+  // Until a roster with us has settled, we are still being added, unless nobody has us.
   all_had_us_ |= context_.custody.is_in_every_roster();
+  const bool has_heard_both_sides = context_.removed || !context_.listing_in_doubt;
   const bool removed =
-      !unlisted_at_.empty() && (all_had_us_ || std::ranges::none_of(view.mesh->listed(), lists_us));
+      has_heard_both_sides && (all_had_us_ || backers == 1) && std::ranges::any_of(denials_, prevails);
   if (std::exchange(context_.removed, removed) == removed) return;
   if (!removed) return context_.host.log(ControlHost::Severity::kInfo, "listed_again");
   context_.host.log(
       ControlHost::Severity::kWarning,
       fmt::format("not_listed by={} advice=\"stop this relay, or reload the others with a file that has it\"",
-                  context_.name_of(unlisted_at_.begin()->first)));
+                  context_.name_of(std::ranges::find_if(denials_, prevails)->first)));
 }
 
 }  // namespace tw::control

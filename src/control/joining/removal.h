@@ -3,6 +3,9 @@
 // The others drop its trunks' datagrams unread, which looks like their death. So it asks the silent ones,
 // outside the trunks, whether they list it. Their word stands while they repeat it, and answer no later
 // probe.
+//
+// Mesh files have no order, so the one that lacks us may be an old one. Its word counts only if as many
+// relays back it as still answer us, or all that it lists do.
 #pragma once
 
 #include "control/peers/watch.h"
@@ -16,6 +19,8 @@ class Removal {
   }
 
   void on(Question question, const joining::Unlisted& unlisted);
+  /// For a relay that our file lacks.
+  [[nodiscard]] joining::Unlisted denial_of(const joining::ListingCheck& check) const;
   /// Asks the next few.
   void ask();
   /// Call it whenever the time advances, before anything else is done.
@@ -23,13 +28,18 @@ class Removal {
   void beat();
 
  private:
+  struct Denial {
+    Instant asked_at = kLongAgo;
+    joining::Unlisted word;
+  };
+
   [[nodiscard]] bool is_silent(const Relay& relay) const;
   /// Sets Context::removed.
   void review();
 
   Context& context_;
   const Watch& watch_;
-  std::map<RelayId, Instant> unlisted_at_;                   ///< When we asked each relay that lacks us.
+  std::map<RelayId, Denial> denials_;
   bool all_had_us_ = context_.custody.is_in_every_roster();  ///< At some time in this run.
   std::size_t turn_ = 0;
   Instant woke_at_ = kLongAgo;
