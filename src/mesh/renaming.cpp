@@ -1,5 +1,7 @@
 #include "mesh/renaming.h"
 
+#include "mesh/scatter.h"
+
 namespace tw {
 namespace {
 
@@ -26,12 +28,46 @@ void follow(std::string& name, FormerMeshes former, const Mesh& mesh) {
   if (std::ranges::any_of(former, had_all_its_relays)) name = new_name;
 }
 
+/// 0 if it has no listed relay, or one that could move with no edit of the file.
+std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
+  const std::optional<SiteIndex> site = mesh.find_site(name);
+  std::uint64_t print = 0;
+  for (const Relay& relay : mesh.listed()) {
+    if (relay.site != site) continue;
+    if (relay.by_name) return 0;
+    print = scatter(scatter(print, static_cast<std::uint64_t>(relay.id)), relay.address.port);
+    for (const std::uint8_t byte : relay.address.ip) print = scatter(print, byte);
+  }
+  return print;
+}
+
+void follow_prints(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
+  if (!mesh.lists_site(name)) {
+    const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
+      const std::uint64_t print = print_of(site.name, mesh);
+      return print != 0 && (print == prints.first || print == prints.last) && !spec.allows(site.name);
+    });
+    if (heir == mesh.sites.end()) return;
+    for (SiteLag& lag : spec.sites) {
+      if (lag.site == name) lag.site = heir->name;
+    }
+    if (spec.pinned_site == name) spec.pinned_site = heir->name;
+    name = heir->name;
+  }
+  prints.last = print_of(name, mesh);
+  if (prints.first == 0) prints.first = prints.last;
+}
+
 }  // namespace
 
-void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh) {
+void follow_renaming(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former,
+                     const Mesh& mesh) {
   for (std::string& name : spec.allowed_sites) follow(name, former, mesh);
   for (SiteLag& lag : spec.sites) follow(lag.site, former, mesh);
   follow(spec.pinned_site, former, mesh);
+  prints.resize(spec.allowed_sites.size());
+  for (std::size_t index = 0; index < prints.size(); ++index)
+    follow_prints(spec, spec.allowed_sites[index], prints[index], mesh);
 }
 
 }  // namespace tw

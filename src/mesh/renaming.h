@@ -9,9 +9,18 @@ namespace tw {
 /// The oldest first.
 using FormerMeshes = std::span<const std::shared_ptr<const Mesh>>;
 
+/// Digests of a site's relays and their numeric addresses: as a match's seats first knew it, and as they last
+/// did. They travel with the match, since a relay that has restarted knows no former mesh.
+struct SitePrints {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+
+  void fields(auto& io) { io(first, last); }
+};
+
 /// Puts new names in the spec. A site has been renamed if its name has gone, and its last relays are at a new
 /// site that has only relays which it had, at the numeric addresses that they had. Anything else may be a
-/// move, which a limit must not follow.
-void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh);
+/// move, which a limit must not follow. `prints` are kept for each of the allowed sites.
+void follow_renaming(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh);
 
 }  // namespace tw

@@ -1,5 +1,4 @@
 // A match that is limited to sites, one of which is renamed a relay at a time.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -118,7 +117,7 @@ TEST(ARenamedSite, F920KeepsItsSeatInALimitedMatchThatARestartedRelayLeads) {
   ASSERT_LT(stage.longest_wait_ms(20s), 1000);
   const std::size_t seats = stage.roll(match).newest().seats.size();
   const bool whole = stage.roll(match).newest().whole;
-  KNOWN_BUG("F920") EXPECT_TRUE(whole && seats == 3) << seats;
+  EXPECT_TRUE(whole && seats == 3) << seats;
 }
 
 TEST(ARenamedSite, F920HoldsUpNoDrainThoughItsOldNameIsAnothersNow) {

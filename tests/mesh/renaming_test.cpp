@@ -1,0 +1,65 @@
+// What a relay that knows no former mesh file makes of a match's sites.
+#include "mesh/renaming.h"
+
+#include <gmock/gmock.h>
+
+namespace tw {
+namespace {
+
+using testing::ElementsAre;
+
+/// Site "a" has the first two relays. The match is limited to "a" and "b".
+class RenamingByPrints : public testing::Test {
+ protected:
+  RenamingByPrints() {
+    mesh.sites = {{"a"}, {"b"}, {"c"}};
+    for (const int site : {0, 0, 1, 2}) {
+      const auto number = static_cast<std::uint8_t>(mesh.relays.size() + 1);
+      mesh.relays.push_back({.id = RelayId{number},
+                             .site = static_cast<SiteIndex>(site),
+                             .address = Address::from_v4({192, 0, 2, number}, 7000)});
+    }
+    follow();
+  }
+
+  const std::vector<std::string>& follow() {
+    follow_renaming(spec, prints, {}, mesh);
+    return spec.allowed_sites;
+  }
+
+  Mesh mesh;
+  MatchSpec spec{.sites = {{"a"}}, .pinned_site = "a", .allowed_sites = {"a", "b"}};
+  std::vector<SitePrints> prints;
+};
+
+TEST_F(RenamingByPrints, FollowsEverySiteAtOnceWithThePinAndTheLags) {
+  for (Site& site : mesh.sites) site.name += "2";
+  EXPECT_THAT(follow(), ElementsAre("a2", "b2"));
+  EXPECT_EQ(spec.pinned_site, "a2");
+  EXPECT_EQ(spec.sites[0].site, "a2");
+}
+
+TEST_F(RenamingByPrints, FollowsASiteThatIsRenamedARelayAtATime) {
+  mesh.sites.push_back({"z"});
+  mesh.relays[0].site = 3;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+  mesh.relays[1].site = 3;
+  mesh.sites[0].in_file = false;
+  EXPECT_THAT(follow(), ElementsAre("z", "b"));
+}
+
+TEST_F(RenamingByPrints, FollowsNothingThatMayBeAMove) {
+  mesh.sites[0].name = "z";
+  const Mesh renamed = mesh;
+  mesh.relays[0].address = Address::from_v4({192, 0, 2, 99}, 7000);
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+  mesh = renamed;
+  mesh.relays[0].by_name = true;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+  mesh = renamed;
+  mesh.relays[3].site = 0;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+}  // namespace
+}  // namespace tw
