@@ -128,11 +128,12 @@ struct Found {
   Patience patience{};
   bool guest = false;                      ///< Its players belong to another region.
   std::vector<std::string> entry_sites{};  ///< Where a guest's players come in.
+  bool last_resort = false;  ///< No thread that it has tried could take those within its bound. See Guests.
 
   void fields(auto& io) {
     io(question, spec, record, patience);
     marked_flag(io, 3, guest);
-    if (guest) io(entry_sites);
+    if (guest) io(entry_sites, last_resort);
   }
 };
 

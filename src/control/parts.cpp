@@ -95,7 +95,7 @@ void Parts::publish() {
 
 void Parts::set_memory(const Memory& memory) {
   capacity_.set_memory(memory);
-  order_all(order::LimitMemory{capacity_.seat_memory().value_or(0) / context.me().threads});
+  order_all(capacity_.memory_limit());
 }
 
 void Parts::order_all(const Order& order) {

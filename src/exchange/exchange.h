@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cmath>
 #include <map>
 #include <memory>
@@ -95,9 +96,10 @@ struct ProbeLink {
   bool for_datagrams = false;  ///< In place of that, try for as many more datagrams as it can afford.
 };
 
-/// Take no seat with which the shard's seats would be booked at more than this. See seat_bytes().
+/// Take no seat with which the relay's seats would be booked at more than `bytes`. See seat_bytes().
 struct LimitMemory {
   std::uint64_t bytes = 0;
+  std::shared_ptr<std::atomic<std::uint64_t>> booked;  ///< All its shards keep this one sum.
 };
 
 /// Answered by report::Details.
@@ -294,6 +296,8 @@ struct GameLoad {
   Role leading;
   Role standing_by;
   double replaying = 0;  ///< The standbys' time that checkpoints would save. It is not in theirs.
+  /// The most that a ten-player match's turns took, of those that have just ended without ever being timed.
+  double brief = 0;
   std::map<RelayId, double> heir_to;  ///< What would fall to this shard if a given relay died.
 };
 

@@ -46,13 +46,14 @@ struct RelayLoad {
   /// The largest first. Any other site counts as the last.
   std::array<SiteReserve, 4> reserves{};
   SeatCosts costs;  ///< Of the mix of games that it has.
-  /// The largest seat that its roomiest thread could still take, beside its reserve.
+  /// The memory that new seats could still book, beside its reserve.
   std::uint32_t seat_room_kib = ~0U;
   std::uint32_t process_room = ~0U;  ///< For new matches, on its fullest thread: any may be given a seat.
   /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
   bool no_guests = false;  ///< It keeps what room it has for the players of its own region.
+  bool unsettled = false;  ///< What it could hold has just swung far, so its figures may not stand.
   /// At an entry relay, the players who keep a link to it: its own, and those of the few sites that would
   /// send it most if they were lost.
   std::vector<LinkedPlayers> linked{};
@@ -77,14 +78,15 @@ struct RelayLoad {
 
   void fields(auto& io) {
     // Few relays have any links or waits to tell of, and their beacons are no longer for it.
-    auto flags = static_cast<std::uint8_t>(
-        (pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8) |
-        (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32) | (lacking_a_seat == 0 ? 0 : 64));
+    auto flags = static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) |
+                                           (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8) |
+                                           (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32) |
+                                           (lacking_a_seat == 0 ? 0 : 64) | (unsettled ? 128 : 0));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      io.require(flags < 128);
       pressed = (flags & 1) != 0;
       no_guests = (flags & 4) != 0;
+      unsettled = (flags & 128) != 0;
     }
     if ((flags & 2) != 0) io(linked);
     if ((flags & 8) != 0) io(waiting_permille);

@@ -134,15 +134,25 @@ class MatchTable {
     return &local;
   }
 
-  /// The same, and also null if the match has no seat here and there is no memory or process for one.
+  /// The same, and also null if the match has no seat here and there is no memory or process for one. The
+  /// memory is taken at once, since other shards draw on it too, so add_seat() must follow.
   [[nodiscard]] LocalMatch* find_or_add_for_seat(const MatchId& match, const Game& game, const Mesh& mesh) {
     if (LocalMatch* const local = find(match); local != nullptr && local->seat) return local;
     const bool has_process = game.processes() == 0 || processes_booked_ + game.processes() <= processes_max_;
-    return has_process && memory_booked_ + seat_bytes(game, mesh.seats) <= memory_limit_ ? find_or_add(match)
-                                                                                         : nullptr;
+    LocalMatch* const local = has_process ? find_or_add(match) : nullptr;
+    if (local == nullptr) return nullptr;
+    local->meter = {.game = &game, .group_size = mesh.seats};
+    book_memory(local->meter, seat_bytes(game, mesh.seats));
+    if (*memory_.booked <= memory_.bytes) return local;
+    book_memory(local->meter, 0);
+    remove_if_empty(*local);
+    return nullptr;
   }
 
-  void limit_memory(std::uint64_t bytes) { memory_limit_ = bytes; }
+  void limit_memory(const order::LimitMemory& limit) {
+    if (limit.booked != memory_.booked) *limit.booked += memory_booked_;
+    memory_ = limit;
+  }
   [[nodiscard]] std::uint64_t memory_booked() const { return memory_booked_; }
   void limit_processes(double count) { processes_max_ = count; }
   [[nodiscard]] double processes_booked() const { return processes_booked_; }
@@ -150,8 +160,7 @@ class MatchTable {
 
   /// Also again, since what a game keeps in its processes shows only as it runs.
   void book(SeatMeter& meter) {
-    memory_booked_ -= std::exchange(meter.bytes, seat_bytes(*meter.game, meter.group_size));
-    memory_booked_ += meter.bytes;
+    book_memory(meter, seat_bytes(*meter.game, meter.group_size));
     processes_booked_ -= std::exchange(meter.processes, static_cast<float>(meter.game->processes()));
     processes_booked_ += meter.processes;
   }
@@ -162,7 +171,6 @@ class MatchTable {
     while (token == SeatToken{} || by_token_.contains(token))
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
     by_token_[token] = &local;
-    local.meter = {.game = game.get(), .group_size = static_cast<std::uint8_t>(context.mesh().seats)};
     book(local.meter);
     local.seat =
         std::make_unique<Seat>(context, local.match, local.links, local.kept, std::move(game), token, now);
@@ -172,7 +180,7 @@ class MatchTable {
   /// `local` may be gone afterwards.
   void remove_seat(LocalMatch& local) {
     by_token_.erase(local.seat->group().self().token);
-    memory_booked_ -= local.meter.bytes;
+    book_memory(local.meter, 0);
     processes_booked_ -= local.meter.processes;
     local.seat.reset();
     local.inbox = {};
@@ -200,13 +208,20 @@ class MatchTable {
   [[nodiscard]] bool empty() const { return by_match_.empty(); }
 
  private:
+  void book_memory(SeatMeter& meter, std::uint64_t bytes) {
+    if (bytes == meter.bytes) return;
+    const std::uint64_t change = bytes - std::exchange(meter.bytes, bytes);  // A fall wraps round.
+    memory_booked_ += change;
+    *memory_.booked += change;
+  }
+
   std::map<MatchId, LocalMatch> in_order_;
   absl::flat_hash_map<MatchId, LocalMatch*> by_match_;
   absl::flat_hash_map<SeatToken, LocalMatch*> by_token_;
   double processes_booked_ = 0;
   double processes_max_ = std::numeric_limits<double>::max();
   std::uint64_t memory_booked_ = 0;
-  std::uint64_t memory_limit_ = ~std::uint64_t{0};
+  order::LimitMemory memory_{~std::uint64_t{0}, std::make_shared<std::atomic<std::uint64_t>>()};
 };
 
 }  // namespace tw

@@ -190,7 +190,7 @@ void Shard::Parts::obey(Order order) {
                    context_.draining = true;
                    context_.relieves = drain.relieves;
                  },
-                 [&](const order::LimitMemory& limit) { matches_.limit_memory(limit.bytes); },
+                 [&](const order::LimitMemory& limit) { matches_.limit_memory(limit); },
                  [&](const order::Describe& question) { describe(question); },
              },
              order);

@@ -119,6 +119,25 @@ TEST_F(EntryRoom, NearestMeansTheTwoNearestSitesAndRoomIsKeptThere) {
   EXPECT_NEAR(6 * 0.1 + fill("paris"), 0.9, 0.01);
 }
 
+TEST_F(EntryRoom, F375RoomIsKeptForAnyMixOfNamedAndDealtSecondWays) {
+  const std::map<std::string, double> dealt = second_ways(in_frankfurt);
+  const std::map<std::string, double> threads{{"paris", 1}, {"amsterdam", 2}, {"london", 1}};
+  for (const double named : {0.1, 0.5, 0.9}) {
+    for (const auto& [second, its_threads] : threads) {
+      for (RelayCondition& condition : view.relays) condition.load = {};
+      std::map<std::string, double> shares{{second, named}};
+      for (const auto& [heir, share] : dealt) shares[heir] += (1 - named) * share;
+      link("frankfurt", "frankfurt", 1000);
+      for (const auto& [heir, share] : shares)
+        link(heir, "frankfurt", static_cast<std::uint32_t>(1000 * share));
+      const double cores = 6 * fill("frankfurt");
+      double busiest = 0;
+      for (const auto& [heir, share] : shares) busiest = std::max(busiest, share * cores / threads.at(heir));
+      EXPECT_NEAR(busiest, 0.9, 0.01) << named << " name " << second;
+    }
+  }
+}
+
 TEST_F(EntryRoom, PlayersWithNoSecondLinkAreBookedAllTheSame) {
   link("frankfurt", "frankfurt", 1000);
   link("paris", "frankfurt", 200);

@@ -90,19 +90,55 @@ TEST(FalseRefusals, ABurstWaitsOutASecondOfSlowRunning) {
               [&](const Reply& reply) { created += is<reply::Created>(reply) ? 1 : 0; });
   }
   world.run_for(kRequestTimeout);
+  EXPECT_GE(created, 205);
   KNOWN_BUG("K16") EXPECT_EQ(created, 220);
 }
 
-TEST(FalseRefusals, MatchesThatEndedBeforeTheyWereTimedHoldNoOthersBack) {
-  World world(europe(3));
-  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.games.clear(); };
-  const RelayId london = world.relay_at("london");
-  const Instant began = world.now();
-  for (int count = 0; count < 200; ++count) {
-    const auto created = std::get<reply::Created>(world.ask(london, world.lobby_in("london", 10)));
-    world.ask(london, request::End{created.match}, [](const Reply& /*reply*/) {});
+TEST(FalseRefusals, NoneFollowsASlowSpellHoweverLongItWas) {
+  for (const Duration spell : {1s, 4s, 20s}) {
+    World world(europe(4));
+    world.shards().match_cost = 0.012;
+    ASSERT_EQ(ask_around(world, 80), 80);
+    world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.busy = 1; };
+    world.run_for(spell);
+    world.shards().meddle = nullptr;
+    world.run_for(400ms);
+    EXPECT_EQ(created_in(world.surge("london", 8)), 8) << to_ms(spell);
   }
-  KNOWN_BUG("F661") EXPECT_LT(to_ms(world.now() - began), 2000);
+}
+
+TEST(FalseRefusals, ARequestWaitsOutALimitThatAllLinksMeetForAMoment) {
+  World world(europe(4));
+  ASSERT_EQ(ask_around(world, 20), 20);
+  const Instant lifted_at = world.now() + 1s;
+  world.shards().meddle = [&](RelayId /*relay*/, report::Load& load) {
+    if (world.now() < lifted_at) load.link_share = 1.5;
+  };
+  world.run_for(500ms);
+  EXPECT_EQ(created_in(world.surge("london", 8)), 8);
+}
+
+TEST(FalseRefusals, F661AGameThatIsNeverTimedIsPricedByItsBriefMatches) {
+  for (const double turns : {0.003, 0.2}) {
+    World world(europe(3));
+    world.shards().meddle = [&](RelayId /*relay*/, report::Load& load) {
+      for (report::GameLoad& game : load.games) {
+        for (auto* const role : {&game.leading, &game.standing_by}) *role = {.size = role->size};
+        game.brief = turns;
+      }
+    };
+    EXPECT_EQ(ask_around(world, 40) == 40, turns < 0.01);
+  }
+}
+
+TEST(Refusals, ComeAtOnceFromAMeshThatStaysSlow) {
+  World world(europe(4));
+  ASSERT_EQ(ask_around(world, 20), 20);
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.busy = 0.9; };
+  world.run_for(5s);
+  const Instant asked_at = world.now();
+  EXPECT_TRUE(is<reply::Full>(world.ask(world.any(), world.lobby_in("london"))));
+  EXPECT_LT(world.now() - asked_at, 100ms);
 }
 
 TEST(Refusals, SayWhatWasShortAndWhere) {

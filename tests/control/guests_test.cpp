@@ -1,6 +1,5 @@
 // Matches that their own region has no room for.
 #include "lab/mock_mesh/turnover.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -84,8 +83,7 @@ TEST(Guests, F691AnIdleRegionTakesThemWhateverTheirEntryRelays) {
     lobby.entry_sites = {std::to_string(turn), std::to_string(turn + 16)};
     refused += is<reply::Created>(world.ask(world.any(), lobby)) ? 0 : 1;
   }
-  EXPECT_LT(refused, 16);
-  KNOWN_BUG("F691") EXPECT_EQ(refused, 0);
+  EXPECT_EQ(refused, 0);
 }
 
 TEST(Guests, F422ASitesDeathCostsOtherRegionsNoMatchAndItsReturnRestoresTheLoad) {

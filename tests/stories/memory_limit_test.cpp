@@ -1,6 +1,5 @@
 // Relays whose memory runs out long before their cores.
 #include "spec/seat_memory.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -128,24 +127,41 @@ TEST(MemoryLimit, F282ACellWhoseMemberIsFullTakesAnotherRelayOfItsSite) {
   for (const MatchId& match : mesh.created) EXPECT_TRUE(mesh.saves(4, match));
 }
 
-TEST(MemoryLimit, AFullMeshOfUnequalThreadsSeatsEveryMatchAgainAfterTheLossOfASite) {
+/// Fills four sites, of which the first has four threads and the third two, and loses the second. Returns how
+/// many matches then lack a seat, and for how many the first relay has no memory.
+std::pair<std::ptrdiff_t, std::ptrdiff_t> lacking_and_unfit(std::uint64_t seed,
+                                                            std::uint64_t more_for_a_thread) {
   Layout layout = layout_of(4, 1);
   layout.sites[0].threads = 4;
   layout.sites[2].threads = 2;
-  std::ptrdiff_t lacking = 0;
+  SmallMachines mesh(layout, seed);
+  for (std::size_t site = 0; site < 4; ++site)
+    mesh.machines[site]->memory_bytes = 256 * kMib + more_for_a_thread * (layout.sites[site].threads - 1U);
+  mesh.run_for(1s);
+  mesh.ask_for(120);
+  mesh.expect_all_whole();
+  fault::crash(mesh, 1, kForGood);
+  mesh.run_for(8s);
+  for (const auto& machine : mesh.machines) EXPECT_FALSE(machine->ran_out_of_memory);
+  const auto lacks_a_seat = [&](const MatchId& match) {
+    return std::ranges::count(mesh.roll(match).newest().seats, mesh.mesh->relays[1].id) != 0;
+  };
+  const std::uint64_t fit =
+      std::get<reply::Status>(mesh.ask(0, request::Status{})).seat_memory_bytes / seat_bytes(*mesh.game, 3);
+  return {std::ranges::count_if(mesh.created, lacks_a_seat),
+          std::max<std::ptrdiff_t>(0, std::ssize(mesh.created) - static_cast<std::ptrdiff_t>(fit))};
+}
+
+TEST(MemoryLimit, AFullMeshOfUnequalThreadsSeatsEveryMatchAgainAfterTheLossOfASite) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_EQ(lacking_and_unfit(seed, 15 * kMib).first, 0) << seed;
+}
+
+TEST(MemoryLimit, F283ASurvivorWithLessMemoryUsesAllOfItOnWhicheverThreads) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    SmallMachines mesh(layout, seed);
-    for (const auto& machine : mesh.machines) machine->memory_bytes = 256 * kMib;
-    mesh.run_for(1s);
-    mesh.ask_for(120);
-    mesh.expect_all_whole();
-    fault::crash(mesh, 1, kForGood);
-    mesh.run_for(8s);
-    lacking += std::ranges::count_if(mesh.created, [&](const MatchId& match) {
-      return std::ranges::count(mesh.roll(match).newest().seats, mesh.mesh->relays[1].id) != 0;
-    });
+    const auto [lacking, unfit] = lacking_and_unfit(seed, 0);
+    EXPECT_EQ(lacking, unfit) << seed;
   }
-  KNOWN_BUG("F283") EXPECT_EQ(lacking, 0);
 }
 
 }  // namespace

@@ -133,7 +133,8 @@ Capacity::Verdict Births::admit(const Found& found, bool pinned) {
   guests_.keep_only([&](const MatchId& match) {
     return under_way_.contains(match) || leads_.whereabouts_of(match) != nullptr;
   });
-  return capacity_.admit(found.spec, pinned, guests_.ports_for(found.entry_sites, context_.me()));
+  return capacity_.admit(found.spec, pinned, guests_.ports_for(found.entry_sites, context_.me()),
+                         found.last_resort);
 }
 
 void Births::on(RelayId from, Found found, Instant arrival) {
@@ -172,6 +173,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
   }
   const MatchId match =
       context_.custody.sealed_if_unsure(recording::marked(for_port(*id, *port), found.record));
+  capacity_.founded(match, found.spec);
   under_way_.emplace(match, Birth{offer,
                                   *port,
                                   {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites},
@@ -187,6 +189,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
 
 void Births::on(const report::Stillborn& stillborn) {
   const auto state = stillborn.by_game ? Founding::State::kRejected : Founding::State::kUnable;
+  capacity_.ended(stillborn.match);
   conclude(stillborn.match, {.state = state, .why = stillborn.why});
 }
 
@@ -206,6 +209,7 @@ void Births::on(const report::NotLeading& gone) {
 /// Its game has ended it, or has broken, before its standbys were seated. It needs none now, and on another
 /// site it would only do the same.
 void Births::saved(const MatchId& match) {
+  capacity_.ended(match);
   if (const Whereabouts* const whereabouts = leads_.whereabouts_of(match))
     conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
 }

@@ -29,6 +29,8 @@ constexpr std::size_t kUsualPlayers = 10;
 /// region's last room, its own matches would spill in turn, until every region held fewer. Guests stop at
 /// about two thirds of what fits. See journal/F422-guests.md.
 constexpr double kKeptFromGuests = 0.25;
+/// Times that. Guests that take a thread past its bound on peers stop at about a third of what fits.
+constexpr double kKeptFromMorePeers = 8;
 
 /// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
 constexpr Duration kProvingTime = 500ms;
@@ -36,6 +38,11 @@ constexpr Duration kProvingTime = 500ms;
 constexpr Duration kProvenAfter = 800ms;
 /// Unproven matches are a burst if they cost more than this share of a relay's seats.
 constexpr double kBurstShare = 0.03;
+/// What a thread could hold wavers by less than this factor while its machine and its link stay the same.
+constexpr double kSwing = 1.2;
+/// Books that are too high by this much more have yet to follow the load down.
+constexpr double kBooksLagging = 0.05;
+constexpr Duration kSettledAfter = 1s;
 
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
@@ -77,6 +84,10 @@ double standby_cost_at(const MeshView& view, SiteIndex site) {
   return cores > 0 ? cores / seats : Resources::kUnlimited;
 }
 
+double unproven_after(Duration time) {
+  return std::exp(-std::chrono::duration<double>(time) / kProvingTime);
+}
+
 std::uint32_t millicores(double cores) {
   return static_cast<std::uint32_t>(std::clamp(1000 * cores, 0.0, 1e9));
 }
@@ -104,6 +115,8 @@ Resources Capacity::Lane::open(const Resources& price) const {
   if_quiet.cores = std::min(left().cores, quiet);
   if_quiet.link = left().link;
   Resources beside_reserve = spare();
+  // Any thread may use the whole relay's memory.
+  if_quiet.memory = beside_reserve.memory = Resources::kUnlimited;
   beside_reserve.cores = std::min(beside_reserve.cores, everyday);
   return if_quiet.worth(price) > beside_reserve.worth(price) ? if_quiet : beside_reserve;
 }
@@ -128,10 +141,14 @@ void Capacity::set_cores(double cores) {
   for (Lane& lane : lanes_) assess(lane);
 }
 
-void Capacity::set_memory(const Memory& memory) {
+std::uint64_t Capacity::memory_booked() const {
   std::uint64_t booked = 0;
   for (const Lane& lane : lanes_) booked += lane.last.memory_booked;
-  seat_memory_ = memory.for_seats(lanes_.size(), booked);
+  return booked;
+}
+
+void Capacity::set_memory(const Memory& memory) {
+  seat_memory_ = memory.for_seats(lanes_.size(), memory_booked());
   for (Lane& lane : lanes_) assess(lane);
 }
 
@@ -159,7 +176,24 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.reported_at = context_.now;
   lane.ordered = 0;
   lane.ordered_price = {};
+  std::erase_if(newborns_,
+                [&](const auto& entry) { return context_.now >= entry.second.at + 3 * kProvingTime; });
+  for (auto& [match, newborn] : newborns_) {
+    if (context_.me().port_for(match) == port) newborn.ordered_price.reset();
+  }
   assess(lane);
+  note_swing(lane);
+}
+
+/// Matches that come and go leave this figure as it is. A slow spell, a wait for a core, a limit that is
+/// found on the link, and the end of any of those, all move it.
+void Capacity::note_swing(Lane& lane) const {
+  const Resources price = mean_price().leading;
+  const double holds = std::max(1.0, (lane.free.worth(price) + lane.seats) / price.cores);
+  const bool books_lag = std::min(lane.joined, 1.0) > kBooksTooHigh * lane.essential + kBooksLagging;
+  if (holds < kSwing * lane.holds && lane.holds < kSwing * holds && !books_lag) return;
+  lane.holds = holds;
+  lane.swung_at = context_.now;
 }
 
 Capacity::Booked Capacity::booked(const report::Load& load) const {
@@ -189,8 +223,8 @@ void Capacity::assess(Lane& lane) const {
   lane.free = {core * lane.limit - lane.used, kUnlimited, kUnlimited, kUnlimited};
   const report::Load& load = lane.last;
   if (seat_memory_) {
-    lane.free.memory = static_cast<double>(*seat_memory_) / static_cast<double>(lanes_.size()) -
-                       static_cast<double>(load.memory_booked);
+    lane.free.memory = (static_cast<double>(*seat_memory_) - static_cast<double>(memory_booked())) /
+                       static_cast<double>(lanes_.size());
   }
   if (lane.link_share > 0)
     lane.free.link = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share - seats.all;
@@ -231,21 +265,21 @@ void Capacity::assess_reserves(Lane& lane) const {
 }
 
 double Capacity::seat_room() const {
-  double most = 0;
-  for (const Lane& lane : lanes_) most = std::max(most, lane.spare().memory);
-  return most;
+  if (!seat_memory_) return Resources::kUnlimited;
+  double room = static_cast<double>(*seat_memory_) - static_cast<double>(memory_booked());
+  for (const Lane& lane : lanes_) room -= lane.ordered_price.memory + lane.worst_reserve.memory;
+  return std::max(room, 0.0);
 }
 
 double Capacity::seats_left(double bytes, const MatchSpec* spec) const {
   if (bytes == 0 || !seat_memory_) return Resources::kUnlimited;
-  double here = 0;
-  for (const Lane& lane : lanes_) here += std::max(0.0, std::floor(lane.spare().memory / bytes));
-  return with_standbys(here, spec,
-                       [&](const RelayLoad& load) { return 1024.0 * load.seat_room_kib / bytes; });
+  return with_standbys(std::floor(seat_room() / bytes), spec, [&](const Relay& relay) {
+    return std::floor(1024.0 * cover_.view()->of(relay).load.seat_room_kib / bytes);
+  });
 }
 
 double Capacity::with_standbys(double here, const MatchSpec* spec,
-                               const std::function<double(const RelayLoad&)>& on_a_thread) const {
+                               const std::function<double(const Relay&)>& seats_at) const {
   const MeshView& view = *cover_.view();
   const std::size_t standbys =
       (spec != nullptr ? group_size(*view.mesh, *spec) : view.mesh->group_size()) - 1;
@@ -256,7 +290,7 @@ double Capacity::with_standbys(double here, const MatchSpec* spec,
     for (const Relay* const relay : view.site_relays[site]) {
       const RelayCondition& condition = view.of(*relay);
       if (spec != nullptr ? condition.can_host(spec->game) : condition.well())
-        there = there.value_or(0) + relay->threads * std::floor(on_a_thread(condition.load));
+        there = there.value_or(0) + seats_at(*relay);
     }
     if (there) roomiest.insert(*there);
     if (roomiest.size() > standbys) roomiest.erase(roomiest.begin());
@@ -299,13 +333,19 @@ Capacity::Slack Capacity::slack(const Price& price, const MatchSpec* spec, bool 
   return slack;
 }
 
-double Capacity::unproven() {
-  const double kept = std::exp(-std::chrono::duration<double>(context_.now - faded_at_) / kProvingTime);
+Capacity::Fresh Capacity::unproven() {
+  const double kept = unproven_after(context_.now - faded_at_);
   faded_at_ = context_.now;
-  if (context_.now >= founded_at_ + kProvenAfter) fresh_.clear();
-  double cost = 0;
-  for (auto& [game, size] : fresh_) cost += (size *= kept) * costs_.of(game).leading;
-  std::erase_if(fresh_, [](const auto& entry) { return entry.second < 0.05; });
+  if (context_.now >= founded_at_ + kProvenAfter) {
+    fresh_.clear();
+    newborns_.clear();
+  }
+  Fresh cost;
+  for (auto& [game, size] : fresh_) {
+    cost.all += (size.all *= kept) * costs_.of(game).leading;
+    cost.live += (size.live *= kept) * costs_.of(game).leading;
+  }
+  std::erase_if(fresh_, [](const auto& entry) { return entry.second.all < 0.05; });
   return cost;
 }
 
@@ -317,7 +357,7 @@ bool Capacity::is_ahead_of_probe() const {
   double fresh_datagrams = 0;  // For each thread.
   for (const auto& [game, size] : fresh_)
     fresh_datagrams +=
-        size * price_of(game, {}, kUsualPlayers).leading.datagrams / static_cast<double>(lanes_.size());
+        size.live * price_of(game, {}, kUsualPlayers).leading.datagrams / static_cast<double>(lanes_.size());
   for (const Lane& lane : lanes_) {
     const report::Load& load = lane.last;
     if (fresh_datagrams >= load.datagrams_proven_ahead.value_or(Resources::kUnlimited)) return true;
@@ -330,7 +370,7 @@ bool Capacity::is_ahead_of_probe() const {
 
 /// A burst is let in by waves, each of which takes about half of the room that is left.
 Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
-                                  const std::optional<Guests::Ports>& guest_ports) {
+                                  const std::optional<Guests::Ports>& guest_ports, bool last_resort) {
   follow_view();
   const std::size_t players = spec.setup.players.size();
   const double size = report::GameLoad::size_of(players);
@@ -341,35 +381,39 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
   const auto lacks_process = [&](const Lane& lane) {
     return processes > 0 && lane.process_room() < (lane.ordered + 1) * processes;
   };
-  const double doubt = unproven();
+  const Fresh doubt = unproven();
   if (processes > 0) {
-    const double elsewhere = with_standbys(
-        Resources::kUnlimited, &spec, [&](const RelayLoad& load) { return load.process_room / processes; });
+    const double elsewhere = with_standbys(Resources::kUnlimited, &spec, [&](const Relay& relay) {
+      return relay.threads * std::floor(cover_.view()->of(relay).load.process_room / processes);
+    });
     if (elsewhere < 1 || std::ranges::all_of(lanes_, lacks_process))
       return {.shortage = Shortage::kProcesses};
     // Their beacons have yet to show our latest matches.
-    if (elsewhere < 1 + fresh_[spec.game] / size) return {.soon = true, .shortage = Shortage::kProcesses};
+    if (elsewhere < 1 + fresh_[spec.game].live / size)
+      return {.soon = true, .shortage = Shortage::kProcesses};
   }
   // However dear the last matches were, an empty relay can try another.
   const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
     return lane.last.leading + lane.last.standing_by + lane.ordered == 0 && lane.busy < kBusyOpen &&
            lane.link_share < kBusyOpen;
   });
-  if (!pinned && (!empty || doubt > 0)) {
+  if (!pinned && (!empty || doubt.all > 0)) {
     auto [left, bound] = slack(price, &spec, false);
     if (guest_ports) left -= kept_from_guests();
     double seats = 0;
     for (const Lane& lane : lanes_) seats += lane.seats;
-    const bool burst = doubt > kBurstShare * seats;
+    const bool burst = doubt.all > kBurstShare * seats;
     // Their births can take as much time again as they will, so a shortfall of no more may pass.
-    if (left < 0) return {.soon = left + doubt >= 0, .burst = burst, .shortage = bound};
-    if (const bool ahead = is_ahead_of_probe(); ahead || left < doubt)
+    if (left < 0) return {.soon = left + doubt.all >= 0, .burst = burst, .shortage = bound};
+    if (const bool ahead = is_ahead_of_probe(); ahead || left < doubt.live)
       return {.soon = true, .burst = burst || ahead, .shortage = Shortage::kProof};
   }
 
   const auto is_barred = [&](const Lane& each) {
-    return guest_ports && (!guest_ports->test(port_of(each)) ||
-                           each.open(price.leading).worth(price.leading) < each.kept_from_guests());
+    if (!guest_ports) return false;
+    const double open = each.open(price.leading).worth(price.leading);
+    if (guest_ports->test(port_of(each))) return open < each.kept_from_guests();
+    return !last_resort || open < kKeptFromMorePeers * each.kept_from_guests();
   };
   // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
   const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
@@ -377,17 +421,38 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned,
                         each.ordered_price.cores + each.worst_reserve.cores;
     Resources spare = each.spare();
     spare.cores = kBusyLimit - busy;
-    return std::tuple(is_closed(each), is_barred(each),
-                      each.left().memory < price.leading.memory || lacks_process(each),
-                      -spare.worth(price.leading));
+    spare.memory = Resources::kUnlimited;
+    return std::tuple(is_closed(each), is_barred(each), lacks_process(each), -spare.worth(price.leading));
   });
   // A thread's datagrams are what bounds its peers.
   if (is_barred(*lane)) return {.shortage = Shortage::kDatagrams, .barred = true};
-  ++lane->ordered;
-  lane->ordered_price += price_of(spec.game, costs_.of(spec.game), players).leading;
-  fresh_[spec.game] += size;
-  founded_at_ = context_.now;
   return {.port = port_of(*lane)};
+}
+
+void Capacity::founded(const MatchId& match, const MatchSpec& spec) {
+  const std::size_t players = spec.setup.players.size();
+  const double size = report::GameLoad::size_of(players);
+  const Resources price = price_of(spec.game, costs_.of(spec.game), players).leading;
+  Lane& lane = lanes_.at(context_.me().port_for(match) - 1);
+  ++lane.ordered;
+  lane.ordered_price += price;
+  fresh_[spec.game].all += size;
+  fresh_[spec.game].live += size;
+  founded_at_ = context_.now;
+  newborns_[match] = {context_.now, spec.game, size, price};
+}
+
+void Capacity::ended(const MatchId& match) {
+  const auto entry = newborns_.extract(match);
+  if (entry.empty()) return;
+  const Newborn& newborn = entry.mapped();
+  if (newborn.ordered_price) {
+    Lane& lane = lanes_.at(context_.me().port_for(match) - 1);
+    --lane.ordered;
+    lane.ordered_price += -1 * *newborn.ordered_price;
+  }
+  double& live = fresh_[newborn.game].live;
+  live = std::max(0.0, live - newborn.size * unproven_after(faded_at_ - newborn.at));
 }
 
 std::string Capacity::explain(Shortage shortage, const MatchSpec& spec) const {
@@ -521,6 +586,7 @@ RelayLoad Capacity::load() {
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
     load.standing_by += lane.last.standing_by;
+    load.unsettled |= context_.now < lane.swung_at + kSettledAfter;
     if (is_joined(context_.self)) load.lacking_a_seat += lane.last.lacking_a_seat;
     load.process_room =
         static_cast<std::uint32_t>(std::clamp<double>(lane.process_room(), 0, load.process_room));
@@ -537,10 +603,10 @@ RelayLoad Capacity::load() {
   fill_reserves(load, price.leading);
   if (context_.me().entry || seats_left(price.leading.memory, nullptr) < 1) return load;
   const double left = slack(price, nullptr, true).cores;
-  if (left + unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
+  if (left + unproven().all >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
     load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / price.leading.cores, 0.0, 1e6));
   const bool holds_any = load.leading + load.standing_by > 0;
-  load.no_guests = holds_any && slack(price, nullptr, false).cores + unproven() < kept_from_guests();
+  load.no_guests = holds_any && slack(price, nullptr, false).cores + unproven().all < kept_from_guests();
   return load;
 }
 

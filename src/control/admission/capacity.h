@@ -22,7 +22,7 @@ namespace tw::control {
 class Capacity {
  public:
   struct Verdict {
-    std::optional<PortIndex> port;  ///< The thread that takes the match, and is charged for it at once.
+    std::optional<PortIndex> port;  ///< The thread that takes the match. Call founded() at once.
     bool soon = false;   ///< If none does: it may yet fit, once the latest matches have shown what they cost.
     bool burst = false;  ///< Those are more than would come to replace matches that have ended.
     Shortage shortage{};
@@ -39,11 +39,16 @@ class Capacity {
   void set_memory(const Memory& memory);
   /// What the seats of all threads together may book. Nothing until it has been told its memory.
   [[nodiscard]] std::optional<std::uint64_t> seat_memory() const { return seat_memory_; }
+  [[nodiscard]] order::LimitMemory memory_limit() const { return {seat_memory_.value_or(0), memory_pool_}; }
 
   /// A match that is pinned here is taken whenever it has memory and a process. A guest from another region
-  /// may have only one of `guest_ports`, and only while there is plenty of room.
+  /// may have only one of `guest_ports`, and only while there is plenty of room. As a `last_resort` it may
+  /// also have any thread that is nearly idle.
   [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned,
-                              const std::optional<Guests::Ports>& guest_ports = {});
+                              const std::optional<Guests::Ports>& guest_ports = {}, bool last_resort = false);
+  /// Charges its thread for a match, until reports show it or it has ended.
+  void founded(const MatchId& match, const MatchSpec& spec);
+  void ended(const MatchId& match);
   /// The figures behind a refusal, for an operator.
   [[nodiscard]] std::string explain(Shortage shortage, const MatchSpec& spec) const;
 
@@ -71,6 +76,8 @@ class Capacity {
     double played_seats = 0;    ///< How many it has, smoothed over a quarter of a minute.
     std::uint32_t ordered = 0;  ///< Matches founded since its report.
     Resources ordered_price;
+    double holds = 0;  ///< How many matches it could hold in all, when that last swung.
+    Instant swung_at = kLongAgo;
 
     // As of its report, or of the view.
     double limit = kBusyLimit;
@@ -103,6 +110,19 @@ class Capacity {
     double joined = 0;
   };
 
+  struct Newborn {
+    Instant at;
+    GameVersion game{};
+    double size = 0;
+    std::optional<Resources> ordered_price;  ///< Until its thread next reports.
+  };
+
+  /// Of the matches that were founded too lately to show in all measurements and reports.
+  struct Fresh {
+    double all = 0;   ///< Reports may overstate the load by as much, for their births or their seats.
+    double live = 0;  ///< They may have yet to show this.
+  };
+
   [[nodiscard]] Booked booked(const report::Load& load) const;
   [[nodiscard]] PortIndex port_of(const Lane& lane) const {
     return static_cast<PortIndex>(1 + (&lane - lanes_.data()));
@@ -111,6 +131,7 @@ class Capacity {
   void follow_view();
   void assess(Lane& lane) const;
   void assess_reserves(Lane& lane) const;
+  void note_swing(Lane& lane) const;
   /// The cores' worth that could still be given to new matches after one at this price. Negative if it does
   /// not fit.
   [[nodiscard]] Slack slack(const Price& price, const MatchSpec* spec, bool whole_cover) const;
@@ -119,14 +140,16 @@ class Capacity {
   [[nodiscard]] double seats_left(double bytes, const MatchSpec* spec) const;
   /// `here`, or less if too few other sites have room for so many seats.
   [[nodiscard]] double with_standbys(double here, const MatchSpec* spec,
-                                     const std::function<double(const RelayLoad&)>& on_a_thread) const;
+                                     const std::function<double(const Relay&)>& seats_at) const;
+  [[nodiscard]] std::uint64_t memory_booked() const;
+  /// The memory that all threads have left together, beside the reserve.
   [[nodiscard]] double seat_room() const;
   [[nodiscard]] double kept_from_guests() const;
   /// Our own, and those whose loss would add to our work.
   [[nodiscard]] std::set<SiteIndex> sites_to_cover() const;
   [[nodiscard]] std::string describe_cover(const MatchSpec& spec) const;
-  /// The cost of the matches that were founded too lately to show in all measurements and reports.
-  [[nodiscard]] double unproven();
+  /// In cores.
+  [[nodiscard]] Fresh unproven();
   [[nodiscard]] bool is_ahead_of_probe() const;
   [[nodiscard]] Cost mean_cost() const;
   /// `cost` is that of a ten-player match.
@@ -141,8 +164,11 @@ class Capacity {
   Cover cover_;
   double cores_;
   std::optional<std::uint64_t> seat_memory_;
-  std::vector<Lane> lanes_;              ///< By port, from 1.
-  std::map<GameVersion, double> fresh_;  ///< Matches lately founded, fading.
+  /// Only the shards use it. Our books go by their reports, which agree with what we have ordered since.
+  std::shared_ptr<std::atomic<std::uint64_t>> memory_pool_ = std::make_shared<std::atomic<std::uint64_t>>();
+  std::vector<Lane> lanes_;             ///< By port, from 1.
+  std::map<GameVersion, Fresh> fresh_;  ///< Their sizes, fading.
+  std::map<MatchId, Newborn> newborns_;
   Instant faded_at_;
   Instant founded_at_ = kLongAgo;
 };

@@ -1,5 +1,6 @@
 #include "control/admission/costs.h"
 
+#include <array>
 #include <cmath>
 
 namespace tw::control {
@@ -11,9 +12,9 @@ constexpr double kSmoothing = 0.1;
 /// cost falls by half the way in 20 s, unless it was so far above the present one that it was a stall.
 constexpr double kPeakFading = 0.0035;
 constexpr double kPeakMax = 1.2;
-/// An average is never further than that above Ratio::dearest, whose runs are of so many rounds. Or
+/// An average is never further than that above what two reports have shown in so many rounds. Or
 /// a machine that has run slowly would seem to for as long again. Reports of less weight prove nothing cheap.
-constexpr double kRoundsPerRun = 8;
+constexpr double kRoundsRemembered = 8;
 constexpr double kTellingWeight = 0.2;
 
 /// Leading a game that nobody has measured. A thread tries four at first.
@@ -74,14 +75,12 @@ void Costs::Ratio::note(double more_time, double more_seats, double threads, dou
   time = std::lerp(time, more_time, weight * kSmoothing / threads);
   seats = std::lerp(seats, more_seats, weight * kSmoothing / threads);
   if (weight < kTellingWeight) return;
-  if ((run += 1 / threads) >= kRoundsPerRun) {
-    run = 0;
-    dearest = {0, dearest[0]};
-    once = 0;
-  }
-  dearest[0] = std::max(dearest[0], std::min(once, more_time / more_seats));
-  once = std::max(once, more_time / more_seats);
-  if (std::exchange(told, true)) time = std::min(time, kPeakMax * std::max(dearest[0], dearest[1]) * seats);
+  if (static_cast<double>(latest.size()) >= kRoundsRemembered * threads) latest.erase(latest.begin());
+  latest.push_back(more_time / more_seats);
+  // One alone may have been a stall, or a call that hung.
+  std::array<double, 2> dearest{};
+  std::ranges::partial_sort_copy(latest, dearest, std::greater{});
+  if (latest.size() > 1) time = std::min(time, kPeakMax * std::max(dearest[1], 0.0) * seats);
 }
 
 double Costs::essential_busy(const report::Load& load) {
@@ -135,6 +134,8 @@ void Costs::note(const report::Load& load) {
     seats_if_full += led.timed + kStandbyPackets * followed.timed;
     empty += led.timed - led.joined + (followed.timed - followed.joined) / 2;
     GameCosts& costs = games_[game.game];
+    if (game.brief > 0)
+      costs.brief = std::max(game.brief, std::lerp(costs.brief, game.brief, kSmoothing / threads_));
     if (led.timed > 0) note_leading(costs, led, running);
     if (followed.timed == 0) continue;
     costs.standing_by.note(running * followed.time, followed.timed, threads_);
@@ -202,7 +203,9 @@ double Costs::packets() const {
 
 Cost Costs::cost_of(const GameCosts& game) const {
   const double each = packets();
-  Cost cost{kUnmeasuredGame, kStandbyPackets * kUnmeasuredGame};
+  const double guess =
+      game.brief > 0 ? std::min(game.brief / kUnjoinedTurn + each, kUnmeasuredGame) : kUnmeasuredGame;
+  Cost cost{guess, kStandbyPackets * guess};
   if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
     cost = {1e-6 * told.leading / running_, 1e-6 * told.standing_by / running_};
   if (game.is_measured() || (game.is_doubted() && game.peers.empty())) {

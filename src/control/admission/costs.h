@@ -1,7 +1,6 @@
 // What each game's matches cost this relay in each role, from what its threads and its peers have measured.
 #pragma once
 
-#include <array>
 #include <map>
 #include <vector>
 
@@ -59,12 +58,7 @@ class Costs {
   struct Ratio {
     double time = 0;
     double seats = 0;
-    /// The most that two reports have shown, in this run of reports and the one before. One alone may have
-    /// been a stall, or a call that hung.
-    std::array<double, 2> dearest{};
-    double once = 0;  ///< The most that one has shown in this run.
-    double run = 0;
-    bool told = false;  ///< A report of some weight has come.
+    std::vector<double> latest;  ///< What the last reports of some weight have shown.
 
     /// From one of so many threads. The report counts by its `weight`.
     void note(double more_time, double more_seats, double threads, double weight = 1);
@@ -76,6 +70,7 @@ class Costs {
     Ratio standing_by;
     Ratio replay;
     double most_replay = 0;
+    double brief = 0;     ///< Its turns in matches that ended too soon to be timed. 0 if there has been none.
     double peak = 0;      ///< The most that leading has lately cost, packets and waits included.
     bool played = false;  ///< `leading` comes from matches that had players.
     /// For how much longer `leading` is believed unless it is measured again.

@@ -29,6 +29,18 @@ bool is_guest_at(SiteIndex site, const Lobby& lobby, const MeshView& view) {
          !view.cells->share_a_region(*own, site);
 }
 
+/// Whether most relays of some site in the match's region are unsure of their room. Any site counts, since
+/// the others must cover it.
+bool is_unsettled(const Lobby& lobby, const MeshView& view) {
+  const auto is_unsure = [&](const Relay* relay) {
+    return view.of(*relay).well() && view.of(*relay).load.unsettled;
+  };
+  return std::ranges::any_of(view.site_relays, [&](const std::vector<const Relay*>& relays) {
+    return 2 * std::ranges::count_if(relays, is_unsure) > std::ssize(relays) &&
+           !is_guest_at(relays.front()->site, lobby, view);
+  });
+}
+
 /// Threads of a larger cell lead fewer matches each, or one that is alone at its site would stand by for
 /// more.
 double share_of_cells(const Relay& relay, const Cells& cells) {
@@ -77,7 +89,7 @@ void Creations::start(request::Create request, Then then) {
 
 /// Their times are scattered, so that the refused do not all come back together.
 void Creations::refuse(Open::iterator entry) {
-  reply::Full full = entry->second.refusal.value_or(reply::Full{.why = "no relay offers any"});
+  reply::Full full = entry->second.refusal.value_or(entry->second.earlier_refusal);
   full.retry_after = kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100;
   ++context_.counters.no_room.at(static_cast<std::size_t>(full.shortage));
   if (context_.now >= logged_at_ + kRetryAfter) {
@@ -136,11 +148,15 @@ void Creations::offer(Open::iterator entry) {
   using enum Found::Patience;
   // A full relay whose matches come and go is always in some doubt. Waiting for that only makes a queue.
   const Duration age = context_.now - creation.started_at;
-  const Found::Patience patience = age >= kWaitForRoom       ? kNone
-                                   : 3 * age >= kWaitForRoom ? kForABurst
-                                                             : kForAnyDoubt;
+  const Found::Patience patience = age >= kWaitForRoom                                      ? kNone
+                                   : 3 * (context_.now - creation.round_at) >= kWaitForRoom ? kForABurst
+                                                                                            : kForAnyDoubt;
   context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record, patience,
-                                        creation.guest, creation.lobby.entry_sites});
+                                        creation.guest, creation.lobby.entry_sites, creation.last_resort});
+}
+
+bool Creations::may_wait_for_room(const Creation& creation) const {
+  return context_.now < creation.started_at + kWaitForRoom && is_unsettled(creation.lobby, *watch_.view());
 }
 
 void Creations::offer_to_next(Open::iterator entry) {
@@ -154,6 +170,12 @@ void Creations::offer_to_next(Open::iterator entry) {
     creation.heard_at = now;
     creation.offer_at = now + watch_.patience_with(founder->id);
     offer(entry);
+  } else if (creation.met_bound && !std::exchange(creation.last_resort, true)) {
+    creation.founder = kNoRelay;
+    creation.offer_at = now;
+  } else if (creation.met_full && may_wait_for_room(creation)) {
+    creation.founder = kNoRelay;
+    creation.offer_at = now + kRefusalLife;
   } else if (creation.met_full) {
     refuse(entry);
   } else if (now < creation.started_at + kWaitForAnyone) {
@@ -164,6 +186,18 @@ void Creations::offer_to_next(Open::iterator entry) {
     finish(entry, reply::Unavailable{why.empty() ? "no relay with this game is up and taking matches" : why,
                                      kRetryAfter});
   }
+}
+
+/// Until its last round, it troubles only relays that offer room.
+void Creations::start_over(Open::iterator entry) {
+  Creation& creation = entry->second;
+  creation.round_at = context_.now;
+  creation.tried.clear();
+  if (!may_wait_for_room(creation)) creation.long_shots = 0;
+  if (creation.refusal) creation.earlier_refusal = *std::exchange(creation.refusal, {});
+  creation.refusals = 0;
+  creation.refusals_abroad = 0;
+  offer_to_next(entry);
 }
 
 void Creations::on(RelayId from, const Founding& founding) {
@@ -201,6 +235,7 @@ void Creations::note_no_room(Creation& creation, const reply::Full& reason) {
   } else if (const Relay* const relay = view.mesh->find(creation.founder)) {
     // It may still have room for its own players. Its mates are as full, so the next try is further on.
     ++creation.refusals_abroad;
+    creation.met_bound |= reason.shortage == Shortage::kDatagrams;
     for (const Relay* const mate : view.site_relays[relay->site]) creation.tried.insert(mate->id);
   }
 }
@@ -220,9 +255,7 @@ void Creations::tend(Open::iterator entry) {
   if (now >= creation.started_at + kRequestTimeout - 2s) {
     finish(entry, reply::Unavailable{"no relay founded the match in time", kRetryAfter});
   } else if (creation.founder == kNoRelay) {
-    if (now < creation.offer_at) return;
-    creation.tried.clear();
-    offer_to_next(entry);
+    if (now >= creation.offer_at) start_over(entry);
   } else if (watch_.is_lost(creation.founder) || now >= creation.heard_at + kFounderSilenceMax) {
     // If it founded the match after all, nobody has the tickets, and the match expires.
     creation.spilled = true;

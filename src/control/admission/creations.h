@@ -30,16 +30,20 @@ class Creations {
     Then then;
     Lobby lobby;
     Instant started_at;
-    RelayId founder = kNoRelay;  ///< None while it waits for some relay to become able.
-    Instant heard_at;            ///< From the founder; at first, when it was chosen.
+    Instant round_at = started_at;  ///< When it last started over.
+    RelayId founder = kNoRelay;     ///< None while it waits for some relay to become able, or to have room.
+    Instant heard_at;               ///< From the founder; at first, when it was chosen.
     Instant offer_at;
     std::set<RelayId> tried;
     int long_shots = 0;          ///< Offers to relays that last said they were full.
     std::uint32_t refusals = 0;  ///< By relays of its own region.
     bool guest = false;          ///< Of `founder`.
     int refusals_abroad = 0;
+    bool met_bound = false;    ///< Abroad, perhaps only for the peers that its entry relays would be.
+    bool last_resort = false;  ///< See Found.
     bool met_full = false;
-    std::optional<reply::Full> refusal;  ///< The first that gave a reason.
+    std::optional<reply::Full> refusal;  ///< The first of this round that gave a reason.
+    reply::Full earlier_refusal{.why = "no relay offers any"};
     bool spilled = false;
     std::string last_excuse;
   };
@@ -57,6 +61,8 @@ class Creations {
 
   void offer(Open::iterator entry);
   void offer_to_next(Open::iterator entry);
+  [[nodiscard]] bool may_wait_for_room(const Creation& creation) const;
+  void start_over(Open::iterator entry);
   [[nodiscard]] const Relay* choose(Creation& creation);
   [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation);
   void note_no_room(Creation& creation, const reply::Full& reason);

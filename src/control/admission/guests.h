@@ -1,5 +1,6 @@
 // Matches that were founded here though their players belong to another region. Each site at which those use
-// entry relays is one more busy peer for the thread, so a thread takes guests from only a few.
+// entry relays is one more busy peer for the thread, so a thread takes guests from only a few,
+// unless it is nearly idle and they would otherwise be refused.
 #pragma once
 
 #include <bitset>

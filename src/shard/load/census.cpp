@@ -22,6 +22,16 @@ double size_of(const Seat& seat, SeatMeter& meter) {
   return meter.players > 0 ? report::GameLoad::size_of(meter.players) : 1;
 }
 
+/// For a ten-player match, from the `turns` of its whole life so far. 0 if it has had no tick.
+std::uint8_t first_permille(const Seat& seat, const Game& game, Duration turns, Instant now) {
+  const auto known = seat.committed();
+  const double age_s = to_seconds(now - seat.invited_at());
+  if (!known || seat.group().epoch() != Epoch{1} || age_s * game.table().tick_rate < 1) return 0;
+  const double share =
+      to_seconds(turns) / age_s / report::GameLoad::size_of(known->spec.setup.players.size());
+  return static_cast<std::uint8_t>(std::clamp(std::ceil(1000 * share), 1.0, 255.0));
+}
+
 }  // namespace
 
 void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
@@ -34,7 +44,8 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     const Duration turns = std::exchange(meter.turns, {});
     const Duration replay = std::exchange(meter.replay, {});
     const Role role = role_of(seat, now);
-    const bool whole_period = std::exchange(meter.role, role) == role && meter.players > 0;
+    const Role last_role = std::exchange(meter.role, role);
+    const bool whole_period = last_role == role && meter.players > 0;
     if (role == Role::kNone) return;
 
     seat.name_fellows(load.fellows);
@@ -42,8 +53,13 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     if (role == Role::kLeading && seat.authority()->duties().lacks_a_seat()) ++load.lacking_a_seat;
     report::GameLoad& game = load.of(meter.game->version());
     report::GameLoad::Role& sum = role == Role::kLeading ? game.leading : game.standing_by;
+    if (last_role == Role::kNone && role == Role::kLeading)
+      meter.first_permille = first_permille(seat, *meter.game, turns, now);
     // It stays only to tell absent players of the end, so it is not booked for their return.
-    if (seat.group().log().closed()) return void(++load.over);
+    if (seat.group().log().closed()) {
+      game.brief = std::max(game.brief, std::exchange(meter.first_permille, 0) / 1000.0);
+      return void(++load.over);
+    }
     const double size = size_of(seat, meter);
     sum.memory += static_cast<double>(meter.bytes);
     sum.size += size;
@@ -51,6 +67,7 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     if (const auto authority = role == Role::kStandingBy ? heir_to(seat) : std::nullopt)
       game.heir_to[*authority] += size;
     if (!whole_period) return;
+    meter.first_permille = 0;
     sum.timed += size;
     sum.joined += size * seat.playing_share(now);
     const double saved = replay > Duration{} ? share(replay) * budget.saving(*meter.game) : 0;

@@ -17,6 +17,8 @@ struct SeatMeter {
   std::uint8_t group_size = 0;
   std::uint8_t players = 0;  ///< 0 until the seat has its match's spec.
   Role role = Role::kNone;   ///< At the last report.
+  /// What a founder's turns took of its thread before the first report, until they are properly timed.
+  std::uint8_t first_permille = 0;
 };
 
 }  // namespace tw
