@@ -4,12 +4,21 @@
 
 ## No rule saves both cases
 
-The seats cannot tell whether c is dead or cut off.
+Seats are in memory, and silence does not tell a death from a cut. Take any rule for seats, votes and timers, and three runs. In each, c falls silent, and much later a and site b stop hearing each other.
 
-- If c is dead and a dies, the match is saved only if b1 and b2 may go on by themselves.
-- If c is cut off and site b dies, it is saved only if a and c may go on by themselves.
+| Run | c | Then | To save the match |
+|---|---|---|---|
+| 1 | is dead | a dies | b1 and b2 must confirm inputs by themselves |
+| 2 | is cut off | site b dies, and c reaches a again | a and c must |
+| 3 | is cut off | site b is cut off, and c reaches a again | |
 
-Those two sets share no relay. To b1 and b2, a's death looks like a partition between the sites, and to a and c so does site b's. In that partition both sets would go on, and there would be two histories.
+b1 and b2 receive the same in runs 1 and 3, and a and c in runs 2 and 3. So a rule that saves both 1 and 2 confirms two histories in run 3. It must give one up, and only proof of a death can change that.
+
+The script does give such proof, since it restarts b1 and b2, which then say that they have no seats. But a and c could go on only if they also knew that site b had confirmed nothing without them. Take a fourth run:
+as run 3, and after b1 and b2 have confirmed inputs, both crash and restart. To a and c it is the script, and to go on would take confirmed inputs back. To tell them apart, a seat would have to write to its disk before
+it votes in a takeover, and the disk would have to prove that it is not an older copy. A running match waits for no disk, and an older copy cannot be told from the true one.
+
+A watcher's word that a process has died would do, had it also told of every vote. A site that loses its power or its network sends none, so that would pass the script and save nothing in the fault that it stands for.
 
 ## Both ways, on real relays
 

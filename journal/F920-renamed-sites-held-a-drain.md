@@ -12,3 +12,14 @@ And a draining authority that has been refused a third seat for 3 s hands the pa
 **Tests.** `ARenamedSite.F920...`.
 
 No run without the fix was made of these tests.
+
+## A restarted authority
+
+**Cause.** A seat followed a renaming by the mesh files that its relay had seen. A relay of a renamed site restarts, and has seen only the new one. When it came to lead, none of the match's sites existed, so it invited nobody.
+
+**Fix.** Each allowed site has a digest of its relays and their numeric addresses, which goes to new seats with the snapshot. A name that has gone becomes that of the site with the same digest. The first and the last digest are both kept,
+for a site that is renamed a relay at a time. Former files on disk would not do, since a disk may come back empty.
+
+**Cost.** About 18 bytes in a snapshot for each allowed site.
+
+**Tests.** `ARenamedSite.F920KeepsItsSeatInALimitedMatchThatARestartedRelayLeads`, which failed before, and `RenamingByPrints.*`.

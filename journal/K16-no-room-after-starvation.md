@@ -56,3 +56,22 @@ At the two refusals whose status was read, all four relays were 53 to 65% busy, 
 | `tidewater-logic-cost --matches 24 --seconds 20`, both on one core: µs a match and tick | 17.1, 17.2, 18.3 | 16.5, 17.6, 18.7 |
 
 **Tests.** `StaleCosts.AMeshOfHalfEmptyMatchesOpensSoonAfterItWasStarved`, whose mock threads report their waits, and `WaitsForACoreThatLastAreBookedLikeWork`. `AMeshOfHalfEmptyMatchesOpensSoonAfterItRanSlowly` reports none, and is expected to fail.
+
+## A refusal waits for figures that stand
+
+Each cause above made some figure lag, and a request was refused by the figure of its instant. So a thread now watches one number that they all move, and that matches do not: how many it could hold in all.
+For a second after that has swung by a fifth, and while its books are far above its load, its beacon says so. A request that has found no room goes round again, for up to 5 s, while most of some site in its region say that.
+It still takes any room at once, so one slow relay delays nothing. Nobody is admitted by other books than before.
+
+A price is also capped by the last eight rounds of reports. It was by the last 9 to 16, as the runs happened to fall.
+
+| Mock mesh | Before | After |
+|---|---|---|
+| Of a burst of 220, through a second of slow running | 193 | 211 |
+
+**Cost.** A mesh that is full while its machines' speed swings takes up to 5 s to say so.
+
+**Left.** The other nine are refused by a margin: a price keeps a fifth of its peak, which halves in 20 s. With the peak taken out all 220 were admitted. It stays, because a mesh that is asked for too much would then fill at
+each lull of a host that has just shown that it can slow down. A request in the first 0.4 s after a long spell may also be refused, before any figure has moved. And a false limit of a link is waited out for only a second.
+
+**Tests.** `FalseRefusals.NoneFollowsASlowSpellHoweverLongItWas`, `ARequestWaitsOutALimitThatAllLinksMeetForAMoment` and `Refusals.ComeAtOnceFromAMeshThatStaysSlow`. `ABurstWaitsOutASecondOfSlowRunning` is expected to fail.
