@@ -41,7 +41,7 @@ std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   return print;
 }
 
-void follow_prints(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
+void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
   if (!mesh.lists_site(name)) {
     const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
       const std::uint64_t print = print_of(site.name, mesh);
@@ -60,14 +60,21 @@ void follow_prints(MatchSpec& spec, std::string& name, SitePrints& prints, const
 
 }  // namespace
 
-void follow_renaming(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former,
-                     const Mesh& mesh) {
+void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh) {
   for (std::string& name : spec.allowed_sites) follow(name, former, mesh);
   for (SiteLag& lag : spec.sites) follow(lag.site, former, mesh);
   follow(spec.pinned_site, former, mesh);
+}
+
+void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh) {
   prints.resize(spec.allowed_sites.size());
-  for (std::size_t index = 0; index < prints.size(); ++index)
-    follow_prints(spec, spec.allowed_sites[index], prints[index], mesh);
+  for (std::size_t index = 0; index < prints.size(); ++index) {
+    std::string& name = spec.allowed_sites[index];
+    const auto lists_it = [&](const auto& before) { return before->lists_site(name); };
+    // Former meshes tell more, such as that the new name was another site's.
+    if (mesh.lists_site(name) || std::ranges::none_of(former, lists_it))
+      follow_one(spec, name, prints[index], mesh);
+  }
 }
 
 }  // namespace tw

@@ -20,7 +20,10 @@ struct SitePrints {
 
 /// Puts new names in the spec. A site has been renamed if its name has gone, and its last relays are at a new
 /// site that has only relays which it had, at the numeric addresses that they had. Anything else may be a
-/// move, which a limit must not follow. `prints` are kept for each of the allowed sites.
-void follow_renaming(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh);
+/// move, which a limit must not follow.
+void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh);
+
+/// The same for allowed sites that no former mesh had, by their `prints`, which it keeps up to date.
+void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh);
 
 }  // namespace tw

@@ -23,7 +23,7 @@ class RenamingByPrints : public testing::Test {
   }
 
   const std::vector<std::string>& follow() {
-    follow_renaming(spec, prints, {}, mesh);
+    follow_prints(spec, prints, {}, mesh);
     return spec.allowed_sites;
   }
 
