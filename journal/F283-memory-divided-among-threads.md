@@ -10,4 +10,4 @@ Dealing the parts out again at each report would be late just when a site is los
 **What is left is a smaller relay.** Ten matches of the story still lack a seat. A thread takes 12 MiB by itself, so the relay with four holds 20 seats and the others 24 to 26, and all its 20 are taken.
 To refuse what the smallest of four sites could not seat would make them hold less than the other three alone, which `OneSmallRelayAmongLargeOnes...` forbids. The manual says so.
 
-**Tests.** The story asked for no lack at all. It now asks that of machines which have those 12 MiB a thread more. `MemoryLimit.F283...` has the old machines, and allows only the lack for which there is no memory.
+**Tests.** The story asked for no lack at all. It now asks that of machines which have those 12 MiB a thread more. `MemoryLimit.F283...` has the old machines, and allows only the lack for which there is no memory. Both fail without the fix.

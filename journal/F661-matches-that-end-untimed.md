@@ -22,4 +22,4 @@ Creations a second, on real relays of one thread. Each is one run of 4 s on a bu
 
 **What failed.** I first took the turns only of matches that were over when a report first met them. Offers and reports both come every 100 ms, so in a whole run there might be none.
 
-**Tests.** `ShortMatches.F661...` and `FalseRefusals.F661...`. The first replaces `FalseRefusals.MatchesThatEndedBeforeTheyWereTimedHoldNoOthersBack`, which no fix could pass: the mock mesh takes 200 ms to seat any match, and it allowed 10.
+**Tests.** `FalseRefusals.F661...`, which both fail without the fix. `...HoldNoOthersBack` was rewritten, since no fix could pass it: the mock mesh takes 200 ms to seat any match, and it allowed 10. Its matches now end before they are seated, and may take a tenth longer than pinned ones.

@@ -74,4 +74,4 @@ A price is also capped by the last eight rounds of reports. It was by the last 9
 **Left.** The other nine are refused by a margin: a price keeps a fifth of its peak, which halves in 20 s. With the peak taken out all 220 were admitted. It stays, because a mesh that is asked for too much would then fill at
 each lull of a host that has just shown that it can slow down. A request in the first 0.4 s after a long spell may also be refused, before any figure has moved. And a false limit of a link is waited out for only a second.
 
-**Tests.** `FalseRefusals.NoneFollowsASlowSpellHoweverLongItWas`, `ARequestWaitsOutALimitThatAllLinksMeetForAMoment` and `Refusals.ComeAtOnceFromAMeshThatStaysSlow`. `ABurstWaitsOutASecondOfSlowRunning` is expected to fail.
+**Tests.** `FalseRefusals.NoneFollowsASlowSpellHoweverLongItWas`, `ARequestWaitsOutALimitThatAllLinksMeetForAMoment` and `Refusals.ComeAtOnceFromAMeshThatStaysSlow`. The first two fail without the change. `ABurstWaitsOutASecondOfSlowRunning` is expected to fail.

@@ -118,6 +118,27 @@ TEST(FalseRefusals, ARequestWaitsOutALimitThatAllLinksMeetForAMoment) {
   EXPECT_EQ(created_in(world.surge("london", 8)), 8);
 }
 
+TEST(FalseRefusals, F661MatchesThatEndedBeforeTheyWereTimedHoldNoOthersBack) {
+  const auto ms_for_many = [](const std::string& pin) {
+    World world(europe(3));
+    world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.games.clear(); };
+    request::Create lobby = world.lobby_in("london", 10);
+    lobby.pin = pin;
+    const auto& matches = world.shards().matches();
+    const Instant began = world.now();
+    for (int count = 0; count < 200; ++count) {
+      world.ask(world.relay_at("london"), lobby, [](const Reply& /*reply*/) {});
+      if (!world.run_until([&] { return !matches.empty(); }, kRequestTimeout)) break;
+      world.finish(matches.begin()->second.authority(), matches.begin()->first);
+      world.run_until([&] { return matches.empty(); }, 1s);
+    }
+    EXPECT_EQ(world.shards().saved().size(), 200);
+    return to_ms(world.now() - began);
+  };
+  // A pinned match is taken whatever the books say.
+  EXPECT_LT(ms_for_many(""), ms_for_many("london") * 11 / 10);
+}
+
 TEST(FalseRefusals, F661AGameThatIsNeverTimedIsPricedByItsBriefMatches) {
   for (const double turns : {0.003, 0.2}) {
     World world(europe(3));

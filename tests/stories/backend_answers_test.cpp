@@ -35,22 +35,6 @@ TEST(FailedBirths, AGameThatFailsAtItsFirstTickIsTriedOnceAndBlamed) {
   EXPECT_EQ(guest.closed, TW_CLOSE_SAVED);
 }
 
-TEST(ShortMatches, F661ThatEndBeforeTheyAreTimedHoldNoOthersBack) {
-  Stage stage({.sites = {{{0, 0}}, {{1, 0}}, {{0, 1}}}, .game = make_prop_game({})});
-  stage.run_for(1s);
-  request::Create lobby = stage.lobby(2);
-  for (auto& player : lobby.players) player.rtt_ms = {{"a", 5}, {"b", 50}, {"c", 50}};
-  const auto ms_for_many = [&] {
-    const Instant began = stage.timeline.now();
-    for (int count = 0; count < 60; ++count)
-      stage.machines[0]->ask(request::End{stage.create(lobby).match}, [](const Reply& /*reply*/) {});
-    return to_ms(stage.timeline.now() - began);
-  };
-  const auto admitted_ms = ms_for_many();
-  lobby.pin = "a";  // It is taken whatever the books say.
-  EXPECT_LT(admitted_ms, ms_for_many() * 5 / 4);
-}
-
 TEST(LargeBirths, AnIdleMeshTakesTheLargestStateAtTheLowestTickRate) {
   Stage stage({.sites = {{{0, 0}}, {{30, 0}}, {{15, 26}}},
                .game = make_prop_game({.tick_rate = TW_TICK_RATE_MIN, .state_bytes = TW_STATE_BYTES_MAX})});
