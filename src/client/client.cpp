@@ -235,6 +235,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   // The pieces of such a message may exceed the limit, so its short last one says nothing of what gets
   // through.
   const Piece* const scrap = std::get_if<Piece>(&*message);
+  if (scrap != nullptr || path->link.spread() > Duration{}) paths_.note_pieces();
   const bool telling = scrap == nullptr || scrap->index + 1U < Piece::kCountMax;
   paths_.size_limit().take_datagram(telling ? datagram.size() : 0, lost, arrived);
   std::visit(Overloaded{[&](down::Frame& frame) { take_frame(frame, *path, arrived); },
@@ -255,7 +256,10 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                           uplink_.take_sign_of_authority(arrived);
                         },
                         [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
-                        [&](const down::Filler& /*filler*/) { paths_.take_filler(datagram.size()); },
+                        [&](const down::Filler& /*filler*/) {
+                          paths_.take_filler(datagram.size());
+                          uplink_.take_filler();
+                        },
                         [&](const down::Hold& hold) { take_hold(hold, *path, arrived); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
                         [&](down::Reckoning& reckoning) { reckoning_ = std::move(reckoning); },
@@ -291,7 +295,7 @@ void Client::take_frame(down::Frame& frame, Path& path, Instant arrived) {
   const Play::News news = play_.take_frame(frame, arrived, path.link.spread(), paths_.rtt(path));
   if (!news.decoded) return paths_.size_limit().take_fragment(arrived);
   alive_at_ = std::max(alive_at_, arrived);
-  paths_.size_limit().take_frame();
+  paths_.size_limit().take_frame(frame.body.head == frame.body.confirmed && path.link.spread() > Duration{});
   reports_.take_frame(frame, arrived);
   uplink_.take_sign_of_authority(arrived);
   if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));

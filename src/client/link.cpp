@@ -34,7 +34,7 @@ void Link::start_over() {
   context_.random.fill(hello_.nonce);
   sealer_.reset();
   opener_.reset();
-  assembler_.reset();
+  gatherer_.reset();
   pieced_view_.reset();
   asked_at_ = kNever;
   greeted_at_ = kLongAgo;
@@ -97,6 +97,14 @@ Link::Welcomed Link::take_welcome(ByteView datagram, Instant arrived) {
   return Welcomed::kOpened;
 }
 
+Instant Link::report_pieces(Instant now) {
+  if (!gatherer_) return kNever;
+  const std::optional<up::PiecesHeld> report = gatherer_->take_report(now);
+  if (!report) return gatherer_->report_due_at();
+  send(encode(up::Message{*report}), now);
+  return kNever;
+}
+
 bool Link::bound_rtt(Instant answered) {
   const Duration bound = std::clamp(answered - welcomed_at_, Duration{}, rtt_);
   return std::exchange(rtt_, bound) > bound;
@@ -112,11 +120,11 @@ std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datag
 
   std::optional<down::Message> message = decode_hot<down::Message>(*payload);
   if (const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr) {
-    if (!assembler_) assembler_ = std::make_unique<Assembler>();
+    if (!gatherer_) gatherer_ = std::make_unique<PieceGatherer>();
     if (std::exchange(pieced_message_, piece->message) != piece->message) pieces_began_ = arrived;
     spread_ = arrived - pieces_began_;
     if (begins_a_view(*piece)) pieced_view_ = piece->message;
-    if (const std::optional<ByteView> whole = assembler_->add(*piece))
+    if (const std::optional<ByteView> whole = gatherer_->add(*piece, arrived))
       message = decode_hot<down::Message>(*whole);
   }
   return message;

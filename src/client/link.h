@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "client/network.h"
+#include "client/piece_gatherer.h"
 #include "protocol/down.h"
 #include "protocol/link.h"
 
@@ -56,6 +57,8 @@ class Link {
   /// Decrypts in place. A Piece comes out only if it leaves its message incomplete. The message is good
   /// until the next call.
   std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram, Instant arrived);
+  /// Tells the relay which pieces have come, if that is due. Returns when to call again.
+  Instant report_pieces(Instant now);
   /// How long the pieces of the last message took to arrive, from first to last.
   [[nodiscard]] Duration spread() const { return spread_; }
   /// The piece is known to be of a Frame or a Scene, because the first of its message has come.
@@ -96,7 +99,7 @@ class Link {
   std::optional<std::uint32_t> pieced_view_;
   Hello hello_;
   LinkNonce relay_nonce_{};
-  std::unique_ptr<Assembler> assembler_;  ///< Most links never carry a Piece.
+  std::unique_ptr<PieceGatherer> gatherer_;  ///< Most links never carry a Piece.
   std::optional<Sealer> sealer_;
   std::optional<Opener> opener_;
 };

@@ -179,6 +179,19 @@ void Paths::review_size(Instant now) {
   if (bytes != 0) send(*primary_, up::size_test(size_limit_.bytes(), bytes), now);
 }
 
+void Paths::report_pieces(Instant now) {
+  report_pieces_at_ = kNever;
+  for (const auto& path : paths_)
+    report_pieces_at_ = std::min(report_pieces_at_, path->link.report_pieces(now));
+}
+
+/// A relay tests only a size above its limit, so that is lowered by a byte for the moment.
+void Paths::test_present_size(Instant now) {
+  const std::uint16_t bytes = size_limit_.bytes();
+  send(*primary_, up::size_test(bytes - 1, bytes), now);
+  send(*primary_, up::Shrink{bytes}, now);
+}
+
 void Paths::take_filler(std::size_t size) {
   if (size_limit_.take_filler(size)) ask_everywhere();
 }

@@ -51,8 +51,11 @@ class Paths {
   void update(Instant now) {
     review_size(now);
     if (now >= next_update_) run_upkeep(now);
+    if (now >= report_pieces_at_) report_pieces(now);
   }
-  [[nodiscard]] Instant next_update() const { return next_update_; }
+  [[nodiscard]] Instant next_update() const { return std::min(next_update_, report_pieces_at_); }
+  /// Some link has had a piece, perhaps the last of its message.
+  void note_pieces() { report_pieces_at_ = kLongAgo; }
 
   [[nodiscard]] Path* find(std::uint8_t tag) const;
   [[nodiscard]] const std::vector<std::unique_ptr<Path>>& all() const { return paths_; }
@@ -69,6 +72,8 @@ class Paths {
   [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
+  /// Sends a datagram of the present limit up the primary. A Filler answers it.
+  void test_present_size(Instant now);
   void take_filler(std::size_t size);
   [[nodiscard]] SizeLimit& size_limit() { return size_limit_; }
   [[nodiscard]] const SizeLimit& size_limit() const { return size_limit_; }
@@ -120,6 +125,7 @@ class Paths {
   [[nodiscard]] Instant where_due(const Path& path) const;
   void send(Path& path, const up::Message& message, Instant now);
   void review_size(Instant now);
+  void report_pieces(Instant now);
   void ask_everywhere();
   void learn_entries(const Path& from, std::span<const down::SeatAddress> offered);
   [[nodiscard]] std::vector<down::SeatAddress> ways_in(RelayId authority) const;
@@ -145,6 +151,7 @@ class Paths {
 
   Path* primary_ = nullptr;
   Instant next_update_ = kLongAgo;
+  Instant report_pieces_at_ = kNever;
   std::vector<std::unique_ptr<Path>> paths_;
   Epoch frame_epoch_;
   Instant held_until_ = kLongAgo;

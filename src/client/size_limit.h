@@ -57,7 +57,11 @@ class SizeLimit {
     fragment_at_ = arrived;
     count_gap(arrived);
   }
-  void take_frame() { largest_ = gaps_ = 0; }
+  /// The pieces of a paced one are smaller than others, and may get through where those do not.
+  void take_frame(bool was_paced = false) {
+    largest_ = 0;
+    if (!was_paced || step_ + 1U == kSteps.size()) gaps_ = 0;
+  }
 
   /// Whether it has just been lowered.
   [[nodiscard]] bool review(Instant now) {

@@ -27,8 +27,10 @@ constexpr std::int32_t kSecondPathSaved = 180;
 constexpr Duration kSecondPathHold = 1s;
 /// In an alarm the other seats get inputs in batches, often enough that each is still inside its window.
 constexpr Duration kSeatsGap = 60ms;
-/// With the budget spent they still get some, in case only they can be reached.
-constexpr Duration kSpentSeatsGap = 500ms;
+/// With the budget spent they still get some, in case only they can be reached. An earlier alarm may have
+/// spent it, so they go the more seldom the longer this one has lasted.
+constexpr Duration kSpentSeatsGapMin = 150ms;
+constexpr Duration kSpentSeatsGapMax = 500ms;
 /// An authority that has withdrawn second paths is busy, and more likely late than gone. An alarm that added
 /// to its neighbours' work and its own would keep it so.
 constexpr Duration kBusySeatsGap = 100ms;
@@ -147,6 +149,17 @@ void Uplink::take_sign_of_authority(Instant arrived) {
   if (arrived - ignored_at_ < kUnheardForItsSize) return;
   if (arrived >= small_until_) small_spell_ = std::min(2 * small_spell_, kSmallSpellMax);
   small_until_ = arrived + small_spell_;
+  size_test_gap_ = kUnheardForItsSize;
+  size_test_at_ = arrived + size_test_gap_;
+}
+
+/// Any outage of the way up looks like a narrow path. So a spell ends as soon as a full datagram gets
+/// through.
+void Uplink::test_size(Instant now) {
+  if (now < size_test_at_) return;
+  size_test_gap_ *= 2;
+  size_test_at_ = now + size_test_gap_;
+  paths_.test_present_size(now);
 }
 
 /// A successor can serve a player only once it has heard from it, so it is sent every open input at once.
@@ -212,7 +225,8 @@ void Uplink::send_primary(Path& primary, Instant now) {
 
 void Uplink::copy_to_seats(const Path& primary, Instant now) {
   const Duration gap = play_.is_second_path_withdrawn() ? kBusySeatsGap : kSeatsGap;
-  if (now < seats_sent_at_ + (copies_.allows() ? gap : kSpentSeatsGap)) return;
+  const Duration spent_gap = std::clamp((now - alarmed_at_) / 2, kSpentSeatsGapMin, kSpentSeatsGapMax);
+  if (now < seats_sent_at_ + (copies_.allows() ? gap : spent_gap)) return;
   seats_sent_at_ = now;
   for (const auto& path : paths_.all()) {
     if (path.get() == &primary || !path->link.is_open() || !path->to_seat) continue;
@@ -258,6 +272,7 @@ std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
     const ByteView payload = encoder(up::Message{inputs});
     path.link.send(payload, now);
     bytes += UpHeader::datagram_bytes(payload.size()) + kPacketHeaderBytes;
+    if (from < open.end() && inputs.primary && size < paths_.datagram_bytes_max()) test_size(now);
   } while (from < open.end());
   return bytes;
 }

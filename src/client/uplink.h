@@ -21,6 +21,8 @@ class Uplink {
   void take_hearing(const Play::Hearing& hearing, Instant arrived, Duration rtt);
   /// A frame or an echo has come, so the authority is there.
   void take_sign_of_authority(Instant arrived);
+  /// It answers a datagram that was at least as large.
+  void take_filler() { small_until_ = kLongAgo; }
 
   [[nodiscard]] Instant next_update() const { return send_at_; }
   /// Since when frames or verdicts have been overdue; kNever if they are not.
@@ -37,6 +39,7 @@ class Uplink {
   void follow_authority(Instant now);
   void follow_primary();
   void measure_afresh();
+  void test_size(Instant now);
 
   void send(Instant now);
   void send_primary(Path& primary, Instant now);
@@ -61,6 +64,8 @@ class Uplink {
   /// for long, runs are cut to the least size for a spell, which is longer each time.
   Instant small_until_ = kLongAgo;
   Duration small_spell_ = 5s;
+  Instant size_test_at_ = kNever;
+  Duration size_test_gap_{};
   InputSeq ignored_;  ///< It was overdue at `ignored_at_`, though the authority was there.
   Instant ignored_at_ = kNever;
   std::uint64_t duplicates_ = 0;

@@ -104,6 +104,20 @@ void Controller::progressed(Instant now) {
       std::chrono::duration_cast<Micros>(std::clamp(now - std::exchange(heard_at_, now), Duration{}, most));
 }
 
+void Controller::emptied(Instant now) {
+  round_from_ += in_flight();
+  confirmed_ = sent_;
+  heard_at_ = now;
+  heard_gap_ = {};
+  paced_at_ = std::min(paced_at_, now);
+}
+
+void Controller::lengthen_to(Duration round_trip) {
+  if (base_ == kUnknown) return;
+  base_ = std::max(base_, std::chrono::duration_cast<Micros>(round_trip));
+  smoothed_ = std::max(smoothed_, base_);
+}
+
 void Controller::confirmed(Mark mark, Duration held, Instant now) {
   const std::uint32_t bytes = mark.bytes - confirmed_;
   if (bytes == 0 || bytes > in_flight()) return;

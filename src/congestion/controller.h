@@ -80,6 +80,10 @@ class Controller {
   void confirmed(Mark mark, Duration held, Instant now);
   /// The receiver has got further, though not to any mark that the sender still knows. Probes wait for it.
   void progressed(Instant now);
+  /// Nothing is in flight any more, though there is no telling when it arrived.
+  void emptied(Instant now);
+  /// The path is another, which takes this long with no queue.
+  void lengthen_to(Duration round_trip);
   /// What became of some datagrams, for a receiver that tells. Without it only delay is heeded.
   /// Where a message is lost with any of its `pieces` datagrams, that much less loss is borne.
   void count(std::uint32_t arrived, std::uint32_t lost, std::uint8_t pieces = 1) {

@@ -48,6 +48,11 @@ class Assembler {
 
   /// The whole message, if this was its last missing piece. Good until the next call.
   std::optional<ByteView> add(const Piece& piece);
+  /// A bit for each piece of that message that has come.
+  [[nodiscard]] std::uint64_t held(std::uint32_t message) const {
+    const Partial& partial = partials_[message % kMessagesMax];
+    return partial.message == message ? partial.held : 0;
+  }
 
  private:
   struct Partial {

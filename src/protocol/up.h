@@ -182,8 +182,19 @@ struct Receipt {
   }
 };
 
+/// Which Pieces of a message have come down this link. It is sent while they come one at a time.
+struct PiecesHeld {
+  /// No more often than this.
+  static constexpr Duration kPeriod = 25ms;
+
+  std::uint32_t message = 0;
+  std::uint64_t held = 0;  ///< A bit for each index.
+
+  void fields(auto& io) { io(message, Fixed<8>(held)); }
+};
+
 using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
-                             FewerConfirmed, EventsApart, CommandPart, World, Receipt>;
+                             FewerConfirmed, EventsApart, CommandPart, World, Receipt, PiecesHeld>;
 
 /// Its own datagram has `test_bytes` too.
 inline Shrink size_test(std::uint16_t bytes, std::uint16_t test_bytes) {

@@ -47,6 +47,11 @@ constexpr std::uint8_t kPromptRounds = 2;
 /// A fresh frame is the better one, where it is likely to arrive.
 constexpr std::uint8_t kTriesBeforeRepeats = 2;
 constexpr Duration kLeaningInVainAfter = 400ms;
+/// Longer than a piece takes at 96 kbit/s.
+constexpr Duration kGatheringStands = 110ms;
+/// So that doubling adds little to a path that is full after all.
+constexpr Duration kDoublingGap = 300ms;
+constexpr std::uint8_t kDoubledPiecesMax = 12;
 constexpr Duration kRerouteGap = 50ms;
 /// Beyond a round trip, after which a frame that is not acknowledged counts as missed. With less, a brief
 /// stall of the relay would send all its players' frames by detours.
@@ -137,6 +142,14 @@ void FrameStreams::reroute(PlayerIndex player, Instant now) {
     stream.alone_at = kLongAgo;
 }
 
+/// Not while its line seems full, or a client that tried one way after another would hide its queue.
+void FrameStreams::allow_longer_way(PlayerIndex player, Duration by) {
+  Stream& stream = streams_[player];
+  if (stream.longer_by == Duration{} && stream.controller.queue_delay() > kTuning.queue_target) return;
+  stream.longer_by = by;
+  stream.longer_after = stream.last.own;
+}
+
 [[gnu::flatten]] bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration held,
                                                 Instant arrival) {
   Stream& stream = streams_[player];
@@ -159,10 +172,16 @@ void FrameStreams::reroute(PlayerIndex player, Instant now) {
   const Duration age = age_of(sent.at_us, arrival);
   stream.came_by_repeats = stream.rounds > 0 && number == stream.baseline.own;
   if (stream.came_by_repeats) {
-    // There is no telling which copy completed it.
-    stream.controller.progressed(arrival);
+    // There is no telling which copy completed it. A client that names its pieces was sent few needless ones.
+    stream.named_pieces_at != kLongAgo ? stream.controller.emptied(arrival)
+                                       : stream.controller.progressed(arrival);
+    if (stream.named_pieces_at != kLongAgo) stream.repeated_at = arrival;
     if (stream.rounds <= kPromptRounds) stream.overflowed_at = arrival;
   } else {
+    if (stream.longer_by > Duration{} && number > stream.longer_after) [[unlikely]] {
+      const Duration longest = stream.controller.base_round_trip() + std::exchange(stream.longer_by, {});
+      stream.controller.lengthen_to(std::min(age - held, longest));
+    }
     stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
     if (stream.alone_took == Duration{}) stream.alone_took = age;
   }
@@ -225,6 +244,14 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   stream.alone_count = 0;
 }
 
+void FrameStreams::note_named_pieces(PlayerIndex player, Instant arrival) {
+  Stream& stream = streams_[player];
+  const bool is_first = std::exchange(stream.named_pieces_at, arrival) == kLongAgo;
+  // A short frame is whole before its client has cause to name any.
+  if (is_first && stream.came_by_repeats && stream.acked.own == stream.last.own)
+    stream.controller.emptied(arrival);
+}
+
 void FrameStreams::keep_views() {
   if (bodies_.number().value <= kAgeMax) return;
   const FrameNumber leaving = bodies_.number() - kAgeMax;
@@ -278,10 +305,16 @@ bool FrameStreams::lives_on_repeats(const Stream& stream, Instant now) {
   return stream.came_by_repeats && stream.last_was_large && now - stream.overflowed_at < kOverflowStands;
 }
 
+bool FrameStreams::is_gathering(const Stream& stream, Instant now) {
+  return now - stream.named_pieces_at < kGatheringStands;
+}
+
 bool FrameStreams::may_send(Stream& stream, Instant now) {
   if (owes_first_view(stream, now)) return true;
+  if (is_gathering(stream, now) && stream.controller.is_stalled()) return false;
   if (lives_on_repeats(stream, now))
-    return now - stream.last_at >= time_for(std::min(stream.last_bytes, stream.alone_bytes), kAloneRateMax);
+    return stream.controller.in_flight() == 0 ||
+           now - stream.last_at >= time_for(std::min(stream.last_bytes, stream.alone_bytes), kAloneRateMax);
   // The silence of one path says nothing of the next.
   if (stream.rerouted && stream.controller.rate_limit() == 0 &&
       stream.last.own - stream.baseline.own < kAgeBeforeProbing && now - stream.last_at >= kRerouteGap)
@@ -308,10 +341,12 @@ bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) const {
 /// Frames of several pieces do not arrive. The line may drop the end of every burst.
 bool FrameStreams::leans_in_vain(PlayerIndex player, Instant now) const {
   const Stream& stream = streams_[player];
+  // One burst that came by luck does not show that the next will.
+  const Duration patience = lives_on_repeats(stream, now)                ? Duration{}
+                            : now - stream.repeated_at < kOverflowStands ? kMissedAfter
+                                                                         : kLeaningInVainAfter;
   return stream.proven && stream.last_was_large &&
-         unacknowledged_for(player, now) >
-             2 * stream.controller.round_trip() +
-                 (lives_on_repeats(stream, now) ? Duration{} : kLeaningInVainAfter);
+         unacknowledged_for(player, now) > 2 * stream.controller.round_trip() + patience;
 }
 
 /// Frames of one view arrive, and none that also confirms one.
@@ -322,10 +357,29 @@ bool FrameStreams::confirms_in_vain(const Stream& stream, Instant now) {
 
 bool FrameStreams::is_stuck(PlayerIndex player, const Terms& terms, Instant now) const {
   const Stream& stream = streams_[player];
-  if (!leans_in_vain(player, now) && !confirms_in_vain(stream, now)) return false;
+  if (is_gathering(stream, now) || (!leans_in_vain(player, now) && !confirms_in_vain(stream, now)))
+    return false;
   // While the relay itself is full, frames go missing whatever the player's line, though not all for long.
   return !terms.one_path || lives_on_repeats(stream, now) ||
          unacknowledged_for(player, now) > kOverflowStands || stream.confirming_since < now - kOverflowStands;
+}
+
+/// At 4% loss a frame of six pieces is lost one time in five, and sent twice one time in a hundred. So it is
+/// the last try before a settled frame, which takes several times as long.
+[[gnu::noinline]] bool FrameStreams::take_double(PlayerIndex player, const FrameBodies::Shape& shape,
+                                                 const Terms& terms, Instant now) {
+  Stream& stream = streams_[player];
+  if (pieces_of(stream.last_bytes) > kDoubledPiecesMax || now - stream.doubled_at < kDoublingGap ||
+      is_gathering(stream, now) || stream.controller.queue_delay() > kTuning.queue_target)
+    return false;
+  // A relay that is short of bytes spends them only on a player who has waited long.
+  const Duration overdue = stream.controller.round_trip() + (terms.one_path ? kDoublingGap : kMissedAfter);
+  const bool follows_a_loss =
+      stream.proven ? unacknowledged_for(player, now) > overdue ||
+                          (!shape.confirms_only_cheaply && stream.confirming_since < now - overdue)
+                    : !terms.one_path && shape.baseline_age == 0 && stream.vain_tries == kTriesBeforeRepeats;
+  if (follows_a_loss) stream.doubled_at = now;
+  return follows_a_loss;
 }
 
 bool FrameStreams::may_lean_on_key(const Stream& stream) const {

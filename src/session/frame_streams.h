@@ -36,6 +36,8 @@ class FrameStreams {
   void start_over(PlayerIndex player);
   /// Its frames go another way from now on, and those before may have gone nowhere.
   void reroute(PlayerIndex player, Instant now);
+  /// That way may be so much longer, which is no queue.
+  void allow_longer_way(PlayerIndex player, Duration by);
   /// Whether that was news.
   bool acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival);
   /// Whether a client that says it holds nothing after `number` should have had more by now.
@@ -45,6 +47,11 @@ class FrameStreams {
                                       Instant arrival) const;
   void take_report(PlayerIndex player, const up::Report& report, Instant arrival);
   void confirm_less(PlayerIndex player) { streams_[player].confirms_less = true; }
+  void note_named_pieces(PlayerIndex player, Instant arrival);
+  /// Pieces are reaching it one by one. So its path works, and whatever else is sent would wait behind them.
+  [[nodiscard]] bool is_gathering(PlayerIndex player, Instant now) const {
+    return is_gathering(streams_[player], now);
+  }
 
   /// Call it before each frame begins: copies aside the views that are about to be forgotten, but needed.
   void keep_views();
@@ -55,6 +62,11 @@ class FrameStreams {
   /// It is then returned, to be paced.
   [[nodiscard]] ByteView keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body,
                                           ByteView tail);
+  /// Follows that. Whether a frame in pieces should go twice, so that a little loss does not cost it too.
+  [[nodiscard]] bool should_double(PlayerIndex player, const FrameBodies::Shape& shape, const Terms& terms,
+                                   Instant now) {
+    return streams_[player].last_was_large && take_double(player, shape, terms, now);
+  }
   /// Until that frame is acknowledged the player is sent no other, since only the pieces of one add up. This
   /// is what goes instead: the frame, for its link to pace, or no bytes if the link should have it by now.
   [[nodiscard]] std::optional<ByteView> repeat(PlayerIndex player, Instant now);
@@ -154,6 +166,11 @@ class FrameStreams {
     bool repeated_in_vain = false;
     bool came_by_repeats = false;      ///< The last frame that it acknowledged had to go more than once.
     Instant overflowed_at = kLongAgo;  ///< When its line last showed that it cannot buffer a frame.
+    Instant repeated_at = kLongAgo;  ///< When a client that names its pieces last acknowledged a paced frame.
+    FrameNumber longer_after{};      ///< Later frames of its own may take `longer_by` more.
+    Duration longer_by{};
+    Instant doubled_at = kLongAgo;
+    Instant named_pieces_at = kLongAgo;
     /// These two are kept if it `confirms_less`. A bit for each remembered frame that may confirm nothing.
     std::uint32_t cheap_frames = 0;
     Instant confirming_since = kNever;  ///< None of the other frames has been acknowledged since.
@@ -176,6 +193,7 @@ class FrameStreams {
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
   [[nodiscard]] static bool owes_first_view(const Stream& stream, Instant now);
   [[nodiscard]] static bool lives_on_repeats(const Stream& stream, Instant now);
+  [[nodiscard]] static bool is_gathering(const Stream& stream, Instant now);
   [[nodiscard]] static bool may_send(Stream& stream, Instant now);
   [[nodiscard]] bool may_stand_alone(const Stream& stream, Instant now) const;
   [[nodiscard]] Duration unacknowledged_for(PlayerIndex player, Instant now) const;
@@ -184,6 +202,7 @@ class FrameStreams {
   [[nodiscard]] static bool confirms_in_vain(const Stream& stream, Instant now);
   /// Only a settled frame, which can be paced and repeated, is likely to help.
   [[nodiscard]] bool is_stuck(PlayerIndex player, const Terms& terms, Instant now) const;
+  bool take_double(PlayerIndex player, const FrameBodies::Shape& shape, const Terms& terms, Instant now);
   [[nodiscard]] bool may_lean_on_key(const Stream& stream) const;
   [[nodiscard]] bool follows_key(const Stream& stream) const;
   void lean(PlayerIndex player, Numbers baseline, FrameBodies::Shape& shape) const;

@@ -197,6 +197,10 @@ void Links::keep_pacing(Link& link, ByteView frame, Instant lease_end) {
   if (paced != paced_.end()) paced->second.lease_end = lease_end;
 }
 
+void Links::take(const Link& link, const up::PiecesHeld& report, Instant arrival) {
+  if (const auto paced = paced_.find(link.handle); paced != paced_.end()) paced->second.take(report, arrival);
+}
+
 bool Links::pace(Instant now) {
   const std::uint64_t before = datagrams_sent_;
   for (auto each = paced_.begin(); each != paced_.end();) {

@@ -136,6 +136,7 @@ class Links {
   /// Sends the message that is `first` followed by `second`. A frame that is all in `second` is paced
   /// until another frame is sent. An empty message renews its lease.
   void send(Link& link, ByteView first, ByteView second = {}, Instant not_after = kNever);
+  void take(const Link& link, const up::PiecesHeld& report, Instant arrival);
   /// Sends the pieces of paced frames that are due, and says whether there were any.
   bool pace(Instant now);
 

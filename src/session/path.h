@@ -59,6 +59,8 @@ class Downlink {
   virtual void finish(const MatchId& match) = 0;
   /// False if the path begins with a trunk that has stopped delivering.
   [[nodiscard]] virtual bool is_open(const Path& path, const MatchId& match) const = 0;
+  /// With no queue, and zero if the path is direct.
+  [[nodiscard]] virtual Duration trunk_round_trip(const Path& path, const MatchId& match) const = 0;
   /// Whether a frame that is sent down it now will leave. It is `overdue` if there has long been none.
   [[nodiscard]] bool has_room(const Path& path, const MatchId& match, bool overdue = false) {
     return path.direct() || trunk_has_room(path, match, overdue);

@@ -83,6 +83,8 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     }
   }
   downlink_.finish(match_);
+  if (!doubles_.empty()) [[unlikely]]
+    send_doubles(round);
   if (now >= began_at_ + kExpectedFor) expected_ = 0;
   return round.bytes;
 }
@@ -103,7 +105,7 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
   // The frames' controller is not told of these. It finds the path that much thinner.
   if (events_first) round.bytes += session.events.send_first(events_for(player), sender_beside(path), now);
   if (const std::optional<ByteView> again = has_room ? streams_.repeat(player, now) : std::nullopt) {
-    keep_pacing(player, *again, round.terms.lease_end);
+    keep_pacing(player, *again, round.terms.lease_end, now);
     round.bytes += again->size();
     if (stream != nullptr) stream->sent_state(again->size(), kWaitForEventsMax, now);
     return true;
@@ -141,6 +143,8 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
   streams_.sent(player, *shape, size + kPacketHeaderBytes, round.now);
   if (const ByteView paced = streams_.keep_for_repeats(player, *shape, *body, tail); paced.empty()) {
     downlink_.send(path, *body, tail, round.terms.lease_end);
+    if (streams_.should_double(player, *shape, round.terms, round.now)) [[unlikely]]
+      keep_double(path, *body, tail);
   } else {
     downlink_.send(session.paced_path = session.path, {}, paced, round.terms.lease_end);
   }
@@ -148,6 +152,21 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
   if (world_) [[unlikely]]
     round.bytes += send_world_parts(player, path, *shape, size, round.now);
   return true;
+}
+
+[[gnu::noinline]] void Sessions::keep_double(const Path& path, ByteView body, ByteView tail) {
+  doubles_.emplace_back(path, encode(Rest{body}, Rest{tail}));
+}
+
+/// They go last, so that a full buffer drops them first. On a trunk they are not lost with their first
+/// copies.
+[[gnu::noinline]] void Sessions::send_doubles(Round& round) {
+  for (const auto& [path, frame] : doubles_) {
+    downlink_.send(path, frame, {}, round.terms.lease_end);
+    round.bytes += DownHeader::datagram_bytes(frame.size());
+  }
+  downlink_.finish(match_);
+  doubles_.clear();
 }
 
 [[gnu::noinline]] std::size_t Sessions::send_world_parts(PlayerIndex player, const Path& path,
@@ -158,10 +177,10 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
 
 /// `round` is the frame if a round begins. It then also goes at once by the way that the client is trying, in
 /// case the other is dead.
-void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end) {
+void Sessions::keep_pacing(PlayerIndex player, ByteView round, Instant lease_end, Instant now) {
   Session& session = sessions_[player];
   const Path tried = std::exchange(session.detour, std::nullopt).value_or(session.path);
-  if (!round.empty()) {
+  if (!round.empty() && !streams_.is_gathering(player, now)) {
     if (streams_.may_change_link(player) || !downlink_.is_open(session.paced_path, match_))
       session.paced_path = session.path;
     if (tried != session.paced_path) downlink_.send(tried, round, {}, lease_end);

@@ -85,6 +85,10 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                    if (origin.connection == entrant(origin.player).connection)
                      streams_.confirm_less(origin.player);
                  },
+                 [&](const up::PiecesHeld& /*for the link's own relay*/) {
+                   if (origin.connection == entrant(origin.player).connection)
+                     streams_.note_named_pieces(origin.player, origin.arrival);
+                 },
                  [&](const up::EventsApart& /*wish*/) {
                    if (origin.connection == entrant(origin.player).connection)
                      sessions_[origin.player].events.allow_apart();
@@ -268,7 +272,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   }
   if (referee_.gate().committed().concluded)
     take_last_acks(origin.player, message.next_event, origin.arrival);
-  if (session.path.direct() && !origin.path.direct()) consider_detour(session, origin, message);
+  if (!origin.path.direct() && origin.path.via != session.path.via) consider_detour(session, origin, message);
   if (player.presence == Presence::kTimedOut && referee_.has_room())
     referee_.join(origin.player, origin.connection);
   return player.presence == Presence::kPresent;
@@ -281,6 +285,8 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     streams_.start_over(origin.player);
   } else {
     streams_.reroute(origin.player, origin.arrival);
+    // At worst the player's way to that relay leads past us.
+    streams_.allow_longer_way(origin.player, 2 * downlink_.trunk_round_trip(origin.path, match_));
   }
 }
 
@@ -300,6 +306,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
 [[gnu::noinline]] void Sessions::consider_detour(Session& session, const Origin& origin,
                                                  const up::Inputs& message) {
   if (origin.arrival < session.detoured_at + kDetourGap || message.epoch != epoch_ ||
+      streams_.is_gathering(origin.player, origin.arrival) ||
       !streams_.has_missed_frames(origin.player, message.frame, origin.arrival))
     return;
   session.detour = origin.path;

@@ -218,7 +218,9 @@ class Sessions {
       return DownHeader::datagram_bytes(message.size()) + kPacketHeaderBytes;
     };
   }
-  void keep_pacing(PlayerIndex player, ByteView round, Instant lease_end);
+  void keep_pacing(PlayerIndex player, ByteView round, Instant lease_end, Instant now);
+  void keep_double(const Path& path, ByteView body, ByteView tail);
+  void send_doubles(Round& round);
   [[nodiscard]] Ledger::Tenure held_from(PlayerIndex player) const {
     return referee_.ledger().tenure(player);
   }
@@ -251,6 +253,7 @@ class Sessions {
   std::optional<FrameNumber> first_final_frame_;
   FrameBodies bodies_;
   FrameStreams streams_;
+  std::vector<std::pair<Path, Bytes>> doubles_;  ///< The frames of this round that go twice.
 };
 
 }  // namespace tw

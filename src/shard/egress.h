@@ -68,6 +68,9 @@ class Egress final : public Downlink {
   [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {
     return path.direct() || !trunks.figures(first_hop(path, match)).stalled;
   }
+  [[nodiscard]] Duration trunk_round_trip(const Path& path, const MatchId& match) const override {
+    return path.direct() ? Duration{} : trunks.figures(first_hop(path, match)).round_trip;
+  }
   /// What `source` has for the players behind `target`, to the shard that is next on the way. Frames go only
   /// if the trunk has room, and before their lease ends.
   void send_down(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);

@@ -1,5 +1,4 @@
 // Inputs, commands, views and states that are large for the narrow, lossy or long path that they must cross.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -126,7 +125,7 @@ TEST(LargeViews, KeepComingThoughSuchALineIsAlsoThin) {
   stage.run_for(5s);
   const std::int64_t wait_ms = stage.longest_wait_ms(15s);
   ASSERT_GT(stage.guests.back().frames, 0U);
-  KNOWN_BUG("K28") EXPECT_LT(wait_ms, 2500) << "The line carries a frame in half that";
+  EXPECT_LT(wait_ms, 2500) << "The line carries a frame in half that";
 }
 
 TEST(LargeViews, OfTwoDatagramsComeOverALineThatBuffersOne) {

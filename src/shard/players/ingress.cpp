@@ -137,6 +137,8 @@ void Ingress::follow_address(const Opened& opened) {
     return context_.egress.links.shrink(link, *shrink);
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return directions_.answer_where(link, *where, opened.arrival);
+  if (const auto* const held = std::get_if<up::PiecesHeld>(&*message))
+    context_.egress.links.take(link, *held, opened.arrival);
   // Late frames have every client probe every path. Answers would take the time or the bytes that the frames
   // lack, and each would have a client try that path again.
   if (std::holds_alternative<up::Probe>(*message) && context_.ignores_probes())
