@@ -92,7 +92,8 @@ class Seat {
   /// After each call that may change its role. A pair's authority that has resigned still leaves the match to
   /// the other seat if it crashes.
   void review_bequest() {
-    if (has_led_its_pair() != (bequest_ != nullptr)) revise_bequest();
+    if (has_led_its_pair() != (bequest_ != nullptr) || (bequest_ && bequest_->is_outdated_by(*context_.view)))
+      revise_bequest();
   }
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
