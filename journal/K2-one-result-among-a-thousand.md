@@ -51,3 +51,7 @@ So K2 has not recurred among two thirds more results than it was found in. It st
 The two bugs above remain the likeliest cause.
 
 **The rehearsal caught a fault of the script.** A machine that had read its results back killed its relays while another was still reading. That would have looked like K2.
+
+## A saturated repeat
+
+120 relays at 24 sites ran on five saturated cores, with no players. A site was killed and four disks were emptied, and all 252 results were read back. That is one run, and its record was not kept.

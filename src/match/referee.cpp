@@ -156,9 +156,9 @@ MatchClock Referee::clock_at(Instant now, Tick limit) const {
 std::int64_t Referee::slip_over(Instant from, Instant to) {
   doubts_time_ = false;
   if (from == to) return 0;
-  players_due_ =
-      std::min(std::max(players_due_, clock_.tick_at(from)) + clock_.ticks_in(to - from), clock_limit());
-  return slip_to(std::min(std::max(due_, clock_.tick_at(from) + 1), clock_limit()), to);
+  const Tick due_then = clock_.tick_at(standstills_.shift(from));
+  players_due_ = std::min(std::max(players_due_, due_then) + clock_.ticks_in(to - from), clock_limit());
+  return slip_to(std::min(std::max(due_, due_then + 1), clock_limit()), to);
 }
 
 std::int64_t Referee::slip_to(Tick limit, Instant now) {
@@ -166,6 +166,7 @@ std::int64_t Referee::slip_to(Tick limit, Instant now) {
   if (excess <= 0) return 0;
   const MatchClock before = std::exchange(clock_, clock_at(now, limit));
   slipped_to_ = limit;
+  due_in_backlog_ = std::min(due_in_backlog_, limit);
   standstills_.note(clock_.origin - before.origin, clock_.due(limit));
   slipped_ = true;
   return excess;

@@ -111,6 +111,26 @@ TEST(Stall, F970AnInputIsAsLateAfterSeveralSlipsAsItWasBefore) {
   EXPECT_EQ(table.referee->ledger().ruling(0, InputSeq{}).verdict, (Verdict{Fate::kApplied, 4}));
 }
 
+TEST(Stall, F975NoRecordTellsOfATimeThatTheClockHasSlippedBackFrom) {
+  Table table;
+  const Instant slept = table.clock.due(Table::kStart);
+  table.referee->doubt_the_time();
+  table.referee->await_inputs(true);
+  table.write(slept + 500ms);
+  table.referee->await_inputs(false);
+  ASSERT_GT(table.referee->slip_over(slept, slept + 500ms), 25);
+  table.write(slept + 500ms);
+  EXPECT_EQ(table.head() + table.referee->lag(), table.referee->clock().tick_at(slept + 500ms));
+}
+
+TEST(Stall, F975ABlankThatIsFoundAfterASlipTakesTheClockBackOnlyToItsStart) {
+  Table table;
+  const Instant slept = table.clock.due(Table::kStart + 20);
+  ASSERT_GT(table.referee->keep_time(slept + 5s), 0);
+  table.referee->slip_over(slept, slept + 5s);
+  EXPECT_EQ(table.referee->clock().tick_at(slept + 5s), Table::kStart + 21);
+}
+
 /// Every player's inputs for the ticks after the start, each as large as may be and unlike the last.
 std::vector<Referee::Offer> kept_inputs(const Table& table) {
   std::vector<Referee::Offer> kept;
