@@ -1,5 +1,4 @@
 // What a backend is told of creations that go wrong, and of orders that it repeats.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -64,9 +63,7 @@ TEST(LargeBirths, AnIdleMeshTakesFourAtOnceOverFarTrunks) {
 }
 
 TEST(LargeBirths, AnIdleMeshTakesEightAtOnceOverFarTrunks) {
-  const int created = created_over_far_trunks(8);
-  EXPECT_GE(created, 4);
-  KNOWN_BUG("F157") EXPECT_EQ(created, 8);
+  EXPECT_EQ(created_over_far_trunks(8), 8);
 }
 
 request::Order numbered_order(const MatchId& match, BackendOrder::Kind kind, std::uint8_t number) {

@@ -99,6 +99,14 @@ std::optional<Duration> Births::trunks_full_for() const {
                                                           : std::nullopt;
 }
 
+bool Births::is_sending_at_length() const {
+  constexpr double kBarelyBegun = 0.25;
+  return std::ranges::any_of(under_way_, [](const auto& entry) {
+    return entry.second.large_state_bytes > 0 && entry.second.seeded > 0 &&
+           entry.second.seeded < kBarelyBegun;
+  });
+}
+
 /// One whose homes we can reach, and could save its result. The slots are tried in turn, from that of a
 /// random id.
 std::optional<MatchId> Births::draw_id() {
@@ -156,7 +164,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
   const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
   const std::size_t large_bytes = large_state_bytes(found.spec);
   if (const auto full_for = large_bytes > 0 && !pinned ? trunks_full_for() : std::nullopt) {
-    if (*full_for >= kWaitForTrunks) answer.state = Founding::State::kUnable;
+    if (*full_for >= kWaitForTrunks || is_sending_at_length()) answer.state = Founding::State::kUnable;
     answer.why = "the relay is sending the large states of other new matches";
     return context_.send(from, answer);
   }

@@ -53,6 +53,8 @@ class Births {
   [[nodiscard]] std::size_t large_state_bytes(const MatchSpec& spec) const;
   /// For how long large states have filled our trunks, or nothing if there is room for one more.
   [[nodiscard]] std::optional<Duration> trunks_full_for() const;
+  /// Some state has begun to arrive, and has far to go. So it did not compress, and is not worth waiting for.
+  [[nodiscard]] bool is_sending_at_length() const;
   [[nodiscard]] Capacity::Verdict admit(const Found& found, bool pinned);
   [[nodiscard]] std::optional<MatchId> draw_id();
   [[nodiscard]] MatchId for_port(MatchId match, PortIndex port);
