@@ -270,11 +270,14 @@ TEST(JoinedSeats, ThatVanishWithAMatchHoldUpADrainOnlyUntilTheirRelaysRestart) {
   EXPECT_FALSE(last.is_running());
 }
 
-// Every relay that knew of the newcomer's seat has restarted.
-TEST(JoinedSeats, F706HoldUpADrainThoughNoHomeKnowsOfThem) {
+Layout with_one_to_join() {
   Layout layout = prop_region({.tick_rate = 20}, 3);
   layout.sites[1].joined = 1;
-  Stage stage(layout);
+  return layout;
+}
+
+/// Seats a newcomer while relay 2 is cut off. Then cuts the newcomer off, and restarts all who knew of it.
+MatchId seat_one_unknown(Stage& stage, Duration cut_for) {
   request::Create lobby = stage.lobby(1);
   lobby.pin = "a";
   const MatchId match = stage.open(lobby);
@@ -285,13 +288,26 @@ TEST(JoinedSeats, F706HoldUpADrainThoughNoHomeKnowsOfThem) {
   stage.run_for(1s);
   stage.machines[kNewcomer]->start();
   stage.run_for(4s);
-  ASSERT_THAT(stage.roll(match).newest().seats,
+  EXPECT_THAT(stage.roll(match).newest().seats,
               testing::IsSupersetOf({stage.mesh->relays[kSleeper].id, stage.mesh->relays[kNewcomer].id}));
-  fault::isolate(stage, kNewcomer, 2min);
+  fault::isolate(stage, kNewcomer, cut_for);
   for (const Node home : {Node{0}, Node{1}}) fault::crash(stage, home, 200ms);
-  stage.machines[kSleeper]->drain();
+  return match;
+}
+
+TEST(JoinedSeats, F706HoldUpADrainThoughNoHomeKnowsOfThem) {
+  Stage stage(with_one_to_join());
+  seat_one_unknown(stage, 2min);
+  stage.machines[2]->drain();
   stage.run_for(2min - 1s);
-  KNOWN_BUG("F706") EXPECT_TRUE(stage.machines[kSleeper]->is_running());
+  KNOWN_BUG("F706") EXPECT_TRUE(stage.machines[2]->is_running());
+}
+
+TEST(JoinedSeats, F1080AreWaitedForThoughNobodyKnowsOfThem) {
+  Stage stage(with_one_to_join());
+  const MatchId match = seat_one_unknown(stage, 6min);
+  stage.run_for(6min + 10s);
+  EXPECT_TRUE(stage.saves(0, match));
 }
 
 TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchHoldUpADrainOnlyUntilTheyAreForgotten) {

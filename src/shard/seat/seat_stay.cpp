@@ -55,6 +55,8 @@ bool Seat::finished(Instant now) const {
   if (!roll_call_ || group_.is_wanted(now)) return false;
   if (roll_call_->is_left_over() || roll_call_->is_passed_over()) return true;
   if (!roll_call_->is_spare()) return false;
+  // A joined relay that is cut off is in no roll once all who knew it have restarted.
+  if (context_.view->has_had_joined && !context_.draining) return false;
   // The shorter wait gives this relay time to feed the loss, if it is the only home that knows of the match.
   const bool hurries = context_.draining && !state_.replica().ledger.outcome();
   return silence(now) > (hurries ? kSightingAgeMax : kOrphanWait);
