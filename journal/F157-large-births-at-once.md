@@ -25,4 +25,18 @@ Transfers turned out to go one after another, in 1.1 s each between near sites a
 The last row is no better. There some transfers ran at 1.8 MB/s, which is the 60 KB that the account saves, once a tick. I suspect that a round trip of about one tick (this game runs at 30 Hz) brings the answers
 just when the tick has spent that. It is not mended. Beyond what the trunks carry in 8 s, `unavailable` is the true answer, and it now comes after 3 to 4 s.
 
-**Test.** `LargeBirths.AnIdleMeshTakesFourAtOnceOverFarTrunks`. `AnIdleMeshTakesEightAtOnceOverFarTrunks` is expected to fail.
+**Test.** `LargeBirths.AnIdleMeshTakesFourAtOnceOverFarTrunks`.
+
+## No waiting behind a state that is slow
+
+An offer waited its second at each relay in turn, so the third relay began after 2 s, and nobody went round again. It now goes on as soon as a state has begun to arrive and is under a quarter there, which shows that it did not compress.
+
+| Round trip, ms | Of eight, on three seeds | Of twelve, on one |
+|---|---|---|
+| 30 | 7, 8, 8 | 12 |
+| 100 | 8, 8, 8 | 11 |
+| 200 | 7, 7, 8 | 8 |
+
+At 200 ms a relay sends a state in about 2 s, so nine is all that three can send in time. Letting a request go round for 5 s gave six of eight by itself, and a third state at a time lost one.
+
+The story of eight had five, and has all eight on its own seed. That is chance, so it demands seven, where it demanded four. The one that is expected to fail now asks for twelve.

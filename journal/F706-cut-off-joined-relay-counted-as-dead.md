@@ -28,3 +28,8 @@ Closing that needs word from relays that nobody knows of, and so a drain that ne
 
 **Tests.** `JoinedSeats.F706...`, `LongFaults.SeatsThatAreApartForMinutesGoOn` and `AFellow.*`. The wrong rule `forgotten-is-dead` undoes the fix, and the stories then fail.
 `ThatVanishHoldUpADrainOnlyUntilTheyAreForgotten` asked for the bug. It now asks the same of relays that hold no seat of the match.
+
+## What the last case would take
+
+Without a drain it is [fixed](F1080-a-roll-without-a-forgotten-relay.md). A draining seat cannot tell it from a plain crash of the two other seats: in both, they fall silent and come back with nothing, and no relay in reach knows of a newcomer.
+So either every such drain waits for a day, or some disk must know. The homes' notes of unfinished matches could name the joined seats, and the seat could wait for their word before it goes. That would leave only lost disks. It is not built.
