@@ -19,8 +19,6 @@ std::string_view say(history::ResultAnswer::Status status) {
 using history::ResultAnswer;
 
 /// Longer than the rewind window, for which another player's bad link can hold confirmation back.
-constexpr Duration kStallMin = 250ms;
-constexpr Duration kStallStep = 1s;
 constexpr Duration kJoiningMax = 3s;
 
 const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
@@ -121,23 +119,11 @@ void Examiner::find_stalls(const MatchRecord& record, std::span<const Experience
     stall.unix_s = unix_s(record.live.from);
     tally.add(stall);
   }
-  for (Instant from = record.live.from; from < record.live.until;) {
-    Interval longest{};
-    Duration less_lapses{};
-    for (const Experience& player : wired) {
-      const Interval wait = player.gap({from, from + kStallStep});
-      if (wait.length() > longest.length()) longest = wait;
-      if (wait.length() >= kStallMin)
-        less_lapses = std::max(less_lapses, player.gap_less_lapses({from, from + kStallStep}));
-    }
-    from += kStallStep;
-    if (longest.length() < kStallMin) continue;
-    stall.ms = in_ms(longest.length());
-    stall.unix_s = unix_s(longest.from);
-    stall.bots_ms = in_ms(longest.length() - less_lapses);
+  for (const auto& [wait, less_lapses] : stalls_of(wired, record.live)) {
+    stall.ms = in_ms(wait.length());
+    stall.unix_s = unix_s(wait.from);
+    stall.bots_ms = in_ms(wait.length() - less_lapses);
     tally.add(stall);
-    // The other players' waits in the same outage end about now.
-    from = std::max(from, longest.until + kStallMin);
   }
 }
 

@@ -69,4 +69,25 @@ Interval Experience::longest_wait(const std::vector<Instant>& news, const Interv
   return longest;
 }
 
+std::vector<MatchStall> stalls_of(std::span<const Experience> players, const Interval& live) {
+  constexpr Duration kShortest = 250ms;
+  std::vector<MatchStall> stalls;
+  for (Instant from = live.from; from < live.until;) {
+    const Interval second{from, from + 1s};
+    MatchStall stall{};
+    for (const Experience& player : players) {
+      const Interval wait = player.gap(second);
+      if (wait.length() > stall.wait.length()) stall.wait = wait;
+      if (wait.length() >= kShortest)
+        stall.less_lapses = std::max(stall.less_lapses, player.gap_less_lapses(second));
+    }
+    from = second.until;
+    if (stall.wait.length() < kShortest) continue;
+    stalls.push_back(stall);
+    // The other players' waits in the same outage end about now.
+    from = std::max(from, stall.wait.until + kShortest);
+  }
+  return stalls;
+}
+
 }  // namespace tw::lab

@@ -43,4 +43,12 @@ struct Experience {
   Intervals lapses_;
 };
 
+struct MatchStall {
+  Interval wait;  ///< The longest of any player.
+  Duration less_lapses{};
+};
+
+/// Each time that one of a match's players waited 250 ms or more, whatever the cause.
+std::vector<MatchStall> stalls_of(std::span<const Experience> players, const Interval& live);
+
 }  // namespace tw::lab

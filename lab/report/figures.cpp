@@ -66,6 +66,7 @@ void FailoverFigures::operator+=(const FailoverFigures& other) {
   handoff_frame_gaps += other.handoff_frame_gaps;
   recovery += other.recovery;
   entry_gaps += other.entry_gaps;
+  stalls += other.stalls;
   regroupings += other.regroupings;
   returned += other.returned;
   handoffs_per_match += other.handoffs_per_match;

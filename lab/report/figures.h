@@ -91,6 +91,7 @@ struct FailoverFigures {
   Waits handoff_verdict_gaps;
   Waits handoff_frame_gaps;
   Waits entry_gaps;
+  Waits stalls;  ///< Whether or not anything had failed.
   Waits regroupings;
   Distribution handoffs_per_match;
   Share outage_on_tick;

@@ -179,6 +179,8 @@ class MatchMeter {
       if (story_.hits_entry(strike) && record_.live.contains(strike.from))
         add_longest(failover.entry_gaps, &Experience::gap, as_heard({strike.from, strike.from}));
     }
+    for (const MatchStall& stall : stalls_of(wired_, record_.live))
+      failover.stalls.add(incident(stall.wait.from, stall.wait.length()));
     for (const auto& [from, until] : outages()) {
       const Interval around = as_heard({from, until});
       add_longest(failover.gaps, &Experience::gap, around);

@@ -51,9 +51,11 @@ Json Timeline::to_json(const Circumstances& circumstances, const FailoverFigures
       series["busy_pct"].push_back(step ? Json(to_hundredths(100 * step->busy)) : Json());
     }
   }
+  Waits gaps = failover.gaps;
+  gaps += failover.stalls;
   return {{"duration_s", to_seconds(circumstances.timed.length())},
           {"step_s", to_seconds(step_of(circumstances.timed))},
-          {"gaps", waits_json(failover.gaps, circumstances.timed)},
+          {"gaps", waits_json(gaps, circumstances.timed)},
           {"handoff_gaps", waits_json(failover.handoff_gaps, circumstances.timed)},
           {"relays", std::move(relays)}};
 }

@@ -4,8 +4,6 @@
 
 #include <deque>
 
-#include "tests/base/known_bug.h"
-
 namespace tw::lab {
 namespace {
 
@@ -315,14 +313,14 @@ TEST(Distribution, QuantilesAreValuesThatOccurred) {
   EXPECT_EQ(to_json(distribution), (api::Json{{"p50", -3.0}, {"p99", 7.0}, {"max", 900.0}}));
 }
 
-TEST_F(ReportTest, AWaitJustAfterATakeoverIsAGapToo) {
+TEST_F(ReportTest, F736AWaitJustAfterATakeoverIsAGapToo) {
   play({kStart + 5700ms, kStart + 7300ms});
   strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
   hear(kParis, Kind::kTookOver, 5100ms, kLondon);
   const api::Json gaps = report()["timeline"]["gaps"];
   double longest_ms = 0;
   for (const api::Json& gap : gaps) longest_ms = std::max(longest_ms, gap.at(1).get<double>());
-  KNOWN_BUG("F736") EXPECT_GE(longest_ms, 1500);
+  EXPECT_GE(longest_ms, 1500);
 }
 
 }  // namespace

@@ -101,6 +101,17 @@ test("F738: a slider that was set with the mouse gives the arrow keys back", () 
     assert.equal(await page.locator("input:focus").count(), 0);
   }));
 
+test("F738: a second tab takes the first one's sliders", () =>
+  visit(url, async (page) => {
+    await page.getByRole("slider", { name: "Jitter" }).fill("10");
+    const opened = page.waitForEvent("popup");
+    await page.evaluate((address) => void open(address), url);
+    await (await opened).waitForFunction(
+      () => document.getElementById("jitter_ms-shown")?.textContent === "10",
+    );
+    await (await opened).close();
+  }));
+
 test("when the match ends, another starts", () =>
   visit(url, async (page) => {
     await rises(page, "Confirmed tick", 10);

@@ -51,6 +51,19 @@ test("F738: a cut link shows both its ends", () => {
   );
 });
 
+test("F738: the labels of faults that start together do not overlap", () => {
+  const twice = join(lab.out, "twice.html");
+  const page = readFileSync(join(lab.out, "report.html"), "utf8");
+  const { faults } = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));
+  writeFileSync(twice, page.replace('"faults":[', `"faults":[${JSON.stringify(faults[0])},`));
+  return visit(pathToFileURL(twice).href, async (shown) => {
+    const chart = shown.getByRole("region", { name: "Lateness" });
+    const first = await chart.getByText("#1 kill").boundingBox();
+    const second = await chart.getByText("#2 kill").boundingBox();
+    assert.ok(first && second && first.y + first.height <= second.y);
+  });
+});
+
 test("the longest gap is the longest of every kind", async () => {
   const page = readFileSync(join(lab.out, "report.html"), "utf8");
   const report = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));

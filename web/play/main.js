@@ -20,6 +20,17 @@ function readSliders() {
   );
 }
 
+/** All tabs drive one player, so they must agree on its line. */
+function shareSliders() {
+  const tabs = new BroadcastChannel("sliders");
+  addEventListener("input", () => tabs.postMessage(readSliders()));
+  tabs.addEventListener("message", ({ data }) => {
+    if (data === "opened") tabs.postMessage(readSliders());
+    else for (const id of SLIDERS) byId(id, HTMLInputElement).valueAsNumber = data[id];
+  });
+  tabs.postMessage("opened");
+}
+
 /** @param {unknown} error */
 const explain = (error) =>
   show(byId("notice", HTMLElement), error instanceof Error ? `${error.message}.` : String(error));
@@ -54,6 +65,7 @@ async function play() {
   }
 }
 
+shareSliders();
 offerFault("kill", "k");
 offerFault("pause", "p");
 addEventListener("hashchange", () => location.reload());

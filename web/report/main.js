@@ -141,7 +141,7 @@ const charts = () => [
   card(
     "Gaps in play",
     chart(axes(" ms", 100), [
-      { label: "each second's longest after a failure", tone: "warn", shape: "dots", points: timeline.gaps },
+      { label: "each second's longest", tone: "warn", shape: "dots", points: timeline.gaps },
       { label: "after a handoff", tone: "accent", shape: "dots", points: timeline.handoff_gaps },
     ]),
   ),

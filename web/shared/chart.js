@@ -18,6 +18,8 @@ import { decimal, html, legend, svg } from "./dom.js";
  */
 
 const HEIGHT = 160;
+const LETTER_WIDTH = 8;
+const LINE_HEIGHT = 16;
 const MARGIN = { left: 62, right: 20, top: 18, bottom: 20 };
 
 /** The least of 1, 2, 5, 10, 20... that is at least `value`. @type {(value: number) => number} */
@@ -64,7 +66,11 @@ export function chart({ from, to, xUnit, yUnit, yAtLeast = 1, width = 600, marks
       svg("text", { x: x(at), y: HEIGHT - 4, "text-anchor": "middle" }, decimal(at + 0, 1) + xUnit),
     );
   }
+  /** @type {number[]} Where the last label on each line ends. */
+  const lineEnds = [];
   for (const { at, until = to, label } of marks) {
+    const line = [...lineEnds, -Infinity].findIndex((end) => end <= x(at));
+    lineEnds[line] = x(at) + LETTER_WIDTH * label.length;
     const lasting = Math.max(0, x(Math.min(until, to)) - x(at));
     picture.append(
       svg("rect", {
@@ -77,7 +83,7 @@ export function chart({ from, to, xUnit, yUnit, yAtLeast = 1, width = 600, marks
         opacity: 0.15,
       }),
       svg("path", { class: "mark", d: `M${x(at)} ${y(0)}V4` }),
-      svg("text", { x: x(at) + 4, y: 11 }, label),
+      svg("text", { x: x(at) + 4, y: 11 + LINE_HEIGHT * line }, label),
     );
   }
   picture.append(...series.map((one) => plot(one, x, y)));
