@@ -10,3 +10,6 @@ The player then wrote up a link that was gone.
 **Cost.** A move to a better site can wait up to 6.5 s for such a player.
 
 **Test.** `TimelyInputs.F641AMatchDoesNotReturn...` failed on each of its seeds without the fix.
+
+**Left.** A handoff for trouble does not wait for its heir's links. Seed 674000932 at ba7730d4 shows it: the heir had restarted 0.2 s before, and four inputs lost their ticks. Seed 670046687 at 5327b69c looks alike.
+Waiting would keep the match at a troubled relay for up to a second more, and was not tried.

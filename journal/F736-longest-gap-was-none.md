@@ -6,7 +6,6 @@
 
 **Fix.** It shows the longest of every kind that the report has.
 
-**Left.** The lab measures gaps only around takeovers, handoffs, and faults that strike an authority or an entry relay. A wait at another time is in no figure, though the checker convicts it.
-Measuring every wait would change what `gap_ms` means in the published figures, so it needs a figure of its own, which was not built.
+**A second cause.** The lab measured gaps only around takeovers, handoffs and faults, so a wait at another time was in no figure. The timeline now also has every wait of 250 ms, found by the code that fleets use. `gap_ms` keeps its meaning.
 
-**Tests.** "the longest gap is the longest of every kind", in `report.test.js`, failed without the fix. `ReportTest.AWaitJustAfterATakeover...` marks what is left.
+**Tests.** "the longest gap is the longest of every kind", in `report.test.js`, failed without the first fix. `ReportTest.F736*` was expected to fail until the second.
