@@ -478,6 +478,9 @@ void Watch::publish(const Shedding& shedding) {
     const Record& its = (record++)->second;
     view->relays[index] = its.condition;
     layouts_differ_ |= its.condition.up && its.layout != context_.homes.layout();
+    // It would tell other homes of a match than those that we ask.
+    if (its.condition.up && its.layout != context_.homes.layout())
+      view->relays[index].steady_at = context_.now + kProbation;
   }
   view->shedding = shedding;
   view->is_partial =
