@@ -25,6 +25,9 @@ constexpr double kThinnedFramesMin = 10;
 /// Frames overtake each other on a rough line, and a far standby holds some back.
 constexpr double kTicksWithFrames = 0.6;
 
+constexpr std::array kFields{&Service::bytes_per_s, &Service::frames_per_s, &Service::down_bytes_per_s,
+                             &Service::amending_bytes_per_s};
+
 double between(lab::Dice& dice, double least, double most) {
   return least * std::pow(most / least, dice.unit());
 }
@@ -77,7 +80,7 @@ double frames_due(std::uint32_t tick_rate, Duration round_trip) {
 
 Service mean_of(std::span<const Service> windows) {
   Service mean = windows.front();
-  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::down_bytes_per_s}) {
+  for (const auto field : kFields) {
     for (const Service& window : windows.subspan(1))
       std::ranges::transform(mean.*field, window.*field, (mean.*field).begin(), std::plus{});
     for (double& sum : mean.*field) sum /= static_cast<double>(windows.size());
@@ -94,6 +97,23 @@ double bytes_per_s_unthinned(const Service& before, const Service& now) {
   return before.all_bytes_per_s() + (has > had && had > 0 ? down * (has / had - 1) : 0);
 }
 
+/// How many ticks are rewound, or held back by the gate, depends on where the authority is and on a
+/// millisecond of a late player's lead. Each changes a head, and later a confirmed view by as much.
+double bytes_per_s_of_more_corrections(const Service& before, const Service& now) {
+  const auto sum = [](const Service& service) {
+    return std::reduce(service.amending_bytes_per_s.begin(), service.amending_bytes_per_s.end());
+  };
+  return 2 * std::max(sum(now) - sum(before), 0.0);
+}
+
+/// A frame is lost with any of its datagrams. This is the share of whole views that the further ones leave.
+double share_left_whole(const World& world, const Fixture& match, std::size_t player) {
+  const double loss_pct = match.plan().entrants[player].access.loss_pct +
+                          (match.plan().entries.empty() ? 0 : world.layout.backbone.loss_pct);
+  const std::size_t further_datagrams = world.layout.rules.view_bytes() / Piece::kBytesMax;
+  return std::pow(1 - loss_pct / 100, further_datagrams);
+}
+
 /// What is not back to how it was, if anything.
 std::optional<std::string> shortfall(const World& world, const std::optional<Service>& before,
                                      const Service& now) {
@@ -107,13 +127,16 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
     for (std::size_t place = 0; const auto& player : fixture->players) {
       const double had = before ? before->frames_per_s[index] : kTicksWithFrames * tick_rate;
       const double has = now.frames_per_s[index++];
+      const double whole = share_left_whole(world, *fixture, place);
       const double due = frames_due(tick_rate, round_trip_of(world, *fixture, place++));
-      if (player->is_playing() && has < kFramesRegained * std::min({had, affordable, due}))
+      if (player->is_playing() &&
+          has < kFramesRegained * std::min({before ? had : whole * had, whole * affordable, whole * due}))
         return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
                            had);
     }
   }
-  if (!before || now.all_bytes_per_s() <= kTrafficRegained * bytes_per_s_unthinned(*before, now))
+  if (!before || now.all_bytes_per_s() <= kTrafficRegained * bytes_per_s_unthinned(*before, now) +
+                                              bytes_per_s_of_more_corrections(*before, now))
     return std::nullopt;
   return fmt::format("{:.0f} bytes a second are sent, where {:.0f} were", now.all_bytes_per_s(),
                      before->all_bytes_per_s());
@@ -138,8 +161,10 @@ Service Service::during(World& world, Duration span) {
     Service all;
     for (std::size_t node = 0; node < world.network.node_count(); ++node)
       all.bytes_per_s.push_back(static_cast<double>(world.network.bytes_sent(static_cast<Node>(node))));
-    for (const auto& machine : world.machines)
+    for (const auto& machine : world.machines) {
       all.down_bytes_per_s.push_back(static_cast<double>(world.down_bytes[machine->node()]));
+      all.amending_bytes_per_s.push_back(static_cast<double>(world.amending_bytes[machine->node()]));
+    }
     for (const Player* player : players_of(world)) all.frames_per_s.push_back(player->experience().frames);
     return all;
   };
@@ -149,7 +174,7 @@ Service Service::during(World& world, Duration span) {
   const auto rate = [&](double last, double before) {
     return (last - before) / std::chrono::duration<double>(span).count();
   };
-  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::down_bytes_per_s})
+  for (const auto field : kFields)
     std::ranges::transform(service.*field, first.*field, (service.*field).begin(), rate);
   return service;
 }

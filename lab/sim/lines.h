@@ -11,9 +11,10 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan);
 
 /// What each relay sent and each player got in some span.
 struct Service {
-  std::vector<double> bytes_per_s;       ///< By node.
-  std::vector<double> frames_per_s;      ///< By player, in the order of the matches.
-  std::vector<double> down_bytes_per_s;  ///< By node, as World counts them.
+  std::vector<double> bytes_per_s;           ///< By node.
+  std::vector<double> frames_per_s;          ///< By player, in the order of the matches.
+  std::vector<double> down_bytes_per_s;      ///< By node, as World counts them.
+  std::vector<double> amending_bytes_per_s;  ///< Likewise.
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);

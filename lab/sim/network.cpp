@@ -71,8 +71,10 @@ std::optional<Instant> Network::Line::pass(Instant& empty_at, Instant now, std::
 }
 
 void Network::throttle(Node relay, const lab::Bottleneck& line, bool on) {
-  lines_[relay].throttles += on ? 1 : -1;
-  if (on) lines_[relay].narrowed = line;
+  Line& own = lines_[relay];
+  own.throttles += on ? 1 : -1;
+  if (on) own.narrowed = line;
+  own.narrow_until = std::max(own.outward_empty_at, own.inward_empty_at);
 }
 
 void Network::degrade(Node from, Node to, const lab::Link& link, bool on) {
@@ -90,7 +92,10 @@ void Network::reorder(Node from, Node to, Reordering reordering, bool on) {
 
 bool Network::is_clear(Node a, Node b) const {
   const auto untouched = [](const Path& way) { return way.cuts == 0 && !way.degraded; };
-  return lines_[a].throttles + lines_[b].throttles == 0 && untouched(paths_.at({a, b})) &&
+  const auto is_wide = [&](const Line& line) {
+    return line.throttles == 0 && timeline_.now() >= line.narrow_until;
+  };
+  return is_wide(lines_[a]) && is_wide(lines_[b]) && untouched(paths_.at({a, b})) &&
          untouched(paths_.at({b, a}));
 }
 

@@ -98,6 +98,7 @@ class Network {
     lab::Bottleneck usual;
     lab::Bottleneck narrowed;
     int throttles = 0;
+    Instant narrow_until = kLongAgo;  ///< What the last throttle left in the queues still goes at its rate.
     Instant outward_empty_at = kLongAgo;
     Instant inward_empty_at = kLongAgo;
     Instant allowance_spent_until = kLongAgo;

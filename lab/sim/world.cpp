@@ -302,6 +302,9 @@ void World::welcomed(Node relay, const Hello& link) {
 void World::sent_down(Node relay, const Hello& link, const down::Message& message) {
   known_links.sent_down(relay, link, machines[relay]->now());
   if (layout.egress_bytes_per_s > 0) down_bytes[relay] += DownHeader::datagram_bytes(encode(message).size());
+  if (const auto* const frame = std::get_if<down::Frame>(&message);
+      frame != nullptr && frame->body.reference_age != 0)
+    amending_bytes[relay] += frame->body.confirmed_delta.size();
   narrate(timeline, mesh->relays[relay].name, link, message);
   Fixture* fixture = fixture_of(link.match);
   if (fixture == nullptr) return;

@@ -87,6 +87,8 @@ class World : MachineObserver, Wiretap::Listener {
   KnownLinks known_links;
   /// By relay: the datagrams that it has sent to players, if there is a budget for them.
   std::map<Node, std::uint64_t> down_bytes;
+  /// Of confirmed views that differ from the earlier head on which they lean.
+  std::map<Node, std::uint64_t> amending_bytes;
   /// Times that a disk lost what it had synced. A saved result must outlive one.
   unsigned disk_losses = 0;
   /// By an empty or an older one, whatever they held. A recording must outlive one.
