@@ -27,6 +27,9 @@ extern "C" const std::uint8_t _binary_tw_spawner_start[], _binary_tw_spawner_end
 namespace tw {
 namespace {
 
+/// A module that no longer loads is tried unasked only this often.
+constexpr Duration kUpkeepGap = 5s;
+
 using namespace spawning;
 
 constexpr off_t kLastWordsBytesMax = 300;
@@ -185,7 +188,13 @@ bool Spawner::request(Tenancy tenancy, const ChildFiles& files) {
 
 void Spawner::revive() {
   const std::scoped_lock lock(mutex_);
-  if (has_died()) std::ignore = start_again();
+  const Duration now = read_clock();
+  if (now >= next_revival_ && has_died()) {
+    next_revival_ = now + kUpkeepGap;
+    std::ignore = start_again();
+  }
+  if (now < next_reaping_) return;
+  next_reaping_ = now + kUpkeepGap;
   reap_orphans();
 }
 

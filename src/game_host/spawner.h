@@ -58,6 +58,8 @@ class Spawner : public Build {
   std::atomic<Duration> next_weighing_{};
 
   std::mutex mutex_;  ///< For the rest.
+  Duration next_revival_{};
+  Duration next_reaping_{};
   pid_t process_ = 0;
   std::vector<pid_t> dead_;  ///< A debugger can keep them from being reaped.
   net::Descriptor socket_;

@@ -175,6 +175,7 @@ void ControlThread::turn() {
   meter_sleep(net::now());
   meter_receivers(net::now());
   count_resources(net::now());
+  revive_spawners(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
   if (auto task_done = recording_store_ ? recording_store_->take_task_done() : std::nullopt)
     plane_.task_done(std::move(*task_done), net::now());
@@ -241,10 +242,15 @@ void ControlThread::meter_receivers(Instant now) {
     shard->precedence().note_kernel_work(cores / static_cast<double>(shards_.size()));
 }
 
+void ControlThread::revive_spawners(Instant now) {
+  if (now < next_revival_) return;
+  next_revival_ = now + kSleepMax;
+  for (const auto& game : games()) revive_spawner(*game);
+}
+
 void ControlThread::count_resources(Instant now) {
   if (now < next_count_) return;
   next_count_ = now + kCountingPeriod;
-  for (const auto& game : games()) revive_spawner(*game);
   plane_.set_cores(usable_cores(cpus_));
   if (std::optional<Memory> memory = usable_memory()) {
     memory->set_aside = shards_.size() * ShardHeap::stock_within(memory->limit / shards_.size());

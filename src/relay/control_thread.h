@@ -81,6 +81,7 @@ class ControlThread final : private ControlHost {
   void meter_sleep(Instant now);
   void meter_receivers(Instant now);
   void count_resources(Instant now);
+  void revive_spawners(Instant now);
   void run_tasks(bool running);
   void finish();
 
@@ -97,6 +98,7 @@ class ControlThread final : private ControlHost {
   bool on_xdp_;
   std::vector<int> shared_cpus_;  ///< Those of shards that are not pinned, when last metered.
   Instant next_count_ = kLongAgo;
+  Instant next_revival_ = kLongAgo;
   KernelReceivers receivers_;
   Instant next_receivers_ = kLongAgo;
   Instant next_metering_ = kLongAgo;

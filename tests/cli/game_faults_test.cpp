@@ -61,5 +61,24 @@ TEST_F(GameFaults, AMatchOutlivesEveryProcessThatRanItsGame) {
   expect_to_be_sound(match);
 }
 
+TEST_F(GameFaults, F724KilledSpawnersAreReplacedAtOnceThoughNothingNeedsThem) {
+  const auto spawners = [] {
+    std::vector<pid_t> found = net::descendants_of(getpid());
+    std::erase_if(found, [](pid_t process) {
+      return contents(fs::path("/proc") / std::to_string(process) / "comm") != "tw-spawner\n";
+    });
+    return found;
+  };
+  const std::vector<pid_t> killed = spawners();
+  ASSERT_GE(killed.size(), file_.relays.size());
+  for (const pid_t process : killed) kill(process, SIGKILL);
+  const auto killed_at = std::chrono::steady_clock::now();
+  // Each is reaped as the next starts.
+  EXPECT_TRUE(eventually(
+      [&] { return std::ranges::none_of(killed, [](pid_t process) { return kill(process, 0) == 0; }); }));
+  EXPECT_LT(std::chrono::steady_clock::now() - killed_at, 2s);
+  EXPECT_TRUE(eventually([&] { return spawners().size() >= file_.relays.size(); }));
+}
+
 }  // namespace
 }  // namespace tw::cli
