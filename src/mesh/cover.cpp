@@ -1,5 +1,6 @@
 #include "mesh/cover.h"
 
+#include <limits>
 #include <map>
 
 #include "mesh/cell_layout.h"
@@ -11,6 +12,9 @@ namespace {
 constexpr int kFurtherMs = 20;
 /// Past this a thread cannot play its matches at their full rate at all.
 constexpr double kBusySaturated = 0.98;
+/// Of a site's usual reserve for new seats, toward those that limited matches force on it. The rest is slack,
+/// since those also leave less choice of heirs.
+constexpr double kReserveCounted = 0.5;
 
 }  // namespace
 
@@ -118,6 +122,32 @@ Cover::Room Cover::room_after(SiteIndex lost, const MatchSpec* spec) const {
   std::optional<Room>& room = sites_[lost].room_for_any;
   if (!room) room = add_up_room(lost, nullptr);
   return *room;
+}
+
+double Cover::room_within(const MatchSpec& spec, double share) const {
+  std::vector<SiteIndex> allowed;
+  for (const std::string& name : spec.allowed_sites) {
+    if (const auto site = view_->mesh->find_site(name); site && is_up(*site)) allowed.push_back(*site);
+  }
+  double least = std::numeric_limits<double>::infinity();
+  if (allowed.size() <= group_size_ || allowed.size() == sites_up_) return least;
+  const auto choices = static_cast<double>(allowed.size() - group_size_);
+  for (const SiteIndex lost : allowed) {
+    const double seats = sites_[lost].seats;
+    const double usual_for_a_thread =
+        kReserveCounted * seats / (room_after(lost).threads - sites_[lost].threads);
+    for (const SiteIndex site : allowed) {
+      const SiteState& heir = sites_[site];
+      const double more =
+          share * std::min(seats, matches_ - heir.seats) / choices - usual_for_a_thread * heir.threads;
+      if (site == lost || more <= 0) continue;
+      double left = -1e-6 * view_->of(view_->me()).load.costs.standing_by * more;
+      for (const auto& [relay, part] : heir.shares)
+        left += part * view_->of(*relay).load.left_after(view_->first_at(lost)) / 1000;
+      least = std::min(least, left / heir.threads);
+    }
+  }
+  return least;
 }
 
 Cover::Room Cover::add_up_room(SiteIndex lost, const MatchSpec* spec) const {

@@ -40,6 +40,11 @@ class Cover {
   /// late.
   [[nodiscard]] Room room_after(SiteIndex lost, const MatchSpec* spec = nullptr) const;
 
+  /// A match that is limited to sites replaces a lost seat at one of its few others, whatever room the rest
+  /// have. If that `share` of all matches is like it, this is the least that a thread at one of its sites
+  /// would have left after the loss of another, in cores. Infinite where the usual reserves cover it.
+  [[nodiscard]] double room_within(const MatchSpec& spec, double share) const;
+
   /// What each thread of the viewer would take on, in cores, as its share of the standbys that replace the
   /// seats at a lost site.
   [[nodiscard]] double new_seats_after(SiteIndex lost) const { return sites_[lost].new_seats_here; }

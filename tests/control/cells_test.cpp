@@ -180,8 +180,9 @@ class LargeSite : public World {
 
 TEST(CellBounds, F312MatchesWithSitesDoNotOverbookTheNeighboursOfALargeOne) {
   LargeSite world(1, 4);
+  EXPECT_GT(world.shards().matches().size(), 900);
   world.lose_it();
-  KNOWN_BUG("F312") EXPECT_LT(world.busiest, 0.8);
+  EXPECT_LT(world.busiest, 0.8);
 }
 
 TEST(CellBounds, F410StandbysStaySpreadAfterTheLossOfALargeSite) {

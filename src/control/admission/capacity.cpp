@@ -48,6 +48,8 @@ constexpr Duration kSettledAfter = 1s;
 constexpr double kBusySmoothing = 0.3;
 constexpr double kPeakFading = 0.005;
 constexpr double kPlayedSmoothing = 0.007;
+/// And how much one match does.
+constexpr double kLimitedSmoothing = 0.05;
 /// Times the present load. A higher peak was a stall or a flood, and would take minutes to fade.
 constexpr double kPeakMax = 2;
 
@@ -330,6 +332,9 @@ Capacity::Slack Capacity::slack(const Price& price, const MatchSpec* spec, bool 
     slack = std::min(
         slack, {ours * (usable - whole) * leading / whole, slack.cores < 0 ? slack.bound : Shortage::kHeirs});
   }
+  if (spec == nullptr || slack.cores < 0) return slack;
+  const double within = cover_.room_within(*spec, limited_share_);
+  slack = std::min(slack, {static_cast<double>(lanes_.size()) * within * leading / whole, Shortage::kHeirs});
   return slack;
 }
 
@@ -439,6 +444,7 @@ void Capacity::founded(const MatchId& match, const MatchSpec& spec) {
   fresh_[spec.game].all += size;
   fresh_[spec.game].live += size;
   founded_at_ = context_.now;
+  limited_share_ = std::lerp(limited_share_, spec.allowed_sites.empty() ? 0 : 1, kLimitedSmoothing);
   newborns_[match] = {context_.now, spec.game, size, price};
 }
 
@@ -502,6 +508,8 @@ std::string Capacity::describe_cover(const MatchSpec& spec) const {
   const auto room = [&](SiteIndex site) {
     return cover_.room_after(site, site == view.me().site ? &spec : nullptr).cores;
   };
+  if (cover_.room_within(spec, limited_share_) < 0)
+    return "one of the match's sites could not seat what the loss of another would leave to it";
   const SiteIndex site = std::ranges::min(sites_to_cover(), {}, room);
   return fmt::format("the loss of {} would leave its neighbours {:.2f} cores' worth of room",
                      view.mesh->sites[site].name, room(site));

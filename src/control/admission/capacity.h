@@ -169,6 +169,7 @@ class Capacity {
   std::vector<Lane> lanes_;             ///< By port, from 1.
   std::map<GameVersion, Fresh> fresh_;  ///< Their sizes, fading.
   std::map<MatchId, Newborn> newborns_;
+  double limited_share_ = 1;  ///< Of the matches lately founded here, those that are limited to sites.
   Instant faded_at_;
   Instant founded_at_ = kLongAgo;
 };
