@@ -41,11 +41,16 @@ std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   return print;
 }
 
+std::uint32_t digest_of(const Site& site) {
+  return static_cast<std::uint32_t>(scatter_text(site.name));
+}
+
 void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
   if (!mesh.lists_site(name)) {
     const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
       const std::uint64_t print = print_of(site.name, mesh);
-      return print != 0 && (print == prints.first || print == prints.last) && !spec.allows(site.name);
+      return print != 0 && (print == prints.first || print == prints.last) && !spec.allows(site.name) &&
+             std::ranges::count(prints.others, digest_of(site)) == 0;
     });
     if (heir == mesh.sites.end()) return;
     for (SiteLag& lag : spec.sites) {
@@ -56,6 +61,12 @@ void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Me
   }
   prints.last = print_of(name, mesh);
   if (prints.first == 0) prints.first = prints.last;
+  // Otherwise a new site may be made of this one's relays.
+  if (prints.first != prints.last) return;
+  for (const Site& site : mesh.sites) {
+    if (site.in_file && !spec.allows(site.name) && std::ranges::count(prints.others, digest_of(site)) == 0)
+      prints.others.push_back(digest_of(site));
+  }
 }
 
 }  // namespace
@@ -72,8 +83,11 @@ void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshe
     std::string& name = spec.allowed_sites[index];
     const auto lists_it = [&](const auto& before) { return before->lists_site(name); };
     // Former meshes tell more, such as that the new name was another site's.
-    if (mesh.lists_site(name) || std::ranges::none_of(former, lists_it))
+    if (mesh.lists_site(name) || std::ranges::none_of(former, lists_it)) {
       follow_one(spec, name, prints[index], mesh);
+    } else {
+      prints[index] = {};
+    }
   }
 }
 

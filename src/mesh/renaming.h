@@ -14,8 +14,10 @@ using FormerMeshes = std::span<const std::shared_ptr<const Mesh>>;
 struct SitePrints {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
+  /// Digests of the names of excluded sites that have had relays of their own. None is its new name.
+  std::vector<std::uint32_t> others{};
 
-  void fields(auto& io) { io(first, last); }
+  void fields(auto& io) { io(first, last, others); }
 };
 
 /// Puts new names in the spec. A site has been renamed if its name has gone, and its last relays are at a new

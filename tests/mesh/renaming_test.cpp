@@ -48,6 +48,21 @@ TEST_F(RenamingByPrints, FollowsASiteThatIsRenamedARelayAtATime) {
   EXPECT_THAT(follow(), ElementsAre("z", "b"));
 }
 
+TEST_F(RenamingByPrints, F1081TakesNoOtherSiteForTheOneWhoseRelaysItNowHas) {
+  mesh.relays.pop_back();
+  mesh.sites = {{"a"}, {"c"}};
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+TEST_F(RenamingByPrints, F1081KeepsTheVerdictOfASeatThatKnewTheFormerMesh) {
+  mesh.sites[2].name = "d";
+  const std::array former{std::make_shared<const Mesh>(mesh)};
+  mesh.relays.pop_back();
+  mesh.sites = {{"a"}, {"d"}};
+  follow_prints(spec, prints, former, mesh);
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
 TEST_F(RenamingByPrints, FollowsNothingThatMayBeAMove) {
   mesh.sites[0].name = "z";
   const Mesh renamed = mesh;
