@@ -16,3 +16,6 @@
 |---|---|---|
 | 661010252 | Did not play for 1,184 ms (K21) | The authority's link loses 15%. On a trunk a frame of 6 kB is lost with any datagram, and two copies do not add up. The handoff took 1.1 s to begin |
 | 671006108 | 63 frames a second, and had 93 (K29) | The client goes by the farther of its entry relays, and so is due every second frame |
+
+**A review** found two of these looser than they need be. The share of whole views also lowered a measured baseline, and now applies only where there is none. The allowance for corrections had no bound, though they are the product's own doing.
+It is now at most the earlier traffic. That is still looser than 0.6.0's rule, so it is in W12.

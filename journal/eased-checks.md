@@ -39,3 +39,8 @@ The drain's rule (c1261086) is in W12. The first form of `LostGames.WithALongPas
 ## The documents' contradictions
 
 The `plan` line promised 91 matches a core where we advise 75. It is now a fifth lower. In the others, the sentence that left out a stated limit now links to it.
+
+## A review, by reading
+
+The rule for seals trusts a record's own lag. The rule for slips would take a successor's wrongly slow first clock for a slip. [Stray stamps](K21-stray-stamps.md) are excused however far ahead.
+It doubted five reasons above: the sanitizers' skips, real-time receiving, `unavailable` after a restart, the unserved epoch, and stopping straying clients. The contest for keys has its 24 seeds again.

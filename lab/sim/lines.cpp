@@ -103,7 +103,7 @@ double bytes_per_s_of_more_corrections(const Service& before, const Service& now
   const auto sum = [](const Service& service) {
     return std::reduce(service.amending_bytes_per_s.begin(), service.amending_bytes_per_s.end());
   };
-  return 2 * std::max(sum(now) - sum(before), 0.0);
+  return std::clamp(2 * (sum(now) - sum(before)), 0.0, before.all_bytes_per_s());
 }
 
 /// A frame is lost with any of its datagrams. This is the share of whole views that the further ones leave.
@@ -127,10 +127,9 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
     for (std::size_t place = 0; const auto& player : fixture->players) {
       const double had = before ? before->frames_per_s[index] : kTicksWithFrames * tick_rate;
       const double has = now.frames_per_s[index++];
-      const double whole = share_left_whole(world, *fixture, place);
+      const double whole = before ? 1 : share_left_whole(world, *fixture, place);
       const double due = frames_due(tick_rate, round_trip_of(world, *fixture, place++));
-      if (player->is_playing() &&
-          has < kFramesRegained * std::min({before ? had : whole * had, whole * affordable, whole * due}))
+      if (player->is_playing() && has < kFramesRegained * whole * std::min({had, affordable, due}))
         return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
                            had);
     }

@@ -44,9 +44,10 @@ TEST(LargeBirths, AnIdleMeshTakesTheLargestStateAtTheLowestTickRate) {
 }
 
 /// How many of so many matches with the largest state are created, if they are asked for at once.
-int created_over_far_trunks(int asked) {
+int created_over_far_trunks(int asked, std::uint64_t seed = 1) {
   Stage stage({.sites = {{{0, 0}}, {{200, 0}}, {{100, 173}}},
-               .game = make_prop_game({.tick_rate = 30, .state_bytes = TW_STATE_BYTES_MAX})});
+               .game = make_prop_game({.tick_rate = 30, .state_bytes = TW_STATE_BYTES_MAX})},
+              seed);
   int answered = 0;
   int created = 0;
   for (int each = 0; each < asked; ++each) {
@@ -63,8 +64,11 @@ TEST(LargeBirths, AnIdleMeshTakesFourAtOnceOverFarTrunks) {
   EXPECT_EQ(created_over_far_trunks(4), 4);
 }
 
-TEST(LargeBirths, AnIdleMeshTakesSevenOfEightAtOnceOverFarTrunks) {
-  EXPECT_GE(created_over_far_trunks(8), 7);
+TEST(LargeBirths, AnIdleMeshTakesEightAtOnceOverFarTrunks) {
+  int fewest = created_over_far_trunks(8);
+  EXPECT_GE(fewest, 7);
+  for (std::uint64_t seed = 2; seed <= 4 && fewest == 8; ++seed) fewest = created_over_far_trunks(8, seed);
+  KNOWN_BUG("F157") EXPECT_EQ(fewest, 8);
 }
 
 TEST(LargeBirths, AnIdleMeshTakesTwelveAtOnceOverFarTrunks) {

@@ -1,5 +1,6 @@
 // Relays whose memory runs out long before their cores.
 #include "spec/seat_memory.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -158,10 +159,13 @@ TEST(MemoryLimit, AFullMeshOfUnequalThreadsSeatsEveryMatchAgainAfterTheLossOfASi
 }
 
 TEST(MemoryLimit, F283ASurvivorWithLessMemoryUsesAllOfItOnWhicheverThreads) {
+  std::ptrdiff_t all_lacking = 0;
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const auto [lacking, unfit] = lacking_and_unfit(seed, 0);
     EXPECT_EQ(lacking, unfit) << seed;
+    all_lacking += lacking;
   }
+  KNOWN_BUG("F283") EXPECT_EQ(all_lacking, 0);
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# F1000: an outage of 5 to 10 s across the end cost the last events and the final state
+
+**Open: this fix and its tests are not in.** As built, it failed `Closing.ComesByAWayBack*`. A change to `Forwarding::forget_seats` mended that, but has not had the whole suite.
+
+**Found by** a tester, with `cut-at-end-loses-events`. In mid-match the same outage costs no event.
+
+**Cause.** A saved match's authority waited only for players who had not timed out.
+
+**Fix.** It waits through 10 s of silence, which is how long a running match keeps events, and also for a player who timed out in the last 5 s of play.
+
+**Cost.** A player who vanishes at the end holds its match's seat, and so a drain, for up to 5 s longer.
+
+**Test.** `EventStreams.F1000*`, which was seen to fail before. `DarkEnd.AClientThatOutlastsTheSeats*` now has an outage of 15 s, since its 10 s no longer outlast them.
