@@ -82,7 +82,7 @@ TEST_P(Upgrade, ServesTheResultsFeedAndRecordingsThatTheReleaseStored) {
 }
 
 // The commit was published between two releases, and its results.db is version 4.
-INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "e3251b80", "0.6.0"),
+INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "e3251b80", "0.6.0", "0.7.0"),
                          [](const auto& test) {
                            std::string name = test.param;
                            std::ranges::replace(name, '.', '_');
