@@ -1,7 +1,5 @@
 # F1000: an outage of 5 to 10 s across the end cost the last events and the final state
 
-**Open: this fix and its tests are not in.** As built, it failed `Closing.ComesByAWayBack*`. A change to `Forwarding::forget_seats` mended that, but has not had the whole suite.
-
 **Found by** a tester, with `cut-at-end-loses-events`. In mid-match the same outage costs no event.
 
 **Cause.** A saved match's authority waited only for players who had not timed out.

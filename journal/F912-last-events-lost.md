@@ -1,7 +1,5 @@
 # F912: events were lost at a match's end, and on paths that drop large datagrams
 
-**Open: this fix and its tests are not in.** As built, it failed `Closing.ComesByAWayBack*`. A change to `Forwarding::forget_seats` mended that, but has not had the whole suite.
-
 **Found by** a tester of [the stream of events](event-streams.md), on real relays. Of 144 players who missed the end while the other relays restarted, 66 got a gap. So did 3 of 12 behind a limit of 600 bytes.
 Its scripts are lost, so the causes were found in stories.
 

@@ -24,7 +24,12 @@ class MatchEvents {
   }
 
   void take(down::Events events, EventQueue& queue, Instant arrived) {
-    if (events.oldest || events.batch.begin <= next_) return take(events.batch, queue, arrived);
+    // A relay that cannot reach the authority says that the rest is gone, though it may be coming by another
+    // way.
+    const bool is_belied =
+        events.batch.events.empty() && arrived < receipts_.newest_at() + down::Closed::kLastFrameWait;
+    if ((events.oldest && !is_belied) || events.batch.begin <= next_)
+      return take(events.batch, queue, arrived);
     hold(std::move(events.batch));
   }
 

@@ -14,6 +14,9 @@ namespace tw {
 /// arriving.
 class EventFloor {
  public:
+  /// With no receipt for longer than this.
+  static constexpr Duration kOutage = 1s;
+
   void take_arrival(std::size_t bytes, Instant now) {
     arriving_ += static_cast<double>(bytes) / to_seconds(kMemory);
     // What falls behind in an outage says nothing of the line's width.
@@ -45,7 +48,6 @@ class EventFloor {
 
  private:
   static constexpr Duration kMemory = 500ms;
-  static constexpr Duration kOutage = 1s;
   static constexpr double kBytesPerSMin = 4'000;
   /// Events that fall this much further behind even so do not fit the line, and leave it to the states again.
   static constexpr Duration kLagAddedMax = 4s;

@@ -14,7 +14,9 @@ constexpr Duration kTurnMax = 120ms;
 constexpr Duration kReordering = 40ms;
 /// Beyond a round trip. Then an empty batch asks for a receipt.
 constexpr Duration kReceiptWithin = 2 * up::Receipt::kPeriod;
+/// Large datagrams are given up once one batch has been lost so often, or so many of them in a row.
 constexpr unsigned kVainTriesMax = 3;
+constexpr unsigned kVainLossesMax = 12;
 /// A full buffer also drops large datagrams first. The least size is nearly half headers, and needs more
 /// proof.
 constexpr Duration kVainFor = 1s;
@@ -32,6 +34,11 @@ constexpr std::size_t kRunFieldBytesMax = 22;
 
 constexpr std::size_t room_at(std::size_t size_step) {
   return up::kDatagramSteps[size_step] - DownHeader::datagram_bytes(kRunFieldBytesMax);
+}
+
+/// A batch ends with the event that reaches this size.
+std::size_t full_batch_at(std::size_t size_step) {
+  return room_at(size_step) - wire_bytes({}) - TW_EVENT_BYTES_MAX;
 }
 
 bool is_large(std::size_t bytes, std::size_t size_step) {
@@ -58,7 +65,12 @@ void EventStream::sent_state(std::size_t bytes, Duration wait_max, Instant now) 
 void EventStream::take(const up::Receipt& receipt, Instant arrival) {
   const auto newest = std::ranges::find(in_flight_, receipt.newest, &Sent::serial);
   if (newest == in_flight_.end() || !receipt.has(receipt.newest)) return;
-  heard_at_ = arrival;
+  // What an outage took says nothing of the path's width, or of the size that it carries.
+  const bool ends_outage = arrival - std::exchange(heard_at_, arrival) > EventFloor::kOutage;
+  std::size_t largest = 0;
+  for (const Sent& sent : in_flight_)
+    largest = std::max(largest, receipt.has(sent.serial) ? sent.datagram_bytes : 0);
+  for (Sent& sent : in_flight_) sent.fits_path = sent.fits_path || sent.datagram_bytes <= largest;
   const congestion::Mark mark = newest->mark;
   const Instant overdue_before = mark.sent + receipt.held_ms * 1ms - kReordering;
   const auto end = std::next(newest);
@@ -67,7 +79,8 @@ void EventStream::take(const up::Receipt& receipt, Instant arrival) {
     if (receipt.has(each->serial)) {
       note_arrival(*each, arrival);
     } else if (each->mark.sent < overdue_before) {
-      note_loss(*each, arrival);
+      if (!ends_outage) judge_loss(*each, arrival);
+      keep_for_repeat(*each);
     } else {
       std::iter_swap(waiting++, each);
     }
@@ -80,19 +93,32 @@ void EventStream::note_arrival(const Sent& sent, Instant now) {
   controller_.count(1, 0);
   floor_.take_arrival(sent.datagram_bytes, now);
   kept_bytes_ -= sizeof sent + sent.kept.bytes;
-  while (sent.kept.bytes > room_at(size_step_)) --size_step_;
-  if (is_large(sent.kept.bytes, size_step_)) large_arrived_at_ = now;
+  // One that is only a little larger than this step may fit a path that the next does not.
+  while (size_step_ > 0 &&
+         (sent.datagram_bytes >= vain_bytes_[size_step_] || sent.kept.bytes >= full_batch_at(size_step_ - 1)))
+    --size_step_;
+  if (is_large(sent.kept.bytes, size_step_)) {
+    large_arrived_at_ = now;
+    vain_losses_ = 0;
+  }
 }
 
-void EventStream::note_loss(Sent& sent, Instant now) {
+void EventStream::judge_loss(Sent& sent, Instant now) {
   controller_.count(0, 1);
   Kept& kept = sent.kept;
-  const bool in_vain = is_large(kept.bytes, size_step_) && large_arrived_at_ < sent.mark.sent;
+  const bool in_vain = is_large(kept.bytes, size_step_) && !sent.fits_path;
   kept.vain_tries = in_vain ? kept.vain_tries + 1 : 0;
-  if (kept.vain_tries >= kVainTriesMax && (size_step_ == 0 || now >= large_arrived_at_ + kVainFor)) {
-    ++size_step_;
+  vain_losses_ += in_vain ? 1 : 0;
+  if ((kept.vain_tries >= kVainTriesMax || vain_losses_ >= kVainLossesMax) && in_vain &&
+      (size_step_ == 0 || now >= large_arrived_at_ + kVainFor)) {
+    vain_losses_ = 0;
+    vain_bytes_[++size_step_] = sent.datagram_bytes;
     larger_tried_at_ = large_arrived_at_ = now;
   }
+}
+
+void EventStream::keep_for_repeat(Sent& sent) {
+  Kept& kept = sent.kept;
   if (const EventNumber begin = kept.batch.begin; begin < kept.batch.end) {
     lost_.emplace(begin, std::move(kept));
   } else {
@@ -172,8 +198,7 @@ EventStream::Kept EventStream::take_new(const Source& source, Instant now) {
   const bool tries_larger = size_step_ > 0 && now >= larger_tried_at_ + kLargerTryGap;
   if (tries_larger) larger_tried_at_ = now;
   batched_at_ = now;
-  // A batch ends with the event that reaches its size.
-  const std::size_t size = room_at(size_step_ - (tries_larger ? 1 : 0)) - wire_bytes({}) - TW_EVENT_BYTES_MAX;
+  const std::size_t size = full_batch_at(size_step_ - (tries_larger ? 1 : 0));
   Kept kept{event_batch(source.ledger, sent_end_, source.end, {.bytes = size}, source.may_hear)};
   for (const MatchEvent& event : kept.batch.events) kept.bytes += wire_bytes(event);
   sent_end_ = kept.batch.end;

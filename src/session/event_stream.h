@@ -56,10 +56,13 @@ class EventStream {
     congestion::Mark mark;
     std::size_t datagram_bytes = 0;
     Kept kept;
+    bool fits_path = false;  ///< One as large has arrived since it left.
   };
 
   void note_arrival(const Sent& sent, Instant now);
-  void note_loss(Sent& sent, Instant now);
+  /// What the loss says of the path.
+  void judge_loss(Sent& sent, Instant now);
+  void keep_for_repeat(Sent& sent);
   /// Of those that the client may still need. Null if there is none.
   [[nodiscard]] const down::EventBatch* oldest_kept() const;
   /// The oldest that was lost, or as much of it as the path takes.
@@ -85,7 +88,10 @@ class EventStream {
 
   // Small frames would never show a client that its path drops large datagrams.
   std::size_t size_step_ = 0;  ///< Among up::kDatagramSteps.
+  /// By step: the size of the datagram that failed at the step before.
+  std::array<std::size_t, up::kDatagramSteps.size()> vain_bytes_{};
   Instant large_arrived_at_ = kLongAgo;
+  unsigned vain_losses_ = 0;  ///< Since then.
   Instant larger_tried_at_ = kLongAgo;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kHeardForHold = 300ms;
 constexpr Duration kEndTakesEffect = 80ms;
 /// An authority stays for 30 s after the save. Its last seconds go to saying which events will not come.
 constexpr Duration kEventsOwedAfterEnd = 25s;
+/// A silent player is waited for as long as a running match would have kept its events.
+constexpr Duration kAwaitedAtTheEnd = Ledger::kEventsKeptSeconds * 1s;
 /// An authority that has made no frame for this long cannot make any.
 constexpr Duration kFramesGoneAfter = 200ms;
 /// A player whose trunk has had no room for this long goes before those that have been served.
@@ -307,6 +309,9 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
     Session& session = sessions_[player];
     if (now >= saved_at_ + kEventsOwedAfterEnd) session.events.give_up();
     if (!session.streaming || now - session.heard >= kPlayerTimeout) continue;
+    const bool sends_events = frameless && referee_.knows_the_events();
+    if (sends_events && session.events.stream() != nullptr)
+      session.events.send_stream(events_for(player), sender_beside(session.path), now);
     if (now < session.told_end_at + down::Closed::kPeriod ||
         session.heard < session.told_end_at + kEndTakesEffect)
       continue;
@@ -315,13 +320,8 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
       if (!has_time()) return;
       tell_final_state(player);
     }
-    if (frameless && referee_.knows_the_events()) {
-      if (session.events.stream() != nullptr) {
-        session.events.send_stream(events_for(player), sender_beside(session.path), now);
-      } else {
-        session.events.send_apart(events_for(player), sender_beside(session.path), now);
-      }
-    }
+    if (sends_events && session.events.stream() == nullptr)
+      session.events.send_apart(events_for(player), sender_beside(session.path), now);
     tell_result(player, now);
   }
 }
@@ -361,9 +361,12 @@ bool Sessions::lacks_the_end(PlayerIndex player) const {
 
 bool Sessions::owes_the_end(Instant now) const {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
-    if (entrant(player).presence == Ledger::Presence::kPresent &&
-        now - sessions_[player].heard < kPlayerTimeout && lacks_the_end(player))
-      return true;
+    const Ledger::Player& one = entrant(player);
+    const bool may_return = one.presence == Ledger::Presence::kPresent ||
+                            (one.presence == Ledger::Presence::kTimedOut &&
+                             referee_.ledger().head() - one.presence_tick <
+                                 referee_.clock().ticks_in(kAwaitedAtTheEnd - kPlayerTimeout));
+    if (may_return && now - sessions_[player].heard < kAwaitedAtTheEnd && lacks_the_end(player)) return true;
   }
   return false;
 }

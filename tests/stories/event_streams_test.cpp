@@ -81,6 +81,39 @@ TEST(EventStreams, F177BringAllOverALineThatBuffersOneDatagram) {
     expect_no_gap_through({1, 0, {.delay = 25ms, .down_kbit_s = 96}, watches});
 }
 
+TEST(EventStreams, F912BringAllOverAPathWhoseLimitLiesBetweenTwoSizes) {
+  for (const bool watches : {false, true}) {
+    expect_no_gap_through({7, 0, {.delay = 25ms, .jitter = 10ms, .mtu = 628}, watches});
+    expect_no_gap_through({8, 0, {.delay = 25ms, .jitter = 10ms, .mtu = 900}, watches});
+  }
+}
+
+/// The player's line is dark from 2 s before the end.
+void expect_the_whole_end(std::uint32_t events_per_tick, Duration outage, bool others_restart) {
+  const QuirkyGame game({.events_per_tick = events_per_tick, .event_bytes = TW_EVENT_BYTES_MAX});
+  Stage stage(region());
+  const MatchId match = stage.open(stage.lobby(1), {.access = {.delay = 40ms}});
+  const Node authority = stage.seat(match, 0);
+  Guest& guest = stage.guests[0];
+  guest.on_event = [](const tw_event& event) { EXPECT_NE(event.kind, TW_EVENT_GAP); };
+  fault::isolate(stage, guest.node(), outage);
+  stage.run_for(2s);
+  ASSERT_TRUE(stage.saves(authority, match));
+  for (Node relay = 0; others_restart && relay < stage.machines.size(); ++relay) {
+    if (relay != authority) fault::crash_aloud(stage, relay, 300ms);
+  }
+  EXPECT_TRUE(stage.run_until([&] { return guest.closed == TW_CLOSE_SAVED; }, outage + 1s));
+  EXPECT_TRUE(guest.saw_final);
+}
+
+TEST(EventStreams, F912BringTheEndThoughTheOtherRelaysRestart) {
+  for (const Duration outage : {3000ms, 4800ms}) expect_the_whole_end(TW_EVENTS_PER_TICK_MAX, outage, true);
+}
+
+TEST(EventStreams, F1000BringTheEndToAPlayerWhoTimedOutAcrossIt) {
+  for (const Duration outage : {7s, 9s}) expect_the_whole_end(1, outage, false);
+}
+
 TEST(WithoutReceipts, APlayerStillGetsAllFromAfarAndOnALineThatFramesWouldFill) {
   expect_no_gap_through(
       {TW_EVENTS_PER_TICK_MAX, 0, {.delay = 75ms, .jitter = 10ms, .loss_pct = 8}, false, false});

@@ -138,7 +138,7 @@ TEST_F(DarkEnd, AClientWaitsWhileItHearsTheAuthority) {
 }
 
 TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
-  fault::isolate(stage_, guest().node(), 10s);
+  fault::isolate(stage_, guest().node(), 15s);
   lose_authority_and_end();
   ASSERT_TRUE(closes());
   EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);

@@ -112,7 +112,7 @@ void Directions::relay_sighting(const order::Sighting& sighting) {
     // them.
     const bool may_linger = sighting.lingering || context_.view->me().entry;
     local->saved = std::make_unique<SavedEnd>(closed, may_linger ? heard_at : kLongAgo);
-    if (!sighting.lingering) local->forwarding = {};
+    if (!sighting.lingering) local->forwarding.forget_seats();
     if (sighting.lingering && !local->seat) relay_sighting({sighting.match, *sighting.lingering});
   } else if (local->seat) {
     return;  // The homes only presume, and while a seat waits for its majority the match may yet go on.

@@ -51,8 +51,6 @@ void Forwarder::pass_on(Link& link, const up::Message& message, ByteView bytes, 
   LocalMatch& local = *link.local;
   const bool informed = local.seat && !local.seat->adrift(now);
   Forwarding& forwarding = local.forwarding;
-  if (local.saved && !informed)
-    local.saved->answer(context_.egress.links, link, message, local.seat || forwarding.is_deserted(now), now);
   // An entry relay goes by the seats alone: its client has no other way to learn that a candidate never won.
   // But once the match is saved, a client may be the last to know where its authority waits with the end.
   const bool claimed = (!context_.view->me().entry || local.saved) &&
@@ -60,7 +58,14 @@ void Forwarder::pass_on(Link& link, const up::Message& message, ByteView bytes, 
   const RelayId authority = informed  ? local.seat->leading_relay()
                             : claimed ? link.claimed_authority
                                       : forwarding.authority();
-  if (authority == kNoRelay || context_.egress.is_self(authority, local.match)) {
+  const bool has_nowhere_to_go = authority == kNoRelay || context_.egress.is_self(authority, local.match);
+  if (local.saved && !informed) {
+    // A relay that has restarted knows no seat, which does not show that none is left.
+    const bool has_tried = has_nowhere_to_go || forwarding.note_try(now);
+    local.saved->answer(context_.egress.links, link, message,
+                        local.seat || (has_tried && forwarding.is_deserted(now)), now);
+  }
+  if (has_nowhere_to_go) {
     if (!informed) directions_.seek(local, now);
     return;
   }

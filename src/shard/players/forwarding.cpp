@@ -73,6 +73,17 @@ bool Forwarding::is_deserted(Instant now) const {
   return served_at_ < now - kAnswerWait && (route_.seats.empty() || out_of_reach_since_ < now - kAnswerWait);
 }
 
+void Forwarding::forget_seats() {
+  const Instant unanswered_try = trying_since_ > served_at_ ? trying_since_ : kLongAgo;
+  *this = {};
+  trying_since_ = unanswered_try;
+}
+
+bool Forwarding::note_try(Instant now) {
+  if (trying_since_ <= served_at_) trying_since_ = now;
+  return now - trying_since_ > kAnswerWait;
+}
+
 bool Forwarding::should_ask_seats(bool urgently, Instant now) {
   const Instant stale_at = confirmed_at_ + (urgently ? kAskPeriod : kRouteFresh);
   if (route_.seats.empty() || now < stale_at || now < asked_at_ + kAskPeriod) return false;

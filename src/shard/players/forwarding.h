@@ -17,6 +17,9 @@ class Forwarding {
   /// Any other message for a player, which only an authority sends.
   void note_sender(RelayId from, bool straight, Instant now);
 
+  /// The homes know of none that is left.
+  void forget_seats();
+
   /// Null if it knows none, or the seats have stopped confirming it.
   [[nodiscard]] const down::Route* route(Instant now) const;
   /// kNoRelay if it knows none.
@@ -36,6 +39,9 @@ class Forwarding {
     return is_deserted(now) && go_between(now) == kNoRelay;
   }
 
+  /// A saved match's player is being passed on. Returns whether that has gone on long enough for an answer.
+  [[nodiscard]] bool note_try(Instant now);
+
   /// Each of these says whether to do something now, and takes it as done.
   [[nodiscard]] bool should_ask_seats(bool urgently, Instant now);
   /// While frames stay away, the standbys get a player's inputs too, as they would from a client that had
@@ -51,6 +57,7 @@ class Forwarding {
   RelayId witness_ = kNoRelay;           ///< A standby that has named that authority.
   Instant out_of_reach_since_ = kNever;  ///< The first question since anything came straight from it.
   Instant served_at_ = kLongAgo;
+  Instant trying_since_ = kLongAgo;
   Duration frame_gap_{};            ///< The longest lately.
   std::vector<Instant> copied_at_;  ///< By player.
 };
