@@ -19,15 +19,21 @@ constexpr unsigned kFramesPerFullOne = 4;
 /// Until then a client plays the match from its setup, if that saves bytes.
 constexpr Tick kYoungUntil{600};
 constexpr std::size_t kPackedStatesMax = 2;
-/// Beside one frame: about 1 Mbit/s at 60 Hz.
+/// Beside a frame of one tick: about 1 Mbit/s at 60 Hz.
 constexpr std::size_t kPartBytesMax = 2000;
+/// Where frames are fewer and the path is not full, a burst stands for up to so many ticks.
+constexpr std::uint8_t kTicksPerBurstMax = 4;
 /// A path with no room to spare gets one byte of a parcel for so many of frames.
 constexpr std::size_t kFrameBytesPerCredit = 4;
 /// But four times what recent_ticks_kept() counts on, at least. Coding, headers and loss take about half, and
 /// a state must not be too old once it has come.
 constexpr std::size_t kCreditPerTickMin = 256;
-/// The controller may take the loss that parts cause for the path's own.
-constexpr float kLossWithRoomMax = 0.1F;
+/// The controller may take the loss that parts cause for the path's own. So they may add only this to what it
+/// loses without them.
+constexpr float kLossAddedMax = 0.1F;
+constexpr Duration kQueueOfFullPath = 25ms;
+/// After so many frames, the loss that is known is of none before them.
+constexpr unsigned kFramesToJudgeLoss = 32;
 
 }  // namespace
 
@@ -137,15 +143,27 @@ std::size_t WorldFeed::send_parts(PlayerIndex player, const FrameBodies::Shape& 
   const bool is_alone = frame_bytes == 0;
   const std::size_t earned =
       is_alone ? 0 : std::max(frame_bytes / kFrameBytesPerCredit, shape.stride * kCreditPerTickMin);
-  client.credit = std::min(client.credit + earned, kPartBytesMax);
+  const std::size_t burst_max =
+      kPartBytesMax * (shape.one_path ? 1 : std::min(shape.stride, kTicksPerBurstMax));
+  client.credit = std::min(client.credit + earned, burst_max);
   const congestion::Controller& path = streams_.controller(player);
+  const bool is_full = path.rate_limit() > 0 || path.queue_delay() > kQueueOfFullPath;
+  if (is_full) {
+    client.own_loss = 0;
+    client.frugal_frames = 0;
+  }
+  // Where frames are few for another reason, there is none to spare.
+  const bool spends_credit = is_alone == (is_full || shape.stride == 1);
+  if (!is_alone && ++client.frugal_frames > kFramesToJudgeLoss)
+    client.own_loss += (path.loss() - client.own_loss) / kFramesToJudgeLoss;
   // A third of the window is left for frames.
   const auto has_room = [&] {
-    return !shape.one_path && !path.is_worsening() && path.loss() < kLossWithRoomMax &&
+    return !shape.one_path && !path.is_worsening() && path.loss() < client.own_loss + kLossAddedMax &&
            path.in_flight() + kDatagramBytesMax <= std::size_t{path.window()} / 3 * 2;
   };
   std::size_t sent = 0;
-  while (sent < kPartBytesMax && (is_alone ? client.credit >= kDatagramBytesMax : has_room())) {
+  while (sent < burst_max &&
+         ((spends_credit && client.credit >= kDatagramBytesMax) || (!is_alone && has_room()))) {
     const std::optional<ParcelRounds::Units> units =
         client.rounds->next(bodies_.number(), streams_.acknowledged(player));
     if (!units) break;
@@ -154,6 +172,7 @@ std::size_t WorldFeed::send_parts(PlayerIndex player, const FrameBodies::Shape& 
         send({client.rounds->parcel(), units->first,
               rest.first(std::min(rest.size(), std::size_t{units->count} * WorldParcel::kUnitBytes))});
     streams_.sent_apart(player, bytes, now);
+    if (!is_alone && !(spends_credit && client.credit >= bytes)) client.frugal_frames = 0;
     client.credit -= std::min(client.credit, bytes);
     sent += bytes;
   }

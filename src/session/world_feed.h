@@ -53,6 +53,8 @@ class WorldFeed {
     std::size_t credit = 0;   ///< Bytes that may go beside its frames, however full its path.
     bool is_in_step = false;  ///< As of its last frame.
     unsigned turn = 0;
+    unsigned frugal_frames = 0;  ///< In a row, with no parts beyond the credit.
+    float own_loss = 0;          ///< Of its path, while that has been so for long.
     Encoder body;
   };
 

@@ -175,6 +175,20 @@ TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
   EXPECT_GE(frames, 59U);
 }
 
+TEST(WholeWorld, F914ComesQuicklyOverAWideLossyLine) {
+  Stage stage(shared_prop({.view_bytes = 1024, .state_bytes = 2 * kWorldBytes}));
+  stage.open(stage.lobby(1, {.churn_bytes = 64}), {.access = {.delay = 25ms, .loss_pct = 20}});
+  stage.run_for(9s);
+  tw_client* const client = stage.guests[0].client();
+  ASSERT_EQ(tw_client_use_world(client, &stage.game->table(), nullptr), 1);
+  const auto predicts = [&] {
+    tw_world world{};
+    return tw_client_world(client, stage.timeline.now().time_since_epoch().count(), &world) != 0 &&
+           world.status == TW_WORLD_PREDICTED;
+  };
+  EXPECT_TRUE(stage.run_until(predicts, 15s));
+}
+
 struct Second {
   int turns_by_views = 0;
   std::uint64_t bytes = 0;
