@@ -10,8 +10,8 @@
 namespace tw {
 
 /// A state can be skipped and an event cannot, so events do not settle for a fair share of a full line. They
-/// go half as fast again as they were emitted, and lost ones go again, within twice the bytes that are
-/// arriving.
+/// go half as fast again as they were emitted, and lost ones go again, within some multiple of the bytes that
+/// are arriving.
 class EventFloor {
  public:
   /// With no receipt for longer than this.
@@ -23,10 +23,11 @@ class EventFloor {
     if (now - std::exchange(arrived_at_, now) > kOutage) least_lag_ = kNoLag;
   }
 
-  /// `unsent` is the match's time of the first event that has not gone, and `lag` is its age.
-  void begin_turn(Duration span, Duration unsent, Duration lag, Instant now) {
+  /// `unsent` is the match's time of the first event that has not gone, and `lag` is its age. `gain` times
+  /// what arrives may go.
+  void begin_turn(Duration span, Duration unsent, Duration lag, double gain, Instant now) {
     arriving_ *= 1 - std::min(to_seconds(span) / to_seconds(kMemory), 1.0);
-    credit_ = std::min(credit_, 0.0) + (2 * arriving_ + kBytesPerSMin) * to_seconds(span);
+    credit_ = std::min(credit_, 0.0) + (gain * arriving_ + kBytesPerSMin) * to_seconds(span);
     due_ = std::clamp(due_, unsent - kMemory, unsent) + span * 3 / 2;
     least_lag_ = is_resting(now) ? kNoLag : std::min(least_lag_, lag);
     if (lag > least_lag_ + kLagAddedMax) rests_until_ = now + kRest;

@@ -23,6 +23,16 @@ constexpr Duration kVainFor = 1s;
 /// While events are this late in leaving, states get a third of a full path.
 constexpr Duration kLateAfter = 1s;
 constexpr std::size_t kEventBytesPerStateByte = 2;
+/// The floor, in multiples of what arrives. Behind a long queue, more would only lengthen it.
+constexpr double kUsualGain = 2;
+constexpr double kDrainingGain = 0.9;
+constexpr Duration kLongQueue = 150ms;
+/// A player that gets no frames soon cannot send inputs. So events make room for one, unless that is in vain
+/// or they cannot afford it.
+constexpr double kYieldingGain = 0.7;
+constexpr Duration kYieldsAfter = 400ms;
+constexpr Duration kYieldsUntil = 3s;
+constexpr Duration kYieldingLagMax = 2500ms;
 /// Where states fill the line whatever this sends, the controller would take such loss for the path's own.
 constexpr float kLossOfFullPath = 0.3F;
 /// On a full path, fewer events wait this long for more, since headers would take as much of it as they do.
@@ -142,7 +152,13 @@ std::size_t EventStream::send(const Source& source, const Send& send, Instant no
   if (controller_.rate_limit() > 0 || controller_.loss() > kLossOfFullPath) full_at_ = now;
   const Duration span = std::min(now - std::exchange(turn_at_, now), kTurnMax);
   const Duration lag = time_of(ledger.sealed(), source) - unsent();
-  floor_.begin_turn(span, unsent(), lag, now);
+  const Duration stateless = now - state_arrived_at_;
+  const bool yields =
+      is_path_full(now) && stateless > kYieldsAfter && stateless < kYieldsUntil && lag < kYieldingLagMax;
+  const double gain = yields                                   ? kYieldingGain
+                      : controller_.queue_delay() > kLongQueue ? kDrainingGain
+                                                               : kUsualGain;
+  floor_.begin_turn(span, unsent(), lag, gain, now);
   is_late_ = lag > kLateAfter;
 
   std::size_t bytes = 0;
@@ -152,8 +168,8 @@ std::size_t EventStream::send(const Source& source, const Send& send, Instant no
     if (!repeats && is_path_full(now) && now < batched_at_ + kBatchingMax &&
         source.end - sent_end_ < kEventsWorthADatagram)
       break;
-    const bool has_room =
-        (controller_.loss() <= kLossOfFullPath || floor_.has_credit()) && controller_.may_send(now);
+    const bool has_room = ((!yields && controller_.loss() <= kLossOfFullPath) || floor_.has_credit()) &&
+                          controller_.may_send(now);
     if (!has_room && !(repeats ? floor_.allows_repeat(now) : floor_.allows(unsent(), now))) break;
     if (!repeats) floor_.sent_new(unsent());
     bytes += transmit(repeats ? take_lost() : take_new(source, now), send, now);

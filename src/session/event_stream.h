@@ -41,6 +41,7 @@ class EventStream {
   [[nodiscard]] bool was_path_full() const { return is_path_full(turn_at_); }
   /// A frame or a scene has gone down the same path. If events are late, the next must wait for a while.
   void sent_state(std::size_t bytes, Duration wait_max, Instant now);
+  void note_state_arrived(Instant at) { state_arrived_at_ = at; }
   [[nodiscard]] Instant states_at() const { return states_at_; }
 
  private:
@@ -83,6 +84,7 @@ class EventStream {
   Instant batched_at_ = kLongAgo;
   bool is_late_ = false;
   Instant states_at_ = kLongAgo;
+  Instant state_arrived_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   Instant probed_at_ = kLongAgo;
 

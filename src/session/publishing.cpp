@@ -100,6 +100,7 @@ bool Sessions::serve_with_care(PlayerIndex player, Round& round) {
   session.overdue_at = has_room ? kNever : std::min(session.overdue_at, now + kOverdueAfter);
   const bool is_behind = session.events.owes_apart(referee_.gate().committed().next_event);
   EventStream* const stream = is_behind ? session.events.stream() : nullptr;
+  if (stream != nullptr) stream->note_state_arrived(session.acked_at);
   if (has_room && stream != nullptr)
     round.bytes += session.events.send_stream(events_for(player), sender_beside(path), now);
   const bool owes_events = is_behind && stream == nullptr;

@@ -1,5 +1,6 @@
 // Events on hard lines, for clients that send receipts and for those of releases 0.5 and 0.6, which do not.
 #include "protocol/spectating.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -112,6 +113,18 @@ TEST(EventStreams, F912BringTheEndThoughTheOtherRelaysRestart) {
 
 TEST(EventStreams, F1000BringTheEndToAPlayerWhoTimedOutAcrossIt) {
   for (const Duration outage : {7s, 9s}) expect_the_whole_end(1, outage, false);
+}
+
+TEST(EventStreams, F913LeaveRoomForTheFramesThatInputsNeed) {
+  const QuirkyGame game({.events_per_tick = 5, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  layout.rules.ballast_bytes = 4000;
+  Stage stage(layout);
+  const Guest guest(stage, stage.create(stage.lobby(1)).tickets[0],
+                    {.access = {.delay = 25ms, .down_kbit_s = 270, .buffer_kb = 12}});
+  stage.run_for(35s);
+  EXPECT_GT(guest.applied, 850U);
+  KNOWN_BUG("F913") EXPECT_GT(guest.applied, 2000U);
 }
 
 TEST(WithoutReceipts, APlayerStillGetsAllFromAfarAndOnALineThatFramesWouldFill) {
