@@ -6,7 +6,7 @@
 
 **Fix, in part.** Behind a long queue the floor sends less than arrives. So it does once no frame has arrived for 0.4 s, while the events are under 2.5 s late.
 
-Of 26 simulated lines, 21 now apply more inputs. The longest wait fell from 6.2 to 3.6 s; the tester's 20 s never showed there. Five had gaps before and six do now, all nearly filled by the events alone.
+Of 26 simulated lines, 19 now apply more inputs. The longest wait fell from 6.2 to 3.6 s; the tester's 20 s never showed there. Five had gaps before and six do now, all nearly filled by the events alone.
 
 **What failed.** Making room however late the events are, or stopping them altogether: lines that have room for the events got gaps.
 

@@ -137,6 +137,14 @@ TEST_F(DarkEnd, AClientWaitsWhileItHearsTheAuthority) {
   EXPECT_TRUE(guest().saw_final);
 }
 
+TEST_F(DarkEnd, F1000TheSuccessorWaitsOutTenSecondsOfSilence) {
+  fault::isolate(stage_, guest().node(), 10s);
+  lose_authority_and_end();
+  ASSERT_TRUE(closes());
+  EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);
+  EXPECT_TRUE(guest().saw_final);
+}
+
 TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
   fault::isolate(stage_, guest().node(), 15s);
   lose_authority_and_end();
