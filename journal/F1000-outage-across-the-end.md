@@ -8,4 +8,7 @@
 
 **Cost.** A player who vanishes at the end holds its match's seat, and so a drain, for up to 5 s longer.
 
-**Test.** `EventStreams.F1000*`, which was seen to fail before. `DarkEnd.AClientThatOutlastsTheSeats*` now has an outage of 15 s, since its 10 s no longer outlast them.
+**Tests.** `EventStreams.F1000*` and `DarkEnd.F1000*`, which were seen to fail without the fix. The script passes on real relays.
+
+**A test that changed.** `DarkEnd.AClientThatOutlastsTheSeats*` required that a player lack the final state after 10 s of silence, which is this bug. Its case is now `DarkEnd.F1000*`, which requires the state.
+What a client says when it does outlast the seats is checked as before, with 15 s.

@@ -13,6 +13,8 @@ Its scripts are lost, so the causes were found in stories.
 
 In the busiest game, a player whose line was dark for 3 s across the end now closes 0.8 s after it is back. That took 1.5 s before, and 2.3 s in 0.6.0.
 
+**What failed.** The first attempt failed `Closing.ComesByAWayBack*`: each word from the homes wiped a relay's note of its try, so it never gave up. `Forwarding::forget_seats` keeps that note.
+
 **Cost.** Where no authority is left, a player hears so up to half a second later.
 
 **Left.** The events die with the authority, once the result is saved. The player then gets a `GAP`, as documented.

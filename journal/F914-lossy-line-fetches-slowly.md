@@ -16,4 +16,4 @@
 
 **Cost.** Bursts of up to 8 kB where frames are few.
 
-**Test.** `WholeWorld.F914*`. Its case took 24 s before, in the sweep; the test itself was not run without the fix.
+**Test.** `WholeWorld.F914*`. It was seen to fail without the fix.
