@@ -609,7 +609,7 @@ components:
         mesh_file: {type: string, description: "A hash that is equal on relays that agree on secrets, tokens, games, retention and each other."}
         reloads: *count
         reload_refusal: {type: string, description: "Why the last of its `reloads` was refused, if it was."}
-        closed_ports: {type: array, items: {type: integer}, description: "Its threads' UDP ports that other sites cannot reach."}
+        closed_ports: {type: array, items: {type: integer}, description: "Its threads' UDP ports that other sites cannot reach or hear."}
         unresolved_names: {type: array, items: {type: string}, description: "The mesh file's DNS names whose last look-up failed."}
         leading: *count
         standing_by: *count

@@ -39,3 +39,8 @@ None is mended. A healthy thread now costs no byte in its first minute, so those
 **Left.** An idle thread's port is found to be closed 3 s into its first match, or within a minute, so a `mesh check` just after a restart can miss it. A cell that has no other relay for that site gives its matches two seats, as if the relay were down. A mesh of one site checks nothing.
 
 **Tests.** `FindingsTest.F189...`, and `AClosedPort.F189...`, which asks more than the story that was expected to fail.
+
+## A thread that only cannot send
+
+A thread counted as reached once it had heard anything. It must now be answered: by a receipt, or by a neighbour that says that the thread's reply to its greeting came.
+`AClosedPort.F189SoIsOneThatOnlyCannotSend` shows it. It failed without the fix.

@@ -76,7 +76,8 @@ class Machine::Thread {
   void send_held() {
     for (auto& held : outbox_) {
       after_work([this, letter = std::move(held)]() mutable {
-        if (machine_.now() <= letter.second) machine_.around_.network.send(std::move(letter.first));
+        if (machine_.now() <= letter.second && port_ != machine_.muted_port)
+          machine_.around_.network.send(std::move(letter.first));
       });
     }
     outbox_.clear();

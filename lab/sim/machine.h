@@ -123,6 +123,7 @@ class Machine : public Host {
   Duration work_per_reading{};
   Starvation starvation;
   std::optional<PortIndex> closed_port;  ///< A firewall drops what comes to it.
+  std::optional<PortIndex> muted_port;   ///< Or what it sends.
   /// What a step of the game takes.
   Duration step_cost{};
   GameProcesses game_processes;

@@ -64,9 +64,10 @@ class Wiretap : Outlet {
     std::vector<SeatToken> dismissed;
   };
 
-  /// For the trunks, which only listen.
-  ByteSpan datagram(const Address& /*to*/, std::size_t /*size*/, Instant /*not_after*/) override {
-    return {};
+  /// For the trunks, whose answers go nowhere.
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    unsent_.resize(size);
+    return unsent_;
   }
 
   void read_trunk(const Datagram& datagram);
@@ -87,6 +88,7 @@ class Wiretap : Outlet {
   std::bitset<256> spectators_;  ///< Nodes whose links are not tapped: their diaries say all that matters.
   std::map<std::pair<Node, SeatToken>, SliceStore> slices_;  ///< By sender and receiver.
   Bytes opened_;
+  Bytes unsent_;
 };
 
 }  // namespace tw::sim

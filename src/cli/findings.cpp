@@ -138,7 +138,8 @@ void check_complaints(const Json& status, Findings& findings) {
   for (const std::string& name : status.value("unresolved_names", std::vector<std::string>{}))
     findings.insert(fmt::format("{} cannot resolve {}", name_of(status), name));
   for (const int port : status.value("closed_ports", std::vector<int>{}))
-    findings.insert(fmt::format("{} cannot be reached at UDP port {}; open it", name_of(status), port));
+    findings.insert(
+        fmt::format("{} cannot be reached at UDP port {}; open it both ways", name_of(status), port));
   if (const auto memory = status.find("memory"); memory != status.end()) {
     const auto mib = [&](const char* key) { return memory->at(key).get<double>() / (1 << 20); };
     if (mib("booked_bytes") > kMemoryBookedMax * mib("limit_bytes")) {

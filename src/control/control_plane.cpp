@@ -40,6 +40,7 @@ void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now, cons
   Parts& parts = at(now);
   if (joining::is_envelope(datagram)) return parts.directory.receive(datagram, from);
   const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram, arrival);
+  if (delivery && delivery->is_greeting && delivery->from.port != kControlPort) return;
   if (!delivery || delivery->from.port != kControlPort) {
     parts.foreign_versions.examine(datagram);
     parts.watch.strangers.examine(datagram);

@@ -23,6 +23,11 @@ constexpr Duration kReceiptWaitMax = 20ms;
 /// Padding keeps off a trunk with a longer queue, which may be a narrow one or lead to a full relay.
 constexpr Duration kQueueToPadMax = 12ms;
 
+/// The three greetings of a call name these in place of a run.
+constexpr std::uint64_t kCall = 0;
+constexpr std::uint64_t kCallAnswered = 1;
+constexpr std::uint64_t kAnswerHeard = 2;
+
 constexpr std::size_t kHeaderBytes = 17;
 /// A joined relay's header is longer, by the rest of its id.
 constexpr std::size_t kLowIdBytes = (kJoinedIdLowBits + 7) / 8;
@@ -390,11 +395,12 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   const auto receipt = header.flags.answers ? std::optional(contents.read<TrunkReceipt>()) : std::nullopt;
   const bool has_messages = !header.flags.padding && !header.flags.greets;
   if (!contents.ok() || !unpack(*channel, has_messages ? contents.rest() : ByteView{})) return std::nullopt;
-  if (stale) return Delivery{header.from, delivered_, header.run, restarted};
+  if (stale) return Delivery{header.from, delivered_, header.run, restarted, header.flags.greets};
   ++channel->arrived;
   ++datagrams_.received;
   datagrams_.padding_received += header.flags.padding ? 1 : 0;
-  if (self_.port == kControlPort) return Delivery{header.from, delivered_};
+  if (self_.port == kControlPort)
+    return Delivery{header.from, delivered_, std::nullopt, false, header.flags.greets};
 
   Outbound& back = *outbound(header.from);
   if (missing >= 0) back.rest = std::min(header.flags.rest * kRestUnit, DatagramBudget::kRestMax);
@@ -402,6 +408,7 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   if (receipt && receipt->run == static_cast<std::uint8_t>(back.run)) {
     back.flow.confirm(*receipt, header.run, arrival);
     back.accepted = true;
+    ++datagrams_.answers;
   }
   if (header.flags.asks && missing >= 0) {
     if (!back.owed) back.owed_since = arrival;
@@ -409,7 +416,7 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
     back.asked_at = arrival;
     list(back);
   }
-  return Delivery{header.from, delivered_, std::nullopt, restarted};
+  return Delivery{header.from, delivered_, std::nullopt, restarted, header.flags.greets};
 }
 
 std::optional<Trunks::Delivery> Trunks::overhear(ByteSpan datagram) {
@@ -474,10 +481,18 @@ void Trunks::greet(const Delivery& stale) {
   list(back);
 }
 
+void Trunks::call(Peer thread) {
+  greet({.from = thread, .stale_run = kCall});
+}
+
 bool Trunks::take_greeting(Peer from, ByteView payload) {
   const std::optional<Greeting> greeting = decode<Greeting>(payload);
   Outbound& channel = *outbound(from);
-  if (!greeting || greeting->run != channel.run) return false;
+  if (!greeting) return false;
+  if (greeting->run == kCall) greet({.from = from, .stale_run = kCallAnswered});
+  if (greeting->run == kCallAnswered) greet({.from = from, .stale_run = kAnswerHeard});
+  if (greeting->run == kAnswerHeard) ++datagrams_.answers;
+  if (greeting->run != channel.run) return false;
   const bool restarted = channel.accepted && greeting->life != channel.life;
   reopen(channel, greeting->life);
   return restarted;

@@ -37,6 +37,7 @@ class Trunks {
     std::optional<std::uint64_t> stale_run{};
     /// It is a greeting, and so no recording, from a later life than the one that had been answering.
     bool restarted = false;
+    bool is_greeting = false;
   };
 
   /// Without a `life` it takes datagrams for any.
@@ -75,6 +76,8 @@ class Trunks {
   std::optional<Delivery> overhear(ByteSpan datagram);
   /// Tells the sender which life to write for.
   void greet(const Delivery& stale);
+  /// From a control port. The thread answers, and is told that its answer came.
+  void call(Peer thread);
 
   [[nodiscard]] TrunkFigures figures(Peer to) const;
 
@@ -105,6 +108,7 @@ class Trunks {
     std::uint64_t padding = 0;
     std::uint64_t received = 0;
     std::uint64_t padding_received = 0;  ///< Among those.
+    std::uint64_t answers = 0;           ///< Likewise. Each shows that this port is heard, too.
   };
   [[nodiscard]] const Datagrams& datagrams() const { return datagrams_; }
 

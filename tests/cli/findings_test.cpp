@@ -62,7 +62,7 @@ TEST_F(FindingsTest, NamesARelayWhoseMatchesLackASeat) {
 
 TEST_F(FindingsTest, F189NamesAClosedPort) {
   statuses_[1]["closed_ports"].push_back(7002);
-  EXPECT_THAT(findings(), ElementsAre("oslo-1 cannot be reached at UDP port 7002; open it"));
+  EXPECT_THAT(findings(), ElementsAre("oslo-1 cannot be reached at UDP port 7002; open it both ways"));
 }
 
 TEST_F(FindingsTest, NamesARelayThatIsShortOfMemory) {

@@ -1,11 +1,11 @@
-// A firewall drops what comes to one thread of a relay, whose control plane is heard as ever.
+// A firewall drops what comes to one thread of a relay, or from it. Its control plane is heard as ever.
 #include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
 
-TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
+void report_and_avoid(std::optional<PortIndex> Machine::*blocked) {
   for (const PortIndex closed : {PortIndex{1}, PortIndex{2}}) {
     Layout layout = prop_region({}, 3);
     layout.sites[0].threads = 2;
@@ -13,7 +13,7 @@ TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
     const auto closed_ports = [&] {
       return std::get<reply::Status>(stage.ask(0, request::Status{})).closed_ports;
     };
-    stage.machines[0]->closed_port = closed;
+    (*stage.machines[0]).*blocked = closed;
     stage.run_for(65s);
     EXPECT_THAT(closed_ports(), testing::ElementsAre(stage.mesh->relays[0].trunk_address.port + closed));
     for (int count = 0; count < 24; ++count) {
@@ -25,10 +25,18 @@ TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
       EXPECT_LT(stage.timeline.now() - asked_at, 2s);
       EXPECT_TRUE(stage.roll(std::get<reply::Created>(reply).match).newest().whole);
     }
-    stage.machines[0]->closed_port.reset();
+    ((*stage.machines[0]).*blocked).reset();
     stage.run_for(1s);
     EXPECT_THAT(closed_ports(), testing::IsEmpty());
   }
+}
+
+TEST(AClosedPort, F189IsReportedAndFailsNoCreation) {
+  report_and_avoid(&Machine::closed_port);
+}
+
+TEST(AClosedPort, F189SoIsOneThatOnlyCannotSend) {
+  report_and_avoid(&Machine::muted_port);
 }
 
 TEST(AClosedPort, F189OfAnIdleThreadIsReportedSoonAfterARestart) {

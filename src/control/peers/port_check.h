@@ -1,7 +1,7 @@
-// Finds the threads of this relay that other relays cannot reach, as behind a firewall.
+// Finds the threads of this relay that other relays cannot reach or hear, as behind a firewall.
 //
-// Probes ask neighbours to greet a thread that has heard no relay for a while. The greeting comes from their
-// control port, so it is no answer in a flow that the thread itself has opened.
+// Probes ask neighbours to call a thread that no relay has answered for a while. The call comes from
+// their control port, so it is no answer in a flow that the thread itself has opened.
 #pragma once
 
 #include <map>

@@ -208,7 +208,7 @@ bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
   if (probe.cell_map && *probe.cell_map < agreement_.map().version) context_.send(from, agreement_.map());
   for (const PortIndex port : probe.to_greet) {
     if (known && port != kControlPort && port <= context_.mesh->find(from)->threads)
-      context_.trunks.greet({.from = {from, port}, .stale_run = 0});
+      context_.trunks.call({from, port});
   }
   // That we hear it does not show that it hears us.
   if (!record->second.condition.up) check(from);

@@ -85,7 +85,8 @@ void Governor::account(const Turn& turn, Instant now) {
 
 void Governor::review(Instant now) {
   const Duration period = now - std::exchange(period_start_, now);
-  if (from_trunks_ > 0) heard_a_relay_at_ = now;
+  const std::uint64_t answers = context_.egress.trunks.datagrams().answers;
+  if (std::exchange(answers_, answers) != answers) answered_at_ = now;
   const double junk = take_junk_share() * to_seconds(reading_) / to_seconds(period);
   thin_inputs(period);
   ShardCounters& counters = context_.counters;
@@ -104,8 +105,8 @@ void Governor::review(Instant now) {
 
   load.busy = busy_;
   if (load.leading + load.standing_by == 0) had_no_seat_at_ = now;
-  load.is_quiet = now > std::min(heard_a_relay_at_ + kQuietIfIdle,
-                                 std::max(heard_a_relay_at_, had_no_seat_at_) + kQuietWithSeats);
+  load.is_quiet =
+      now > std::min(answered_at_ + kQuietIfIdle, std::max(answered_at_, had_no_seat_at_) + kQuietWithSeats);
   load.waiting = waiting_;
   load.last_ways_in = context_.last_ways_in;
   load.linked = context_.linked;

@@ -58,7 +58,8 @@ class Governor {
   LinkGovernor::Frames frames_;
   bool last_period_was_long_ = false;
   Instant period_start_;
-  Instant heard_a_relay_at_ = period_start_;
+  std::uint64_t answers_ = 0;
+  Instant answered_at_ = period_start_;
   Instant had_no_seat_at_ = period_start_;
   Duration slept_{};
   Duration reading_{};
