@@ -6,13 +6,17 @@
 /* A pair, or one in the making. */
 #define shrinks(record) (size(record.former) == 3 && (record.members & ~record.former) == 0)
 #define swaps(record) (size(record.members) == 2 && size(record.former) == 2 && size(seats_of(record)) == 3)
-#define has_partner(s) \
+#define moves(record) (size(record.members) == 1 && size(record.former) == 1)
+#define is_moving(s) (seats[s].length > 0 && moves(last_record(s)) && has(seats_of(last_record(s)), s))
+#define has_partner(s) (is_moving(s) || is_one_of_two(s))
+#define is_one_of_two(s) \
   (seats[s].length > 0 && size(last_record(s).members) == 2 && \
    ((swaps(last_record(s)) && has(seats_of(last_record(s)), s)) || \
     (has(last_record(s).members, s) && \
      (last_record(s).former == 0 || last_record(s).former == bit_of(s) || shrinks(last_record(s))))))
 #define partners_bit(s) \
-  ((swaps(last_record(s)) && has(last_record(s).former, s) -> last_record(s).former : last_record(s).members) & ~bit_of(s))
+  (((swaps(last_record(s)) && has(last_record(s).former, s)) || (is_moving(s) && has(last_record(s).members, s)) -> \
+    last_record(s).former : last_record(s).members) & ~bit_of(s))
 #define is_newcomer(s) (swaps(last_record(s)) && !has(last_record(s).former, s))
 
 #if defined(THIRD_NEEDS_BOTH)
@@ -23,14 +27,15 @@
 #define takes_one_step(record, next) (is_pair(record) && size(next) == 3 && (record.members & ~(next)) == 0)
 #endif
 
-/* Three seats become two only if the partner knows of the three, and so of no earlier pair. */
+/* Three seats become two only if the partner knows of the three, and so of no earlier pair. Likewise for a lone
+ * seat's heir. */
 #define is_behind(s, next, other) ((other) != (s) && has(next, other) && \
    (seats[other].last_epoch != seats[s].epoch || seats[other].length < seats[s].length))
 #ifdef SHRINK_ON_TRUST
 #define may_shrink_to(s, next) true
 #else
 #define may_shrink_to(s, next) \
-  (!BEQUESTS || size(next) != 2 || size(last_record(s).members) != 3 || \
+  (!BEQUESTS || (size(last_record(s).members) != 1 && (size(next) != 2 || size(last_record(s).members) != 3)) || \
    !(is_behind(s, next, 0) || is_behind(s, next, 1) || is_behind(s, next, SEATS - 1)))
 #endif
 
@@ -84,7 +89,7 @@ inline go(s) {
 #ifdef BEQUEST_OUTLIVES_PAIR
 #define bequeaths(s) (leads(s) && is_pair(own_record(s, 1)))
 #else
-#define bequeaths(s) ((leads(s) || has(own_heirs, s)) && has_partner(s) && last_record(s).former != bit_of(s) && !is_newcomer(s))
+#define bequeaths(s) ((leads(s) || has(own_heirs, s)) && has_partner(s) && (is_moving(s) || last_record(s).former != bit_of(s)) && !is_newcomer(s))
 #endif
 
 inline bequeath(s) {

@@ -85,7 +85,8 @@ void Leader::review_pair() {
     return other.is_member() && other.held >= seating.revision;
   };
   const bool regrows = seating.former.size() == 1 && group_.epoch() > Epoch{1};
-  if (!joint_ || regrows || std::ranges::any_of(standbys_, holds_it)) group_.note_needed_by_all(true);
+  if (!joint_ || regrows || seating.moves_its_only_seat() || std::ranges::any_of(standbys_, holds_it))
+    group_.note_needed_by_all(true);
   group_.note_partner_answered(find(*partner)->answered_at);
 }
 
@@ -452,6 +453,7 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, const U
 void Leader::outlive_partner(Instant now) {
   if (!group_.may_go_on_alone()) return;
   const Seating& seating = log_.seating();
+  if (seating.moves_its_only_seat()) return go_on_alone(now);
   const auto is_sound = [&](const Standby& standby) {
     const bool is_gone = standby.id == group_.partner() && group_.has_lost_partner();
     return standby.is_member() && standby.peer->state() != PeerHealth::State::kLost && !is_gone;

@@ -44,7 +44,9 @@ struct Seating {
   [[nodiscard]] bool is_pair() const { return seats.size() == 2 && !is_joint(); }
   /// The other seat of its pair. That may still be in the making, from three seats or from `seat` alone.
   /// While a pair swaps one seat, the seat that stays keeps its partner, and is the partner of both.
+  /// While a lone seat moves, the two are a pair.
   [[nodiscard]] std::optional<SeatId> partner_of(SeatId seat) const {
+    if (moves_its_only_seat() && has(seat)) return seats[0] == seat ? former[0] : seats[0];
     if (seats.size() != 2 || !has(seat)) return std::nullopt;
     const auto other_in = [&](const std::vector<SeatId>& pair) { return pair[pair[0] == seat ? 1 : 0]; };
     if (swaps_one_of_two()) return other_in(is_in(former, seat) ? former : seats);
@@ -53,6 +55,8 @@ struct Seating {
     if (is_joint() && !(is_in(former, seat) && (shrinks || former.size() == 1))) return std::nullopt;
     return other_in(seats);
   }
+  /// Every quorum then has both.
+  [[nodiscard]] bool moves_its_only_seat() const { return seats.size() == 1 && former.size() == 1; }
   /// Every quorum then has all three.
   [[nodiscard]] bool swaps_one_of_two() const {
     return seats.size() == 2 && former.size() == 2 && is_in(former, seats[0]) != is_in(former, seats[1]);

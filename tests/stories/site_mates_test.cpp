@@ -81,6 +81,84 @@ TEST(SiteMates, RelieveADrainingSeatOfAMatchThatIsLimitedToOneOrTwoSites) {
   }
 }
 
+/// A match of one seat. Its relay drains, and has just proposed the heir, which is 20 ms away.
+struct MovingSeat : Story {
+  MovingSeat()
+      : Story({.sites = {{{0, 0}, 2}, {{8, 0}}}, .backbone = {.delay = 10ms}, .rules = {.tick_rate = 20}}) {
+    MatchPlan plan = wired(1);
+    plan.sites = {"a"};
+    match = &play(plan);
+    leaver = match->authority();
+    heir = 1 - leaver;
+    machines[leaver]->drain();
+    for (int step = 0; step < 2000 && match->roll().nodes() != 0b11; ++step) run_for(1ms);
+    EXPECT_EQ(match->roll().nodes(), 0b11);
+  }
+
+  /// The last whole millisecond at which the heir has yet to serve.
+  Duration time_to_move() {
+    Duration time{};
+    for (run_for(1ms); match->authority() != heir && time < 2s; run_for(1ms)) time += 1ms;
+    return time;
+  }
+
+  void expect_play_and_a_result() {
+    run_for(4s);
+    EXPECT_GT(during(1s, *match->players[0]).verdicts, 0);
+    conclude();
+    EXPECT_TRUE(match->result());
+  }
+
+  Fixture* match = nullptr;
+  Node leaver = 0;
+  Node heir = 0;
+};
+
+/// The start of the move, and every 10 ms from before the handoff until the heir serves.
+std::vector<Duration> moments_of_a_move() {
+  const Duration end = MovingSeat().time_to_move();
+  std::vector<Duration> moments{0ms, 20ms};
+  for (Duration before = 70ms; before >= 0ms; before -= 10ms) moments.push_back(end - before);
+  return moments;
+}
+
+// The heir takes office a round trip before it serves. From then on its silent death is an authority's.
+TEST(AMatchOfOneSeat, F1061OutlivesTheRelayThatItIsMovingTo) {
+  const std::vector<Duration> moments = moments_of_a_move();
+  for (const auto crash : {fault::crash, fault::crash_aloud}) {
+    for (const Duration after : moments) {
+      if (crash == fault::crash && after >= moments.back() - 20ms) break;
+      for (const Duration away : {Duration{300ms}, kForGood}) {
+        SCOPED_TRACE(to_ms(after));
+        MovingSeat story;
+        story.run_for(after);
+        crash(story, story.heir, away, fault::Disk::kKept);
+        story.expect_play_and_a_result();
+      }
+    }
+  }
+}
+
+TEST(AMatchOfOneSeat, F1061OutlivesTheCrashOfTheRelayThatItIsLeaving) {
+  for (const Duration after : moments_of_a_move()) {
+    SCOPED_TRACE(to_ms(after));
+    MovingSeat story;
+    story.run_for(after);
+    fault::crash_aloud(story, story.leaver, 1s);
+    story.expect_play_and_a_result();
+  }
+}
+
+TEST(AMatchOfOneSeat, HasOneHistoryIfItsMoveIsCutInTwo) {
+  for (const Duration after : moments_of_a_move()) {
+    SCOPED_TRACE(to_ms(after));
+    MovingSeat story;
+    story.run_for(after);
+    fault::isolate(story, story.heir, 3s, fault::From::kRelays);
+    story.expect_play_and_a_result();
+  }
+}
+
 TEST(SiteMates, AreNotCalledWholeAndPartWhenAThirdSiteReturns) {
   for (const std::size_t doubled : {0U, 1U}) {
     FourRelays story(doubled);

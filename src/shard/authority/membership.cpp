@@ -47,6 +47,8 @@ bool Membership::is_counted_on(const Standby& standby) const {
 }
 
 bool Membership::is_ready(const Standby& recruit, Instant now) const {
+  // A lone seat commits by itself, so its heir must not go by an earlier seating in which they were a pair.
+  if (seating().seats.size() == 1 && recruit.held < seating().revision) return false;
   return (is_welcome(recruit) || is_back(recruit)) && leader_.is_caught_up(recruit) &&
          (recruit.condition.fit || !awaits_a_fit_seat(now));
 }

@@ -107,9 +107,12 @@ void Seat::revise_bequest() {
 void Seat::review_pair() {
   const std::optional<SeatId> partner = group_.partner();
   if (!partner || !has_led_its_pair()) return;
+  const auto can_do_without = [&] {
+    return group_.log().seating().moves_its_only_seat() ||
+           reaches_a_third(*context_.view, charter_, partner->relay, now_);
+  };
   const bool gives_partner_up =
-      group_.has_lost_partner() ||
-      (adrift(now_) && state_.fit() && reaches_a_third(*context_.view, charter_, partner->relay, now_));
+      group_.has_lost_partner() || (adrift(now_) && state_.fit() && can_do_without());
   if (gives_partner_up && !standby()->follower.is_sole_heir()) {
     standby()->follower.stand_alone(now_);
     reconsidering_ = true;
