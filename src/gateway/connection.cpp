@@ -111,7 +111,11 @@ void Connection::pass_down() {
     if (!put(shared().encoder(tunnel::Down{tunnel::FromRelay{datagram}})))
       ++shared().figures.skipped_datagrams;
     if (is_down || !is_tunnel()) ends_at_ = shared().now + kLinkIdleMax;
-    if (is_down && phase_ == Phase::kGreeted) become_tunnel();
+    if (phase_ == Phase::kGreeted) {
+      phase_ = Phase::kSpare;
+      all_.count_spare();
+    }
+    if (is_down && is_spare()) become_tunnel();
   }
   if (!is_closed()) flush();
 }

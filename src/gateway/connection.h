@@ -16,6 +16,7 @@ class Connection {
   /// It stays in memory until the next sweep.
   void close();
   [[nodiscard]] bool is_closed() const { return phase_ == Phase::kClosed; }
+  [[nodiscard]] bool is_spare() const { return phase_ == Phase::kSpare; }
   [[nodiscard]] bool is_tunnel() const { return phase_ == Phase::kTunnel; }
 
  protected:
@@ -32,7 +33,7 @@ class Connection {
  private:
   friend class Connections;
 
-  enum class Phase : std::uint8_t { kOpening, kRefused, kGreeted, kTunnel, kClosed };
+  enum class Phase : std::uint8_t { kOpening, kRefused, kGreeted, kSpare, kTunnel, kClosed };
 
   /// False if it cannot leave at once. It is then skipped, since the next frame will be fresher.
   virtual bool put(ByteView message) = 0;

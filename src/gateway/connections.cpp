@@ -27,12 +27,18 @@ Connections::~Connections() = default;
 
 bool Connections::make_room(const Address& from) {
   const bool is_modest = openings_.take(network_of(from), shared_.now);
-  if (pending_.size() < limits_.pending) return true;
+  const std::size_t spare_room = limits_.with_spares - std::min(tunnels_.size(), limits_.with_spares);
+  if (pending_.size() - std::min(spares_, spare_room) < limits_.pending) return true;
   ++shared_.figures.refused;
   if (!is_modest) return false;
+  std::vector<Connection*> exposed;
   std::map<Network, std::size_t> held;
-  for (const auto& each : pending_) ++held[network_of(each->from_)];
-  (*std::ranges::max_element(pending_, {}, [&](const auto& each) {
+  for (const auto& each : pending_) {
+    if (each->is_spare() && spares_ <= spare_room) continue;
+    exposed.push_back(each.get());
+    ++held[network_of(each->from_)];
+  }
+  (*std::ranges::max_element(exposed, {}, [&](const Connection* each) {
     // Players who share an address hold more than each of a flood's many addresses, but not so many.
     const std::size_t count = held[network_of(each->from_)];
     return count > limits_.pending / 8 ? count : 0;
@@ -69,6 +75,7 @@ std::string Connections::objection_to(const Address& from, const std::optional<s
 
 bool Connections::promote(Connection& connection) {
   if (!has_room_for(connection.from_)) return false;
+  --spares_;
   tunnels_.splice(tunnels_.end(), pending_, connection.place_);
   ++tunnels_from_[network_of(connection.from_)];
   return true;
@@ -76,6 +83,7 @@ bool Connections::promote(Connection& connection) {
 
 void Connections::retire(Connection& connection) {
   closed_.splice(closed_.end(), connection.is_tunnel() ? tunnels_ : pending_, connection.place_);
+  if (connection.is_spare()) --spares_;
   const Network network = network_of(connection.from_);
   if (connection.is_tunnel() && --tunnels_from_[network] == 0) tunnels_from_.erase(network);
 }

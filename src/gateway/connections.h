@@ -3,6 +3,9 @@
 // A connection is *pending* until a relay answers on a link through it, which shows that its client holds a
 // ticket. Then it is a *tunnel*. The two kinds have separate room and separate time, so that those who hold
 // no ticket can crowd out only each other.
+//
+// A pending one that has had only Welcomes is a *spare*, such as a spectator keeps for as long as it watches.
+// A replayed Hello also gets a Welcome, so spares have no room of their own, but use what tunnels leave.
 #pragma once
 
 #include <list>
@@ -39,7 +42,7 @@ class Connections {
   [[nodiscard]] Shared& shared() const { return shared_; }
 
   /// When there is no room, the oldest pending one of the network that has most makes way, unless the
-  /// newcomer's has opened many of late.
+  /// newcomer's has opened many of late. Spares stay while all of them fit beside the tunnels.
   [[nodiscard]] bool make_room(const Address& from);
   void add(std::unique_ptr<Connection> connection);
   /// Counts a player's Hello. False if its network has sent more than its share.
@@ -47,7 +50,8 @@ class Connections {
   /// Why a client is not welcome, or nothing. Only browsers state an origin.
   [[nodiscard]] std::string objection_to(const Address& from, const std::optional<std::string>& origin) const;
 
-  /// These two are the connection's to call.
+  /// These three are the connection's to call. Only a spare is promoted.
+  void count_spare() { ++spares_; }
   [[nodiscard]] bool promote(Connection& connection);
   void retire(Connection& connection);
 
@@ -67,6 +71,7 @@ class Connections {
   FairShare hellos_;
   std::map<Network, std::size_t> tunnels_from_;
   std::list<std::unique_ptr<Connection>> pending_;  ///< The oldest first.
+  std::size_t spares_ = 0;                          ///< Among those.
   std::list<std::unique_ptr<Connection>> tunnels_;
   std::list<std::unique_ptr<Connection>> closed_;
 };

@@ -18,12 +18,14 @@ namespace {
 constexpr Duration kGatewayTurn = 500us;
 constexpr Duration kGatewayReviewPeriod = 250ms;
 
-/// A connection takes up to two descriptors. Those without a ticket get a quarter of all.
+/// A connection takes up to two descriptors. Those without a ticket get a quarter of all, and spares
+/// leave another eighth free.
 Limits affordable(const Settings& settings) {
   rlimit files{};
   net::checked(getrlimit(RLIMIT_NOFILE, &files), "cannot read the limit on open files");
-  const std::size_t places = std::max<rlim_t>(files.rlim_cur / 4 / 2 / settings.threads, 1);
-  return {settings.limits.tunnels, std::min(places, settings.limits.pending)};
+  const std::size_t places = files.rlim_cur / 2 / settings.threads;
+  return {settings.limits.tunnels, std::min(std::max<std::size_t>(places / 4, 1), settings.limits.pending),
+          std::min(places / 8 * 5, settings.limits.tunnels)};
 }
 
 }  // namespace

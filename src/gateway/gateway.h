@@ -25,6 +25,7 @@ struct Terms {
 struct Limits {
   std::size_t tunnels = 2048;
   std::size_t pending = 1024;
+  std::size_t with_spares = tunnels;  ///< Tunnels, and the spare connections that wait beside them.
 };
 
 struct Settings {

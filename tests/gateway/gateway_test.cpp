@@ -154,6 +154,14 @@ class GatewayTest : public testing::Test {
     return from;
   }
 
+  /// As a spectator keeps its spare channel open.
+  void keep_spare(Caller& caller) {
+    caller.send(relay->address(), datagram_of(DatagramType::kHello));
+    ASSERT_TRUE(becomes_readable(relay->descriptor(), static_cast<int>(to_ms(tunnel::kOpeningMax))));
+    from_relay(at_relay().second, datagram_of(DatagramType::kWelcome));
+    ASSERT_TRUE(caller.receive());
+  }
+
   /// With room for 16 pending connections.
   void start_with_few_files() {
     rlimit usual{};
@@ -224,6 +232,30 @@ TEST_F(GatewayTest, SilentConnectionsCrowdOutOnlyEachOther) {
   Caller& newcomer = call(3);
   ASSERT_EQ(newcomer.open(), "");
   play(newcomer);
+}
+
+TEST_F(GatewayTest, F1180SpareChannelsWaitInTheRoomThatTunnelsLeave) {
+  for (std::uint8_t host = 1; host <= 4; ++host) {
+    ASSERT_EQ(call(host).open(), "");
+    ASSERT_NO_FATAL_FAILURE(keep_spare(callers.back()));
+  }
+  for (std::uint8_t host = 10; host < 20; ++host) ASSERT_EQ(call(host).open(), "");
+  ASSERT_TRUE(comes_true([&] { return gateway->figures().refused >= 7; }));
+  ASSERT_EQ(gateway->figures().refused, 7);
+  std::for_each_n(callers.begin(), 4, [&](Caller& spare) { play(spare); });
+}
+
+TEST_F(GatewayTest, F1180ReplayedHellosKeepNoPlayerOutAndFillOnlyThatRoom) {
+  for (std::uint8_t host = 10; host < 30; ++host) {
+    ASSERT_EQ(call(host).open(), "");
+    ASSERT_NO_FATAL_FAILURE(keep_spare(callers.back()));
+  }
+  for (std::uint8_t host = 1; host <= 4; ++host) {
+    ASSERT_EQ(call(host).open(), "");
+    play(callers.back());
+  }
+  ASSERT_TRUE(comes_true([&] { return gateway->figures().tunnels == 4; }));
+  EXPECT_LE(gateway->figures().pending, 3);
 }
 
 TEST_F(GatewayTest, OneAddressGetsNoMoreTunnelsThanItLeavesAndTheRestAreToldThatItIsFull) {
