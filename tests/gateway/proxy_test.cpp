@@ -44,5 +44,9 @@ TEST(Proxy, F731ANativePlayerGetsThroughWithEitherVersionOfTls) {
   EXPECT_TRUE(shakes_hands_with_only("TLS1.3"));
 }
 
+TEST(Proxy, F1183AlsoIfItLacksTheExtensionForSafeRenegotiation) {
+  EXPECT_TRUE(shakes_hands_with_only("TLS1.2:%DISABLE_SAFE_RENEGOTIATION"));
+}
+
 }  // namespace
 }  // namespace tw::gateway

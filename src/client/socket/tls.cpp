@@ -6,15 +6,21 @@
 namespace tw::client {
 namespace {
 
+/// OpenSSL reads on for as long as it finds records that carry no data, and a peer can send those for ever.
+constexpr std::size_t kBytesPerCallMax = 16 * 1024;
+
 int push(BIO* link, const char* from, std::size_t size, std::size_t* count) {
-  *count = static_cast<Tcp*>(BIO_get_data(link))->write(bytes_of(std::string_view(from, size)));
+  *count = static_cast<Tls::Line*>(BIO_get_data(link))->tcp.write(bytes_of(std::string_view(from, size)));
   BIO_clear_retry_flags(link);
   if (*count == 0) BIO_set_retry_write(link);
   return *count > 0 ? 1 : 0;
 }
 
 int pull(BIO* link, char* to, std::size_t size, std::size_t* count) {
-  *count = static_cast<Tcp*>(BIO_get_data(link))->read({reinterpret_cast<std::uint8_t*>(to), size});
+  Tls::Line& line = *static_cast<Tls::Line*>(BIO_get_data(link));
+  *count =
+      line.bytes_read < kBytesPerCallMax ? line.tcp.read({reinterpret_cast<std::uint8_t*>(to), size}) : 0;
+  line.bytes_read += *count;
   BIO_clear_retry_flags(link);
   if (*count == 0) BIO_set_retry_read(link);
   return *count > 0 ? 1 : 0;
@@ -41,16 +47,18 @@ SSL_CTX* client_context() {
 
 }  // namespace
 
-Tls::Tls(Tcp& tcp, const std::string& host) : session_(SSL_new(client_context()), SSL_free) {
+Tls::Tls(Tcp& tcp, const std::string& host) : line_{tcp}, session_(SSL_new(client_context()), SSL_free) {
   BIO* const link = session_ ? BIO_new(over_tcp()) : nullptr;
   if (link == nullptr) {
     fail();
     return;
   }
-  BIO_set_data(link, &tcp);
+  BIO_set_data(link, &line_);
   BIO_set_init(link, 1);
   SSL_set_bio(session_.get(), link, link);
   SSL_set_security_level(session_.get(), 0);
+  // Many inspecting proxies lack RFC 5746, which guards only a renegotiation.
+  SSL_set_options(session_.get(), SSL_OP_LEGACY_SERVER_CONNECT | SSL_OP_NO_RENEGOTIATION);
   const bool is_name =
       host.find(':') == std::string::npos && host.find_first_not_of("0123456789.") != std::string::npos;
   std::string name = host;
@@ -69,6 +77,7 @@ std::size_t Tls::read(ByteSpan buffer) {
 }
 
 std::size_t Tls::moved(int result) {
+  line_.bytes_read = 0;
   if (result > 0) return static_cast<std::size_t>(result);
   const int error = SSL_get_error(session_.get(), result);
   if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) fail();

@@ -10,7 +10,14 @@ namespace tw::client {
 /// sealed with the ticket's key, so an impostor could do no more than any router does to UDP.
 class Tls {
  public:
+  /// What OpenSSL reads and writes.
+  struct Line {
+    Tcp& tcp;
+    std::size_t bytes_read = 0;  ///< In this call.
+  };
+
   Tls(Tcp& tcp, const std::string& host);
+  Tls(const Tls&) = delete;
 
   /// As Tcp's. Both also advance the handshake. After a write that moves nothing, the next must be the same.
   std::size_t write(ByteView bytes);
@@ -21,6 +28,7 @@ class Tls {
   std::size_t moved(int result);
   void fail();
 
+  Line line_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
   std::string failure_;
 };
