@@ -102,7 +102,8 @@ class JoinedRelay {
                  .network = [this] { return network_of(relay_.io()); },
                  .view = [this] { return relay_.view(); },
                  .log = log_for_api},
-        relay_(settings_of(self_, watcher), std::make_shared<const Mesh>(mesh), {}) {
+        relay_(settings_of(self_, watcher), std::make_shared<const Mesh>(mesh), {}),
+        supervision_(relay_, watcher) {
     relay_.set_join_addresses(addresses_.listed());
   }
 
@@ -178,7 +179,7 @@ class JoinedRelay {
   std::shared_ptr<const Mesh> published_;
   bool serving_ = false;
   RelayProcess relay_;
-  Supervision supervision_{relay_};
+  Supervision supervision_;
   std::optional<api::Server> server_;
 };
 

@@ -15,6 +15,7 @@
 #include "config/discretion.h"
 #include "game/check/check.h"
 #include "gateway/child.h"
+#include "relay/watcher.h"
 
 namespace tw::cli {
 namespace {
@@ -337,6 +338,8 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   if (argc == 1 && std::string_view(argv[0]) == tw::gateway::kProcessName) tw::gateway::run_child();
+  if (argc == 1 && std::string_view(argv[0]) == tw::Watcher::kProcessName)
+    tw::Watcher::run_child(STDIN_FILENO);
   try {
     return tw::cli::run(argc, argv);
   } catch (const std::exception& error) {

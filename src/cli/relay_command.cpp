@@ -34,6 +34,7 @@ class RunningRelay {
         context_(context_of(file_, first_mesh())),
         hosted_(context_.games),
         relay_(settings_of(*file_.find(name_), watcher), mesh_of(context_), hosted_),
+        supervision_(relay_, watcher),
         gateway_(open_gateway()),
         server_(file_.find(name_)->api, std::make_shared<const api::Context>(context_),
                 supervision_.asker()) {
@@ -175,7 +176,7 @@ class RunningRelay {
   GameList hosted_;
   std::shared_ptr<const Mesh> published_;  ///< What the API goes by, which has the joined relays too.
   RelayProcess relay_;
-  Supervision supervision_{relay_};
+  Supervision supervision_;
   std::unique_ptr<gateway::Process> gateway_;
   api::Server server_;
 };

@@ -102,6 +102,8 @@ std::string Supervision::run_until_stopped(const sigset_t& signals, const std::f
   bool asked_to_drain = false;
   while (!relay_.wait_for(0s)) {
     const int signal = sigtimedwait(&signals, nullptr, &patience);
+    if (const std::string cause = watcher_.revive(); !cause.empty())
+      spdlog::warn("watcher_restarts cause={}", api::to_text(cause));
     tend(signal == SIGHUP);
     if (signal != SIGTERM && signal != SIGINT) continue;
     const bool asked_before = std::exchange(asked_to_drain, true);

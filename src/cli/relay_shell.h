@@ -78,7 +78,7 @@ bool take_changes(Resolver& resolver);
 /// Sees a relay through to the end of its drain.
 class Supervision {
  public:
-  explicit Supervision(RelayProcess& relay) : relay_(relay) {}
+  Supervision(RelayProcess& relay, Watcher& watcher) : relay_(relay), watcher_(watcher) {}
 
   /// For the API.
   [[nodiscard]] api::Ask asker();
@@ -90,6 +90,7 @@ class Supervision {
   bool is_draining();
 
   RelayProcess& relay_;
+  Watcher& watcher_;
   std::atomic<Instant> status_asked_at_ = kLongAgo;
 };
 

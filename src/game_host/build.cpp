@@ -68,8 +68,8 @@ LoadedGame load_build(Bytes image, const std::string& options) {
   return attempt("in memory", [&] { return load(std::move(image), options, "game"); });
 }
 
-void revive_spawner(const Game& game) {
-  if (game.build() != nullptr) static_cast<Spawner*>(game.build())->revive();
+std::string revive_spawner(const Game& game) {
+  return game.build() != nullptr ? static_cast<Spawner*>(game.build())->revive() : "";
 }
 
 }  // namespace tw

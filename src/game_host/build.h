@@ -14,6 +14,7 @@ inline constexpr std::string_view kDiedLoading = "as it loaded";
 [[nodiscard]] LoadedGame load_build(Bytes image, const std::string& options);
 
 /// Starts that build's spawner again if it has died, so that no takeover waits for the module to load.
-void revive_spawner(const Game& game);
+/// Returns the cause of a death since the last call, or nothing.
+std::string revive_spawner(const Game& game);
 
 }  // namespace tw

@@ -27,8 +27,11 @@ extern "C" const std::uint8_t _binary_tw_spawner_start[], _binary_tw_spawner_end
 namespace tw {
 namespace {
 
-/// A module that no longer loads is tried unasked only this often.
-constexpr Duration kUpkeepGap = 5s;
+constexpr Duration kReapingGap = 5s;
+/// Between the starts of a spawner that keeps failing. It doubles up to the next two.
+constexpr Duration kRestartGap = 10ms;
+constexpr Duration kAskedRestartGapMax = 1s;
+constexpr Duration kUnaskedRestartGapMax = 5s;
 
 using namespace spawning;
 
@@ -62,13 +65,16 @@ std::string tail_of(const net::Descriptor& file, off_t most) {
   return text;
 }
 
+std::string describe_end(int status) {
+  return WIFSIGNALED(status) ? fmt::format("died of signal {}", WTERMSIG(status))
+                             : fmt::format("called exit({})", WEXITSTATUS(status));
+}
+
 std::string describe_death(int status, std::string last_words) {
   std::ranges::replace_if(
       last_words, [](char letter) { return letter < ' ' || letter > '~'; }, ' ');
   last_words.erase(last_words.find_last_not_of(' ') + 1);
-  const std::string end = WIFSIGNALED(status) ? fmt::format("died of signal {}", WTERMSIG(status))
-                                              : fmt::format("called exit({})", WEXITSTATUS(status));
-  return fmt::format("it {} {}{}{}", end, kDiedLoading,
+  return fmt::format("it {} {}{}{}", describe_end(status), kDiedLoading,
                      last_words.empty() ? "" : ", after printing: ", last_words);
 }
 
@@ -122,12 +128,15 @@ Spawner::Spawner(Bytes module_image, std::string game_options, net::Descriptor m
     throw loading::BadModule(greeting->refusal);
   }
   greeting_ = *greeting;
+  has_loaded_ = true;
   loading_time_ = read_clock() - began;
   starts_slowly = greeting_.loading_bytes != 0;
   review_tenancy();
 }
 
 int Spawner::start() {
+  started_at_ = read_clock();
+  has_loaded_ = false;
   std::array ends{-1, -1};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return errno;
   socket_ = net::Descriptor(ends[0]);
@@ -182,34 +191,61 @@ bool Spawner::request(Tenancy tenancy, const ChildFiles& files) {
 
   const std::scoped_lock lock(mutex_);
   const auto send = [&] { return sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) > 0; };
-  if (has_died()) return start_again() && send();
-  return send() || ((errno == EPIPE || errno == ECONNRESET) && start_again() && send());
+  if (process_ != 0 && !has_died()) {
+    if (send()) return true;
+    if (errno != EPIPE && errno != ECONNRESET) return false;
+  }
+  bury();
+  return !is_due(kAskedRestartGapMax) || (start_again() && send());
 }
 
-void Spawner::revive() {
+std::string Spawner::revive() {
   const std::scoped_lock lock(mutex_);
-  const Duration now = read_clock();
-  if (now >= next_revival_ && has_died()) {
-    next_revival_ = now + kUpkeepGap;
-    std::ignore = start_again();
+  if (process_ != 0 && has_died()) bury();
+  if (process_ == 0 && is_due(kUnaskedRestartGapMax)) std::ignore = start_again();
+  if (const Duration now = read_clock(); now >= next_reaping_) {
+    next_reaping_ = now + kReapingGap;
+    reap_orphans();
   }
-  if (now < next_reaping_) return;
-  next_reaping_ = now + kUpkeepGap;
-  reap_orphans();
+  return std::exchange(untold_death_, {});
 }
 
 /// Its socket may not tell, since a process that the game started can hold the other end.
 bool Spawner::has_died() const {
   siginfo_t death{};
-  return process_ == 0 || waitid(P_PID, process_, &death, WEXITED | WNOHANG | WNOWAIT) != 0 ||
-         death.si_pid != 0;
+  return waitid(P_PID, process_, &death, WEXITED | WNOHANG | WNOWAIT) != 0 || death.si_pid != 0;
+}
+
+void Spawner::bury() {
+  if (process_ == 0) return;
+  int status = SIGKILL;
+  if (waitpid(process_, &status, WNOHANG) == 0 && kill(process_, SIGKILL) == 0) dead_.push_back(process_);
+  process_ = 0;
+  std::erase_if(dead_, [](pid_t dead) { return waitpid(dead, nullptr, WNOHANG) != 0; });
+
+  // If it left requests unread, an error comes before what it said.
+  Bytes said(kOutputBytesMax);
+  ssize_t size = recv(socket_.get(), said.data(), said.size(), MSG_DONTWAIT);
+  if (size < 0) size = recv(socket_.get(), said.data(), said.size(), MSG_DONTWAIT);
+  const std::optional<Greeting> greeting = decode<Greeting>(ByteView{said}.first(std::max<ssize_t>(size, 0)));
+  if (greeting && greeting->refusal.empty()) has_loaded_ = true;
+  untold_death_ = has_loaded_ ? "it " + describe_end(status)
+                  : greeting  ? greeting->refusal
+                              : describe_death(status, tail_of(loading_output_, kLastWordsBytesMax));
+  const bool was_sound = has_loaded_ && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+  failures_ = was_sound ? 0 : std::min(failures_ + 1, 16);
+}
+
+bool Spawner::is_due(Duration gap_max) const {
+  return failures_ == 0 || read_clock() >= started_at_ + std::min(kRestartGap * (1 << failures_), gap_max);
 }
 
 bool Spawner::start_again() {
-  if (process_ != 0 && kill(process_, SIGKILL) == 0) dead_.push_back(process_);
-  process_ = 0;
-  std::erase_if(dead_, [](pid_t dead) { return waitpid(dead, nullptr, WNOHANG) != 0; });
-  return start() == 0;
+  const int error = start();
+  if (error == 0) return true;
+  untold_death_ = "cannot start a process for it: " + std::generic_category().message(error);
+  failures_ = std::min(failures_ + 1, 16);
+  return false;
 }
 
 void Spawner::end_if_stopped() {

@@ -23,10 +23,11 @@ class Spawner : public Build {
   [[nodiscard]] const spawning::Greeting& greeting() const { return greeting_; }
 
   /// Asks for a child, and does not wait for it. A spawner that has died is started again first. False if it
-  /// cannot be asked just now.
+  /// cannot be asked just now. Between the starts of one that keeps failing, the request is dropped, as it
+  /// would be by that spawner, so that nobody waits for the child.
   [[nodiscard]] bool request(spawning::Tenancy tenancy, const spawning::ChildFiles& files);
-  /// If it has died.
-  void revive();
+  /// If it has died. Returns the cause of its latest death, once.
+  std::string revive();
   /// For when a child is slow to come. The next request then starts another.
   void end_if_stopped();
   /// The first time. A child may have to wait for the spawner to load it again, and then load it itself.
@@ -45,6 +46,9 @@ class Spawner : public Build {
   /// Returns its wait status.
   int stop();
   [[nodiscard]] bool has_died() const;
+  /// Ends the process if need be, and notes how it had fared.
+  void bury();
+  [[nodiscard]] bool is_due(Duration gap_max) const;
   [[nodiscard]] bool start_again();
   void review_tenancy();
 
@@ -58,7 +62,10 @@ class Spawner : public Build {
   std::atomic<Duration> next_weighing_{};
 
   std::mutex mutex_;  ///< For the rest.
-  Duration next_revival_{};
+  Duration started_at_{};
+  bool has_loaded_ = false;  ///< Of this process, as far as we have read.
+  int failures_ = 0;         ///< In a row. One that is killed after it has loaded has not failed.
+  std::string untold_death_;
   Duration next_reaping_{};
   pid_t process_ = 0;
   std::vector<pid_t> dead_;  ///< A debugger can keep them from being reaped.

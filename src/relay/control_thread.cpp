@@ -245,7 +245,10 @@ void ControlThread::meter_receivers(Instant now) {
 void ControlThread::revive_spawners(Instant now) {
   if (now < next_revival_) return;
   next_revival_ = now + kSleepMax;
-  for (const auto& game : games()) revive_spawner(*game);
+  for (const auto& game : games()) {
+    if (const std::string cause = revive_spawner(*game); !cause.empty())
+      spdlog::warn("spawner_restarts game={} cause={:?}", game->table().name, cause);
+  }
 }
 
 void ControlThread::count_resources(Instant now) {

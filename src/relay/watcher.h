@@ -7,7 +7,9 @@
 #include <span>
 
 #include "base/address.h"
+#include "base/time.h"
 #include "mesh/mesh.h"
+#include "net/descriptor.h"
 
 namespace tw {
 
@@ -15,9 +17,15 @@ namespace tw {
 /// mutex up when the thread dies and at no other time, so a paused or hung relay is never taken for dead. It
 /// does so before it frees the process's memory, which for a full relay takes longer than the takeover.
 class Watcher {
+  struct Brief;
   struct Post;
 
  public:
+  /// revive() starts the relay's own program under this name, and `main` must then call run_child() with its
+  /// standard input.
+  static constexpr const char* kProcessName = "tw-watcher";
+  [[noreturn]] static void run_child(int file);
+
   /// Forks, so call it before any thread starts. Notices leave from the host of `bind`. Throws
   /// std::system_error.
   Watcher(const Address& bind, std::size_t shard_count);
@@ -25,6 +33,9 @@ class Watcher {
   Watcher& operator=(const Watcher&) = delete;
   /// After the shards' threads have ended.
   ~Watcher();
+
+  /// Starts another process if that one has died, and then returns a cause for the log.
+  [[nodiscard]] std::string revive();
 
   /// Lives on the stack of one shard's thread, for as long as the shard does.
   class Hold {
@@ -43,13 +54,27 @@ class Watcher {
   };
 
  private:
-  [[nodiscard]] Post& post(std::size_t shard) const;
-  [[nodiscard]] std::span<std::byte> will_memory(std::size_t shard) const;
-  void watch(const Address& bind, pid_t relay) const;
+  class Memory {
+   public:
+    explicit Memory(int file);
+    Memory(const Memory&) = delete;
+    ~Memory();
 
-  std::size_t shard_count_;
-  std::byte* memory_;
-  pid_t child_;
+    [[nodiscard]] Brief& brief() const;
+    [[nodiscard]] Post& post(std::size_t shard) const;
+    [[nodiscard]] std::span<std::byte> wills(std::size_t shard) const;
+
+   private:
+    std::size_t size_;
+    std::byte* start_ = nullptr;
+  };
+
+  static void watch(const Memory& memory);
+
+  net::Descriptor file_;
+  Memory memory_;
+  pid_t child_ = 0;
+  Instant revived_at_ = kLongAgo;
 };
 
 }  // namespace tw

@@ -1,3 +1,7 @@
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include "net/descriptor.h"
 #include "net/process_tree.h"
 #include "tests/cli/program.h"
 
@@ -20,6 +24,31 @@ class GameFaults : public Program {
     const api::Answer created = client("paris-1").create(request);
     EXPECT_TRUE(created.ok() && can_join(created)) << created.body;
     return created.body.at("match");
+  }
+
+  /// 0 if the relay comes to have none of that name.
+  pid_t await_child(const std::string& relay, const std::string& name) {
+    const pid_t parent = relays_.at(relay).pid();
+    pid_t found = 0;
+    eventually([&] {
+      for (const pid_t process : net::descendants_of(parent)) {
+        const std::string status = contents(fmt::format("/proc/{}/status", process));
+        if (status.starts_with(fmt::format("Name:\t{}\n", name)) &&
+            status.find(fmt::format("PPid:\t{}\n", parent)) != std::string::npos)
+          found = process;
+      }
+      return found != 0;
+    });
+    return found;
+  }
+
+  /// Returns once it has died.
+  void kill_child(const std::string& relay, const std::string& name, pid_t& process) {
+    ASSERT_NE(process = await_child(relay, name), 0);
+    const net::Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+    kill(process, SIGKILL);
+    pollfd ended{handle.get(), POLLIN};
+    ASSERT_EQ(poll(&ended, 1, 60'000), 1);
   }
 
   Json result_of(const std::string& match) { return run_for_json({"match", "result", match, "--wait"}); }
@@ -62,22 +91,37 @@ TEST_F(GameFaults, AMatchOutlivesEveryProcessThatRanItsGame) {
 }
 
 TEST_F(GameFaults, F724KilledSpawnersAreReplacedAtOnceThoughNothingNeedsThem) {
-  const auto spawners = [] {
-    std::vector<pid_t> found = net::descendants_of(getpid());
-    std::erase_if(found, [](pid_t process) {
-      return contents(fs::path("/proc") / std::to_string(process) / "comm") != "tw-spawner\n";
-    });
-    return found;
-  };
-  const std::vector<pid_t> killed = spawners();
-  ASSERT_GE(killed.size(), file_.relays.size());
-  for (const pid_t process : killed) kill(process, SIGKILL);
-  const auto killed_at = std::chrono::steady_clock::now();
-  // Each is reaped as the next starts.
-  EXPECT_TRUE(eventually(
-      [&] { return std::ranges::none_of(killed, [](pid_t process) { return kill(process, 0) == 0; }); }));
-  EXPECT_LT(std::chrono::steady_clock::now() - killed_at, 2s);
-  EXPECT_TRUE(eventually([&] { return spawners().size() >= file_.relays.size(); }));
+  for (int round = 0; round < 2; ++round) {
+    std::vector<pid_t> killed;
+    for (const RelayEntry& relay : file_.relays) {
+      ASSERT_NO_FATAL_FAILURE(kill_child(relay.name, "tw-spawner", killed.emplace_back()));
+    }
+    // A relay looks every 50 ms, at the start of the turn in which it also answers.
+    std::this_thread::sleep_for(100ms);
+    for (const RelayEntry& relay : file_.relays) {
+      for (int turn = 0; turn < 2; ++turn)
+        ASSERT_TRUE(eventually([&] { return client(relay.name).status().ok(); }));
+    }
+    // Each is reaped as the next starts.
+    for (const pid_t process : killed) EXPECT_NE(kill(process, 0), 0) << "round " << round;
+  }
+  for (const RelayEntry& relay : file_.relays) EXPECT_NE(await_child(relay.name, "tw-spawner"), 0);
+}
+
+/// With London stopped, only the watcher's notice lets Frankfurt go on alone.
+TEST_F(GameFaults, F1181AKilledWatcherIsReplacedByOneThatAnnouncesTheCrash) {
+  relays_.at("london-1").signal(SIGTERM);
+  ASSERT_TRUE(eventually([&] { return relays_.at("london-1").ending().has_value(); }));
+  const std::string match = start_match("");
+  ASSERT_TRUE(eventually(
+      [&] { return client("frankfurt-1").get("/v1/matches/" + match).body["seats"].size() == 2; }));
+  pid_t killed = 0;
+  ASSERT_NO_FATAL_FAILURE(kill_child("paris-1", "tw-watcher", killed));
+  ASSERT_TRUE(eventually([&] { return kill(killed, 0) != 0; }));
+  ASSERT_NE(await_child("paris-1", "tw-watcher"), 0);
+  kill(relays_.at("paris-1").pid(), SIGKILL);
+  EXPECT_TRUE(
+      eventually([&] { return client("frankfurt-1").get("/v1/matches/" + match).body["epoch"] > 1; }));
 }
 
 }  // namespace

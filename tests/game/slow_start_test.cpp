@@ -6,7 +6,10 @@
 
 #include <fstream>
 
+#include "game_host/child_process.h"
+#include "net/clock.h"
 #include "net/process_tree.h"
+#include "tests/base/scratch.h"
 #include "tests/game/hosted.h"
 
 namespace tw {
@@ -73,6 +76,22 @@ TEST_F(SlowStart, F724AKilledSpawnerIsReplacedUnaskedThoughItsGamesProcessHoldsI
   for (const pid_t process : started) {
     if (is_a_games_process(process)) kill(process, SIGKILL);
   }
+}
+
+TEST_F(SlowStart, F724AModuleThatNoLongerLoadsIsTriedEverLessOften) {
+  const ScratchFolder scratch;
+  const std::filesystem::path loads = scratch.path / "loads";
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, ("1108 once=" + loads.string()).c_str()));
+  const Instant began = net::now();
+  kill(spawner_, SIGKILL);
+  for (int request = 0; request < 60; ++request) {
+    ChildProcess child(static_cast<Spawner&>(*game_->build()), spawning::Tenancy::kAlone);
+    while (!child.end()) child.exchange(10ms, {});
+  }
+  EXPECT_LT(file_size(loads), 12 + (net::now() - began) / 1s);
+  EXPECT_TRUE(comes_to_pass([&, told = false]() mutable {
+    return told |= revive_spawner(*game_) == "it called exit(7) as it loaded";
+  }));
 }
 
 TEST_F(SlowStart, F725AProcessThatAGameStartsAsItLoadsHeedsSigterm) {

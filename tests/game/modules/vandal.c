@@ -2,7 +2,8 @@
  * global table, an asset on the heap, thread-local data and a few short-lived blocks, so damage to any of
  * them changes its states. The options are the state's size, and then "marks" if it is to mark what it
  * writes, "thread" if it is to load its assets on one, "runtime" if it is to leave one running, "process" if
- * it is to start one of those, or "slow" or "slowest" if loading is to take long. */
+ * it is to start one of those, or "slow" or "slowest" if loading is to take long. After "once=" comes a
+ * file that gains a byte at each load, of which only the first succeeds. */
 #define _GNU_SOURCE  // NOLINT: the C library's name.
 #include <fcntl.h>
 #include <pthread.h>
@@ -247,6 +248,11 @@ static void* idle(void* unused) {
 const tw_game* tw_game_entry(const char* options) {
   pthread_t loader;
   pthread_key_create(&key, NULL);
+  if (strstr(options, "once=") != NULL) {
+    const int loads = open(strstr(options, "once=") + 5, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    if (write(loads, "", 1) != 1 || lseek(loads, 0, SEEK_CUR) > 1) _exit(7);
+    close(loads);
+  }
   if (strstr(options, "process") != NULL && fork() == 0) {
     close(STDOUT_FILENO); /* A test runner waits for whoever holds it. */
     if (strstr(options, "forked") != NULL) _exit((int)sleep(30) + (int)sleep(30));
