@@ -26,10 +26,11 @@ class Deferral {
     return to_ms(kPeriod) * tick_rate / 1000;
   }
 
-  /// Whether an input that has been accepted for `tick` is left to release().
-  bool holds(PlayerIndex player, InputSeq seq, Tick tick, Tick head) {
+  /// Whether an input that has been accepted for `tick` is left to release(). One for a tick past `planned`
+  /// never is, since the replay that is due will step it.
+  bool holds(PlayerIndex player, InputSeq seq, Tick tick, Tick head, Tick planned) {
     const std::uint32_t bit = 1U << player;
-    if (head + 1 - tick <= kCheapSteps) {
+    if (head + 1 - tick <= kCheapSteps || tick > planned) {
       overtaken_ = overtaken_ || (players_ & bit) != 0;
       return false;
     }

@@ -130,7 +130,8 @@ void Referee::decide(PlayerIndex player, const Input& input, Instant arrival, In
   if (verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved) [[unlikely]]
     due_in_backlog_ = std::max(due_in_backlog_, clock_.tick_at(reached));
   const Tick tick = input.stamp + (verdict.fate == Fate::kMoved ? verdict.late_ticks : 0);
-  if (is_accepted(verdict.fate) && !deferral_.holds(player, seq, tick, ledger_.head()))
+  if (is_accepted(verdict.fate) &&
+      !deferral_.holds(player, seq, tick, ledger_.head(), rollback_.planned_until()))
     rollback_.change(tick);
 }
 
@@ -216,9 +217,11 @@ bool Referee::begin_turn(Instant heard_until) {
   if (plays) {
     due_ = std::max(due_, clock_.tick_at(heard_until));
     fit_reach();
-    // The answer to a join tells the verdict of every input before it.
-    if (const std::optional<Tick> from = deferral_.release(due_, draft_.seated != 0 || ledger_.ending()))
-      rollback_.change(*from);
+    // The answer to a join tells the verdict of every input before it. A replay that is made again steps
+    // every input.
+    const bool at_once =
+        draft_.seated != 0 || ledger_.ending() || (!deferral_.empty() && rollback_.is_lost());
+    if (const std::optional<Tick> from = deferral_.release(due_, at_once)) rollback_.change(*from);
   }
   return plays;
 }

@@ -64,6 +64,8 @@ class Rollback {
   [[nodiscard]] bool needs_batch() const { return needs_batch_; }
   /// The states up to this tick reflect every entry, though replay() may not have taken them yet.
   [[nodiscard]] Tick ready_until() const { return std::max(right_until_, std::min(queued_until_, newest())); }
+  /// Later ticks' entries have yet to be read, for a step.
+  [[nodiscard]] Tick planned_until() const { return std::max(right_until_, queued_until_); }
   /// Takes the steps that were queued and are still right, and makes the others at once. If it fails, there
   /// are no states from first_wrong() on.
   [[nodiscard]] bool replay(const Ledger& ledger, Tick head);

@@ -178,6 +178,39 @@ TEST_F(RefereeTest, AStepThatFailsEndsOnAStateThatHasTheDeferredInputs) {
   EXPECT_EQ(summing::state_of(standby.state.state().value()).inputs, 2U);
 }
 
+/// Clients predict by what a record says that its head holds.
+TEST_F(RefereeTest, F1200AHeadHoldsJustTheInputsThatItsRecordCallsStepped) {
+  for (std::uint32_t seed = 1; seed <= 100; ++seed) {
+    std::minstd_rand random(seed);
+    sim::GameProcesses processes{.may_hang = true};
+    sim::FallibleHost host(processes, [] { return Instant{}; });
+    standby = {Ledger(2, 60), Bytes(sizeof(summing::State))};
+    referee.emplace(HostedGame(summing::game(), host), standby, Referee::Succession::kOrderly, clock,
+                    clock.origin);
+    referee->join(0, ConnectionId{1});
+    referee->join(1, ConnectionId{2});
+    const auto late_ticks = static_cast<std::uint32_t>(3 + random() % 5);
+    for (std::uint32_t tick = 1; tick < 100; ++tick) {
+      send(0, tick, -1ms);
+      if (tick > late_ticks) send(1, tick - late_ticks, clock.due(Tick{late_ticks}) - clock.origin - 1ms);
+      processes.are_slow = seed % 2 == 0 && random() % 3 == 0;
+      processes.cannot_start = seed % 4 == 0 && tick % 10 == 0;
+      referee->prepare(clock.due(Tick{tick}));
+      host.run();
+      processes.cannot_start = false;
+      frame(tick);
+      const Gate::Mark& told = referee->gate().newest();
+      if (!referee->may_publish() || told.head != Tick{tick}) continue;
+      const std::optional<ByteView> view = referee->view(told.head, 0);
+      if (!view) continue;
+      ASSERT_EQ(summing::state_of(*view).inputs, told.next_seq[0].value + told.next_seq[1].value)
+          << "seed " << seed << ", tick " << tick;
+    }
+    EXPECT_GT(referee->ledger().head(), Tick{80}) << seed;
+    referee.reset();
+  }
+}
+
 /// A replay that is made again takes in the inputs that were deferred meanwhile.
 TEST_F(RefereeTest, AStepThatFailsInASlowHostEndsOnAStateWithJustTheInputsThatWereAccepted) {
   for (std::uint32_t seed = 1; seed <= 300; ++seed) {
