@@ -8,6 +8,14 @@
 
 **Cost.** About 5 bytes in a snapshot for each pair of an allowed and an excluded site.
 
-**Left.** If the excluded site was added after the allowed one's relays had changed, and every seat learns of the move only by restarting, it still looks like a renaming.
+**Tests.** `RenamingByPrints.F1081...`, which all fail without their fixes.
 
-**Tests.** `RenamingByPrints.F1081...`, which both fail without the fix.
+## A site that was added later
+
+**Cause.** Excluded sites were noted only while the allowed one had its first relays, since a new site may be the first half of a renaming.
+
+**Fix.** Every excluded site is noted when it is first seen, with one of its relays. A site that another is renamed to only gains relays, so one that has lost that relay is a site of its own. A seat that refuses a renaming keeps those notes.
+
+**Cost.** Two more bytes for each pair. A match does not follow a site to a name that it has seen another site have.
+
+**What no fix can cover.** If no seat ever runs with a file that has the new site's own relay, all that they see is a renaming. That site did not exist when the match was created.

@@ -11,7 +11,35 @@ bool was_at(const std::string& site, const Mesh& before, const Relay& relay) {
          !old->by_name && !relay.by_name;
 }
 
-void follow(std::string& name, FormerMeshes former, const Mesh& mesh) {
+std::uint32_t digest_of(const Site& site) {
+  return static_cast<std::uint32_t>(scatter_text(site.name));
+}
+
+bool is_at(RelayId id, const Site& site, const Mesh& mesh) {
+  const Relay* const relay = mesh.find(id);
+  return relay != nullptr && mesh.sites[relay->site].name == site.name;
+}
+
+RelayId first_listed_at(const Site& site, const Mesh& mesh) {
+  const auto relay = std::ranges::find(mesh.listed(), mesh.find_site(site.name), &Relay::site);
+  return relay != mesh.listed().end() ? relay->id : kNoRelay;
+}
+
+/// A site that another is renamed to, a relay at a time, only gains relays. One that has lost any, or began
+/// with none, is a site of its own.
+bool was_another(const Site& site, const SitePrints& prints, const Mesh& mesh) {
+  const auto other = std::ranges::find(prints.others, digest_of(site), &SitePrints::Other::name);
+  return other != prints.others.end() && !is_at(other->relay, site, mesh);
+}
+
+bool was_another(const Site& site, const Mesh& before, const Mesh& mesh) {
+  const std::optional<SiteIndex> index = before.find_site(site.name);
+  return std::ranges::any_of(before.listed(), [&](const Relay& relay) {
+    return relay.site == index && !is_at(relay.id, site, mesh);
+  });
+}
+
+void follow(std::string& name, const SitePrints& prints, FormerMeshes former, const Mesh& mesh) {
   if (mesh.lists_site(name)) return;
   const auto last = std::find_if(former.rbegin(), former.rend(),
                                  [&](const auto& before) { return before->lists_site(name); });
@@ -19,13 +47,17 @@ void follow(std::string& name, FormerMeshes former, const Mesh& mesh) {
   const auto heir =
       std::ranges::find_if(mesh.relays, [&](const Relay& relay) { return was_at(name, **last, relay); });
   if (heir == mesh.relays.end()) return;
-  const std::string& new_name = mesh.sites[heir->site].name;
+  const Site& site = mesh.sites[heir->site];
   const auto had_all_its_relays = [&](const auto& before) {
-    return !before->find_site(new_name) && std::ranges::all_of(mesh.relays, [&](const Relay& relay) {
+    return !before->find_site(site.name) && std::ranges::all_of(mesh.relays, [&](const Relay& relay) {
       return relay.site != heir->site || was_at(name, *before, relay);
     });
   };
-  if (std::ranges::any_of(former, had_all_its_relays)) name = new_name;
+  const auto since = std::find_if(former.rbegin(), former.rend(), had_all_its_relays);
+  const auto knew_another = [&](const auto& before) { return was_another(site, *before, mesh); };
+  if (since != former.rend() && std::none_of(former.rbegin(), since, knew_another) &&
+      !was_another(site, prints, mesh))
+    name = site.name;
 }
 
 /// 0 if it has no listed relay, or one that could move with no edit of the file.
@@ -41,16 +73,12 @@ std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   return print;
 }
 
-std::uint32_t digest_of(const Site& site) {
-  return static_cast<std::uint32_t>(scatter_text(site.name));
-}
-
 void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
   if (!mesh.lists_site(name)) {
     const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
       const std::uint64_t print = print_of(site.name, mesh);
       return print != 0 && (print == prints.first || print == prints.last) && !spec.allows(site.name) &&
-             std::ranges::count(prints.others, digest_of(site)) == 0;
+             !was_another(site, prints, mesh);
     });
     if (heir == mesh.sites.end()) return;
     for (SiteLag& lag : spec.sites) {
@@ -61,20 +89,26 @@ void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Me
   }
   prints.last = print_of(name, mesh);
   if (prints.first == 0) prints.first = prints.last;
-  // Otherwise a new site may be made of this one's relays.
-  if (prints.first != prints.last) return;
   for (const Site& site : mesh.sites) {
-    if (site.in_file && !spec.allows(site.name) && std::ranges::count(prints.others, digest_of(site)) == 0)
-      prints.others.push_back(digest_of(site));
+    if (site.in_file && !spec.allows(site.name) &&
+        std::ranges::count(prints.others, digest_of(site), &SitePrints::Other::name) == 0)
+      prints.others.push_back({digest_of(site), first_listed_at(site, mesh)});
   }
 }
 
 }  // namespace
 
-void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh) {
-  for (std::string& name : spec.allowed_sites) follow(name, former, mesh);
-  for (SiteLag& lag : spec.sites) follow(lag.site, former, mesh);
-  follow(spec.pinned_site, former, mesh);
+void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh,
+                     std::span<const SitePrints> prints) {
+  const SitePrints none;
+  const auto follow_name = [&](std::string& name) {
+    const auto index =
+        static_cast<std::size_t>(std::ranges::find(spec.allowed_sites, name) - spec.allowed_sites.begin());
+    follow(name, index < prints.size() ? prints[index] : none, former, mesh);
+  };
+  for (SiteLag& lag : spec.sites) follow_name(lag.site);
+  follow_name(spec.pinned_site);
+  for (std::string& name : spec.allowed_sites) follow_name(name);  // Last, since they find the prints.
 }
 
 void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh) {
@@ -86,7 +120,7 @@ void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshe
     if (mesh.lists_site(name) || std::ranges::none_of(former, lists_it)) {
       follow_one(spec, name, prints[index], mesh);
     } else {
-      prints[index] = {};
+      prints[index].first = prints[index].last = 0;
     }
   }
 }

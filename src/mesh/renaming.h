@@ -14,16 +14,23 @@ using FormerMeshes = std::span<const std::shared_ptr<const Mesh>>;
 struct SitePrints {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
-  /// Digests of the names of excluded sites that have had relays of their own. None is its new name.
-  std::vector<std::uint32_t> others{};
+  /// An excluded site, as it was first seen beside this one.
+  struct Other {
+    std::uint32_t name = 0;    ///< A digest.
+    RelayId relay = kNoRelay;  ///< One of its listed relays.
+
+    void fields(auto& io) { io(name, relay); }
+  };
+  std::vector<Other> others{};
 
   void fields(auto& io) { io(first, last, others); }
 };
 
 /// Puts new names in the spec. A site has been renamed if its name has gone, and its last relays are at a new
-/// site that has only relays which it had, at the numeric addresses that they had. Anything else may be a
-/// move, which a limit must not follow.
-void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh);
+/// site that has only relays which it had, at the numeric addresses that they had, and has never had any
+/// other. Anything else may be a move, which a limit must not follow. `prints` are those of follow_prints().
+void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh,
+                     std::span<const SitePrints> prints = {});
 
 /// The same for allowed sites that no former mesh had, by their `prints`, which it keeps up to date.
 void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh);

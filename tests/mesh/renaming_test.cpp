@@ -63,6 +63,51 @@ TEST_F(RenamingByPrints, F1081KeepsTheVerdictOfASeatThatKnewTheFormerMesh) {
   EXPECT_THAT(follow(), ElementsAre("a", "b"));
 }
 
+TEST_F(RenamingByPrints, F1081KnowsASiteThatWasAddedAfterTheAllowedOneHadChanged) {
+  mesh.relays.erase(mesh.relays.begin());
+  follow();
+  mesh.sites.push_back({"d"});
+  mesh.relays.push_back({.id = RelayId{9}, .site = 3});
+  follow();
+  mesh.relays.pop_back();
+  mesh.sites[0].in_file = false;
+  mesh.relays[0].site = 3;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+/// Site "d" was added after a mesh that is still remembered. Then the relay of "b" took the place of its own.
+class AnAddedSite : public RenamingByPrints {
+ protected:
+  AnAddedSite() {
+    remember();
+    mesh.sites.push_back({"d"});
+    mesh.relays.push_back({.id = RelayId{9}, .site = 3});
+  }
+
+  void remember() { former.push_back(std::make_shared<const Mesh>(mesh)); }
+  void expect_no_renaming() {
+    mesh.relays.pop_back();
+    mesh.sites[1].in_file = false;
+    mesh.relays[2].site = 3;
+    spec.pinned_site = "b";
+    follow_renaming(spec, former, mesh, prints);
+    EXPECT_THAT(spec.allowed_sites, ElementsAre("a", "b"));
+    EXPECT_EQ(spec.pinned_site, "b");
+  }
+
+  std::vector<std::shared_ptr<const Mesh>> former;
+};
+
+TEST_F(AnAddedSite, F1120IsKnownByALaterFormerMesh) {
+  remember();
+  expect_no_renaming();
+}
+
+TEST_F(AnAddedSite, F1120IsKnownByThePrintsOfASeatThatSawIt) {
+  follow();
+  expect_no_renaming();
+}
+
 TEST_F(RenamingByPrints, FollowsNothingThatMayBeAMove) {
   mesh.sites[0].name = "z";
   const Mesh renamed = mesh;

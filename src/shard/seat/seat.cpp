@@ -149,7 +149,7 @@ void Seat::run(const Moment& moment) {
   now_ = moment.now;
   if (mesh_ != context_.view->mesh && state_.seeded()) {
     mesh_ = context_.view->mesh;
-    follow_renaming(charter_.spec, context_.before_moves, *mesh_);
+    follow_renaming(charter_.spec, context_.before_moves, *mesh_, charter_.site_prints);
     follow_prints(charter_.spec, charter_.site_prints, context_.before_moves, *mesh_);
   }
   if (Standby* const role = standby()) {
