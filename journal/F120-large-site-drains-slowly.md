@@ -17,3 +17,16 @@ The drain then gives up after 10 s, in which a site-mate that is only being rest
 **Cost.** An operator has 10 s, and not 60, to add room before such a drain exits with 1.
 
 **Tests.** `UnevenSites.AllOfTheLargeSiteStopsPromptly...` and `ARelayWithALargerBudgetStopsPromptly...` were expected to fail before. Both now also demand status 1.
+
+## Two needless failures
+
+**Found by** a tester, whose drain of a larger relay took 61 s and not 10. A story did so in 9 of 40 seeds, and now in none.
+
+- A sweep does not ask a relay again that has just said that it is full. That relay then counted as unheard, and so as a hope of room. Its last answer now counts.
+- A larger relay failed although the others had all its recordings, because some were among their oldest. With no better place to wait for, those copies now count, and are watched until the exit.
+  Also copying to such a relay was tried, and dropped: it displaced last copies for drains that failed anyway.
+
+`FullMesh.ALargerRelayGivesUpPromptly...` and `...DrainsIfTheOthersStillHaveAll...` failed before.
+
+**What is left** is a trade. Room for the last copies can only be made by evicting a newer recording, or its second copy. And since [F976](F976-recordings-evicted-after-a-drain.md), nothing is evicted for a drain while a relay is down.
+`FullMesh.ALargerRelayHandsOverWhatOnlyItHas` (F90) and `FullMesh.ADrainHandsAllOverThoughARelayIsDead` (F120) are expected to fail. Both also demand that nothing is lost.

@@ -10,3 +10,4 @@
 A batch is at least one slot, so a very large store on a slow disk still has long ones.
 
 **Test.** `DrainProof.IsReadFromASlowDiskAFewRowsAtATime` failed without the fix.
+`DrainProof.IsQuickThoughTheOtherDiskIsSlow` shows what is left, in simulated time, and is expected to fail.

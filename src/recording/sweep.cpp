@@ -18,9 +18,13 @@ bool may_be_counted_on(const Host& host, RelayId relay) {
   return host.stays(relay) && !host.is_failing(relay);
 }
 
+bool is_another_store(const Host& host, const Relay& relay) {
+  return !relay.entry && relay.id != host.self() && relay.recordings_bytes >= Room::kUsefulBytesMin;
+}
+
 /// A relay that drains beside us may be waiting for us. One of our own site is restarted only once we exit.
 bool may_return(const Host& host, const Relay& relay) {
-  if (relay.entry || relay.id == host.self() || may_be_counted_on(host, relay.id)) return false;
+  if (!is_another_store(host, relay) || may_be_counted_on(host, relay.id)) return false;
   return !host.is_leaving(relay.id) || (host.is_lost(relay.id) && host.are_apart(relay.id, host.self()));
 }
 
@@ -159,7 +163,9 @@ void Sweep::on(RelayId from, const Holdings& holdings) {
   overdue_.erase(from);
   const auto entry = checks_.find(holdings.question);
   if (entry == checks_.end()) return;
-  last_heard_[from] = entry->second.heard[from] = holdings;
+  entry->second.heard[from] = holdings;
+  last_heard_[from] = {
+      .kept_age_us = holdings.kept_age_us, .room = holdings.room, .leaving = holdings.leaving};
   compare_ages(entry->second);
   if (!conclude(entry->second)) return;
   checks_.erase(entry);
@@ -200,17 +206,21 @@ std::vector<Span> Sweep::short_in(const Check& check, const Test& counts, std::s
   return short_of(ours_in(check), copies, wanted);
 }
 
-/// Those that hold some of it, then those that need evict nothing for it, then the rest.
+/// Those that hold some of it, then those that need evict nothing for it, then those that evict the oldest.
 std::vector<RelayId> Sweep::takers_in(const Check& check, const Test& takes) const {
   const auto* const leaving = std::get_if<Leaving>(&purpose_);
   const bool given_before = leaving != nullptr && leaving->copied.contains(check.match);
+  // A relay that we do not hear may have a copy, or room, or older ones to evict.
+  const bool may_displace = leaving == nullptr || !misses_a_relay(check);
   std::vector<RelayId> takers = those_in(check, [&](const Holdings& theirs) {
+    if (!may_displace && theirs.spans.empty() && !theirs.room.has_spare()) return false;
     const bool did_not_keep_it = given_before && theirs.evicted && !theirs.room.has_spare();
     return !theirs.leaving && theirs.room.takes_pieces() && !did_not_keep_it && takes(theirs);
   });
   std::ranges::stable_sort(takers, {}, [&](RelayId taker) {
     const Holdings& theirs = check.heard.at(taker);
-    return std::pair{theirs.spans.empty(), !theirs.room.has_spare()};
+    const bool is_full = !theirs.room.has_spare();
+    return std::tuple{theirs.spans.empty(), is_full, is_full ? UINT64_MAX - theirs.oldest_age_us : 0};
   });
   return takers;
 }
@@ -281,12 +291,9 @@ bool Sweep::conclude_leaving(Check& check) {
   if (copy(check, is_large, takes)) return true;
   if (!silent_in(check).empty()) return false;
 
-  // Ours is soon to follow only if we are full too: new relays, and those of a larger site, fill later. Or
-  // else no relay may be down, leaving or short of disk, so that no wait could bring room.
-  const auto is_full = [&](const Holdings& theirs) { return is_full_on_a_like_budget(theirs, ours); };
-  const auto others = std::ranges::count_if(
-      host_.mesh().listed(), [&](const Relay& relay) { return !relay.entry && relay.id != host_.self(); });
-  if (old && (!ours.room.has_spare() || std::ssize(those_in(check, is_full)) == others)) {
+  // With no better place to wait for, a copy on a small budget has to do.
+  if (!may_room_come(check) && find_safe(check, kAny)) return true;
+  if (old && has_had_its_turn(check)) {
     ++tally_.safe;
   } else {
     owe(check);
@@ -295,15 +302,41 @@ bool Sweep::conclude_leaving(Check& check) {
   return true;
 }
 
+bool Sweep::misses_a_relay(const Check& check) const {
+  return !silent_in(check).empty() || std::ranges::any_of(host_.mesh().listed(), [&](const Relay& relay) {
+    return may_return(host_, relay);
+  });
+}
+
+const Holdings* Sweep::word_of(RelayId relay, const Check& check) const {
+  const auto& words = check.heard.contains(relay) ? check.heard : last_heard_;
+  const auto word = words.find(relay);
+  return word != words.end() ? &word->second : nullptr;
+}
+
 /// Not if each other relay has spent its budget on newer recordings, or is of our site and stops with us.
 bool Sweep::may_room_come(const Check& check) const {
+  if (misses_a_relay(check)) return true;
   return std::ranges::any_of(host_.mesh().listed(), [&](const Relay& relay) {
-    if (relay.entry || relay.id == host_.self()) return false;
+    if (!is_another_store(host_, relay)) return false;
     if (host_.is_leaving(relay.id)) return host_.are_apart(relay.id, host_.self());
-    const auto heard = check.heard.find(relay.id);
-    if (heard == check.heard.end()) return true;
-    const Room& room = heard->second.room;
-    return !room.takes_pieces() || room.is_shrinking() || would_keep(heard->second, ours_in(check).age_us);
+    const Holdings* const theirs = word_of(relay.id, check);
+    return theirs == nullptr || theirs->leaving || !theirs->room.takes_pieces() ||
+           theirs->room.is_shrinking() || would_keep(*theirs, ours_in(check).age_us);
+  });
+}
+
+/// The rest of the mesh is known to be too full for it. A relay that stops with us is not known to be, so
+/// then it must be among the next that we would evict ourselves. New relays, and those of a larger site, fill
+/// later than the rest, so room of our own is given up only if their budgets are like ours.
+bool Sweep::has_had_its_turn(const Check& check) const {
+  if (may_room_come(check)) return false;
+  const Holdings& ours = ours_in(check);
+  if (!would_keep(ours, ours.age_us)) return true;
+  return std::ranges::all_of(host_.mesh().listed(), [&](const Relay& relay) {
+    if (!is_another_store(host_, relay)) return true;
+    return !host_.is_leaving(relay.id) &&
+           (!ours.room.has_spare() || is_full_on_a_like_budget(*word_of(relay.id, check), ours));
   });
 }
 
@@ -327,12 +360,14 @@ bool Sweep::find_safe(const Check& check, const Test& counts) {
   if (!short_in(check, counts, copies_wanted(check)).empty()) return false;
   ++tally_.safe;
   if (!is_leaving()) return true;
+  const Holdings& ours = ours_in(check);
   for (const RelayId keeper : those_in(check, counts)) {
     const Holdings& theirs = check.heard.at(keeper);
     if (theirs.is_empty()) continue;
-    const bool is_kept = would_keep(theirs, ours_in(check).age_us);
+    const bool may_go =
+        !would_keep(theirs, ours.age_us) && is_full_on_a_like_budget(theirs, ours) && has_had_its_turn(check);
     tally_.counted.push_back(
-        {keeper, check.match, theirs.attrition, is_kept ? std::optional(theirs.written) : std::nullopt});
+        {keeper, check.match, theirs.attrition, may_go ? std::nullopt : std::optional(theirs.written)});
   }
   return true;
 }

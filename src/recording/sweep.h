@@ -35,7 +35,7 @@ class Sweep {
     RelayId keeper{};
     MatchId match;
     Attrition attrition;
-    /// Holdings::written. None if the recording is so old that any relay would soon evict it.
+    /// Holdings::written. None if we would let the recording go, were that copy evicted.
     std::optional<std::int64_t> written;
   };
 
@@ -89,7 +89,11 @@ class Sweep {
   [[nodiscard]] std::vector<RelayId> those_in(const Check& check, const Test& test) const;
   [[nodiscard]] std::vector<Span> short_in(const Check& check, const Test& counts, std::size_t wanted) const;
   [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, const Test& takes) const;
+  [[nodiscard]] bool misses_a_relay(const Check& check) const;
+  /// Its answer in this check, or else what it last said of its room. Null if it has said nothing.
+  [[nodiscard]] const Holdings* word_of(RelayId relay, const Check& check) const;
   [[nodiscard]] bool may_room_come(const Check& check) const;
+  [[nodiscard]] bool has_had_its_turn(const Check& check) const;
   void begin_checks();
   void compare_ages(const Check& check);
   void seek(RelayId relay, Question question, const MatchId& match);
@@ -118,7 +122,7 @@ class Sweep {
   std::map<Question, Check> checks_;
   Instant checks_began_at_;
   std::set<RelayId> overdue_;               ///< We make do without them, until they answer again.
-  std::map<RelayId, Holdings> last_heard_;  ///< For their room.
+  std::map<RelayId, Holdings> last_heard_;  ///< Only what it says of their room.
   std::deque<Shortage> shortages_;
   Question question_ = 0;  ///< To our own disk.
   Instant ask_at_ = kLongAgo;

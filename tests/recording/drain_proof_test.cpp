@@ -1,4 +1,5 @@
 // A drain exits with 0 only if relays that stay have all that its disk holds, at that moment.
+#include "tests/base/known_bug.h"
 #include "tests/recording/stocked.h"
 
 namespace tw::sim {
@@ -85,6 +86,16 @@ TEST(DrainProof, IsReadFromASlowDiskAFewRowsAtATime) {
   }
   EXPECT_GT(largest, 0);
   EXPECT_LT(largest, 100);
+}
+
+TEST(DrainProof, IsQuickThoughTheOtherDiskIsSlow) {
+  Stocked story({1, 1});
+  story.plant(kRow, 1000);
+  story.run_for(20s);
+  fault::slow_disk(story, 1, 500ms, kForGood);
+  const std::optional<int> status = story.drain(0, 10s);
+  KNOWN_BUG("F814") EXPECT_EQ(status, 0);
+  EXPECT_EQ(story.drain(0, 2min), 0);
 }
 
 TEST(DrainProof, CoversEndingsThatHaveNoResult) {
