@@ -14,6 +14,18 @@ Duration faded(Duration value, Duration elapsed, Duration half_life) {
 
 }  // namespace
 
+void Liveness::introduce(PeerHealth& pair, std::uint32_t run, Instant arrival) {
+  std::optional<Instant> restarted_at;
+  bool knew_another_run = false;
+  for (const PeerHealth* const other : pairs_) {
+    const std::uint32_t known = other->granted_term().run;
+    if (other->peer().relay != pair.peer().relay || known == 0) continue;
+    knew_another_run = knew_another_run || known != run;
+    if (known == run) restarted_at = std::min(restarted_at.value_or(kNever), other->restarted_at());
+  }
+  if (restarted_at || knew_another_run) pair.note_restart(restarted_at.value_or(arrival));
+}
+
 void Liveness::fade(Duration gap) {
   const bool is_long = timing::kMarginPerStall * stall_ > timing::kMarginMax;
   stall_ = faded(stall_, gap, is_long ? timing::kLongStallHalfLife : timing::kStallHalfLife);

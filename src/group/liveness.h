@@ -11,7 +11,7 @@ namespace tw {
 
 class Liveness {
  public:
-  /// `run` is random, and new for each run of the process.
+  /// `run` is random, and new for each run of the process. All its threads have the same.
   explicit Liveness(std::uint32_t run) : run_(run | 1) {}
 
   /// A pair stays at its address for good, since a term that was forgotten could be pledged twice.
@@ -22,6 +22,14 @@ class Liveness {
   /// `distance` is a guess, for use until the round trip has been measured.
   PeerHealth& add(Peer peer, Duration distance) {
     return *pairs_.emplace_back(&by_peer_.try_emplace(peer.key(), peer, run_, distance).first->second);
+  }
+
+  /// A relay can restart with other threads. So a pair's first pulse is set against what the others have
+  /// heard.
+  void hear(PeerHealth& pair, const Pulse& pulse, Instant arrival) {
+    if (pair.granted_term().run == 0) [[unlikely]]
+      introduce(pair, pulse.term.run, arrival);
+    pair.hear(pulse, arrival);
   }
 
   /// The thread has slept by choice since the last review, which is no stall.
@@ -51,6 +59,7 @@ class Liveness {
   [[nodiscard]] Duration starvation() const { return turn_ > timing::kStarvedTurn ? turn_ : Duration{}; }
 
  private:
+  void introduce(PeerHealth& pair, std::uint32_t run, Instant arrival);
   void fade(Duration gap);
   void weigh_starvation(Duration gap);
 

@@ -149,6 +149,8 @@ class PeerHealth {
   void hear(const Pulse& pulse, Instant arrival);
   /// Its pulses show this too, but a trunk knows it a round trip sooner.
   void hear_restart(Instant arrival);
+  /// The process restarted before this pair first heard it.
+  void note_restart(Instant at) { restarted_at_ = std::max(restarted_at_, at); }
   /// Our own thread has just stalled. So, perhaps, did the peer's, and it has not heard from us meanwhile.
   void excuse(Instant now);
   /// Whether its seats should look again: it has got worse, or has restarted. `forbearance` is 0 unless our

@@ -71,8 +71,7 @@ class Shard::Parts {
                  view,
                  std::move(games),
                  Egress(*view, settings.port, settings.seed, host),
-                 ShardTransport(context_.egress, context_.view,
-                                static_cast<std::uint32_t>(Random(derive(settings.seed, "run"))())),
+                 ShardTransport(context_.egress, context_.view),
                  Wills(host.will_memory(), {view->self, settings.port})},
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
@@ -363,7 +362,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
             if (const std::optional<seat::Message> whole = local->seat->slices().add(slice, moment_.now))
               handle(sender, {between::ToSeat{slice.to, *whole}}, arrival);
           },
-          [&](const Pulse& pulse) { sender.hear(pulse, arrival); },
+          [&](const Pulse& pulse) { context_.transport.liveness.hear(sender, pulse, arrival); },
           [&](const between::Vouch& vouch) {
             context_.transport.peer({from, vouch.port}).hear(arrival);
           },

@@ -85,6 +85,28 @@ TEST(Threads, ThatPeersHaveNotReadOfLeaveEveryMatchWithinReach) {
   }
 }
 
+TEST(Threads, F1201ThatAStandbyRestartsWithCostNoMatchOfTwoSeats) {
+  for (const std::uint8_t before : {std::uint8_t{1}, std::uint8_t{2}}) {
+    for (const bool reloads_first : {false, true}) {
+      SCOPED_TRACE(fmt::format("from {} threads, reloading first: {}", before, reloads_first));
+      Layout layout = three_sites(before);
+      layout.sites.resize(2);
+      Story story(layout);
+      host_some(story, wired(1));
+      const File file = edited(story.mesh, [&](Mesh& mesh) { mesh.relays[1].threads = before == 1 ? 2 : 1; });
+      fault::crash(story, 1, kForGood);
+      if (reloads_first) reload_all_but(story, 1, file);
+      story.run_for(1s);
+      story.machines[1]->reload(file);
+      story.machines[1]->start();
+      story.run_for(1s);
+      reload_all_but(story, 1, file);
+      story.run_for(3s);
+      for (const auto& match : story.fixtures) EXPECT_GT(story.during(300ms, *match->players[0]).verdicts, 0);
+    }
+  }
+}
+
 TEST(Threads, ThatWereAddedVoidNoTicket) {
   Story story(three_sites());
   MatchPlan plan = wired(2);

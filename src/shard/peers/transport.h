@@ -10,8 +10,8 @@ namespace tw {
 
 class ShardTransport final : public Transport {
  public:
-  ShardTransport(Egress& egress, const std::shared_ptr<const MeshView>& view, std::uint32_t run)
-      : liveness(run), egress_(egress), view_(view) {}
+  ShardTransport(Egress& egress, const std::shared_ptr<const MeshView>& view)
+      : liveness(static_cast<std::uint32_t>(view->of(view->me()).life)), egress_(egress), view_(view) {}
 
   PeerHealth& peer(Peer peer) {
     PeerHealth* const known = liveness.find(peer);
