@@ -40,7 +40,10 @@ std::int64_t commits_in(const fs::path& database) {
   std::error_code unseen;
   if (!fs::exists(database, unseen) && !unseen) return 0;
   try {
-    return sqlite::Database(database, SQLITE_OPEN_READONLY).integer("SELECT commits FROM file");
+    const bool is_alone = sqlite::lacks_room_for_index(database);
+    sqlite::Database file(database, is_alone ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY);
+    if (is_alone) file.keep_index_in_memory();
+    return file.integer("SELECT commits FROM file");
   } catch (const sqlite::Error& error) {
     if (!error.is_corruption()) throw;
     return 0;

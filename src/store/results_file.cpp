@@ -22,10 +22,12 @@ bool is_refused(const store::Task& task, const ResultsFile::Refusal& refusal) {
 
 ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_commits, bool takes_writes)
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {
+  const bool is_alone = !takes_writes && sqlite::lacks_room_for_index(file);
+  if (is_alone) database_.keep_index_in_memory();
   if (!takes_writes && database_.integer("PRAGMA user_version") > 0) checkpoint();
   bring_up_to_date(database_);
   if (takes_writes && database_.in_transaction()) database_.run("COMMIT");
-  has_unwritten_migration_ = database_.in_transaction();
+  only_reads_ = is_alone || database_.in_transaction();
   read_tallies();
   if (sqlite::Rows row = database_.query("SELECT commits, noise FROM file"); row.next()) {
     commits_ = std::max(row.integer(0), noted_commits);
@@ -52,8 +54,7 @@ std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& 
   std::vector<store::Outcome> outcomes;
   outcomes.reserve(jobs.size());
   const std::int64_t changes = database_.changes();
-  const bool only_reads = has_unwritten_migration();
-  if (!only_reads) database_.run("BEGIN");
+  if (!only_reads_) database_.run("BEGIN");
   for (const store::Job& job : jobs) {
     now_s_ = job.now_s;
     store::Answer answer = refusal && is_refused(job.task, *refusal)
@@ -64,9 +65,9 @@ std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& 
   note_tallies();
   note_blocks();
   const std::int64_t commits = commits_ + (database_.changes() != changes ? 1 : 0);
-  if (commits != commits_ && only_reads) throw std::runtime_error("the disk has no room to migrate the file");
+  if (commits != commits_ && only_reads_) throw std::runtime_error("the disk is full");
   if (commits != commits_) database_.run("UPDATE file SET commits = ?", commits);
-  if (!only_reads) database_.run("COMMIT");
+  if (!only_reads_) database_.run("COMMIT");
   commits_ = commits;
   return outcomes;
 }

@@ -17,11 +17,13 @@ class ResultsFile : public Refuge {
  public:
   /// Makes the file if there is none, and brings one of an earlier format up to date. May throw TooNew.
   /// It counts its commits on from `noted_commits`, if it has fewer.
-  /// Unless the disk `takes_writes`, a migration stays in memory, and nothing can be written after it.
+  /// Unless the disk `takes_writes`, what finds no room there stays in memory: a migration, or the log's
+  /// index.
   explicit ResultsFile(const std::filesystem::path& file, std::int64_t noted_commits = 0,
                        bool takes_writes = true);
 
-  [[nodiscard]] bool has_unwritten_migration() const { return has_unwritten_migration_; }
+  /// Then nothing can be written, until the file is opened again.
+  [[nodiscard]] bool only_reads() const { return only_reads_; }
 
   /// For filling it in bulk, out of order.
   void enlarge_cache() { database_.run("PRAGMA cache_size = -3000000"); }
@@ -38,7 +40,7 @@ class ResultsFile : public Refuge {
   void roll_back();
   /// Moves the log into the file, so that its room is used again.
   void checkpoint() {
-    if (!has_unwritten_migration()) database_.run("PRAGMA wal_checkpoint(PASSIVE)");
+    if (!only_reads_) database_.run("PRAGMA wal_checkpoint(PASSIVE)");
   }
   /// Inside the file.
   store::Space space();
@@ -96,7 +98,7 @@ class ResultsFile : public Refuge {
 
   std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.
   sqlite::Database database_;
-  bool has_unwritten_migration_ = false;
+  bool only_reads_ = false;
   EndingsTables endings_{database_};
   TailsTable tails_{database_};
   LooseEndings loose_endings_;

@@ -54,6 +54,8 @@ constexpr const char* kFrom5To6 = R"(
   ALTER TABLE unfinished RENAME TO unchecked;
   CREATE TABLE unfinished(id BLOB NOT NULL UNIQUE, game BLOB NOT NULL, checksum INTEGER NOT NULL);
   ALTER TABLE pulled ADD COLUMN pulled_at INTEGER NOT NULL DEFAULT 0;
+  UPDATE pulled SET pulled_at = (
+    SELECT max(logged_at & 0xffffffff) FROM (SELECT logged_at FROM endings ORDER BY position DESC LIMIT 1000));
   CREATE TABLE file(commits INTEGER NOT NULL, noise BLOB);
   INSERT INTO file VALUES(0, (SELECT noise FROM probe));
 )";

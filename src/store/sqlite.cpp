@@ -147,4 +147,15 @@ Database::Inodes Database::inodes_of_log() const {
   return {inode_of("-wal"), inode_of("-shm")};
 }
 
+bool lacks_room_for_index(const std::filesystem::path& file) {
+  struct stat log {};
+  if (::stat((file.string() + "-wal").c_str(), &log) == 0 ? log.st_size != 0 : errno != ENOENT) return false;
+  try {
+    Database(file, SQLITE_OPEN_READONLY).run("PRAGMA user_version");
+    return false;
+  } catch (const Error& error) {
+    return error.lacks_room_for_index();
+  }
+}
+
 }  // namespace tw::sqlite

@@ -24,6 +24,8 @@ class Error : public std::runtime_error {
   [[nodiscard]] int code() const { return code_ & 0xff; }
   /// The file itself is damaged, so trying again is of no use.
   [[nodiscard]] bool is_corruption() const { return code() == SQLITE_CORRUPT || code() == SQLITE_NOTADB; }
+  /// The index of the log, which connections share, could not be given its size.
+  [[nodiscard]] bool lacks_room_for_index() const { return code_ == SQLITE_IOERR_SHMSIZE; }
   /// The disk would not give some of the file, which may well be sound. Close it before trying again.
   [[nodiscard]] bool is_failed_read() const {
     return code_ == SQLITE_IOERR_READ || code_ == SQLITE_IOERR_CORRUPTFS;
@@ -95,6 +97,8 @@ class Database {
   /// has.
   void drop_caches();
 
+  /// Before the first statement. That keeps every other connection out, until this one is closed.
+  void keep_index_in_memory() { run("PRAGMA locking_mode = EXCLUSIVE"); }
   /// The file was deleted or replaced, so what we write to it will never be read.
   [[nodiscard]] bool has_moved() const;
   /// Call it once the log is in use.
@@ -120,5 +124,8 @@ class Database {
   std::map<std::string_view, std::unique_ptr<sqlite3_stmt, Close>> statements_;
   std::optional<Inodes> log_inodes_;
 };
+
+/// Only if the file's log is empty, as an orderly stop leaves it. Any other may have a tail to salvage.
+bool lacks_room_for_index(const std::filesystem::path& file);
 
 }  // namespace tw::sqlite

@@ -88,7 +88,7 @@ void SqliteStore::open(bool takes_writes) {
     file_.reset();
     damaged_ = true;
   }
-  if (salvager_.wants_a_look() || (file_ && file_->has_unwritten_migration())) file_.reset();
+  if (salvager_.wants_a_look() || (file_ && file_->only_reads())) file_.reset();
   if (!file_) {
     create_private_directory(path_.parent_path());
     if (const std::optional<std::string> why = folder_.claim()) throw std::runtime_error(*why);

@@ -11,6 +11,7 @@
 #include "store/memory_store.h"
 #include "store/sqlite.h"
 #include "store/wrecks.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -853,6 +854,42 @@ TEST_F(SqliteStore, F973AFileThatHasNoRoomToMigrateIsStillRead) {
   EXPECT_EQ(readable(10), 10);
   EXPECT_EQ(held(saved.match).result, saved.result);
   EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1202AFileWhoseLogHasNoRoomForAnIndexIsStillRead) {
+  fill(10);
+  store.reset();
+  {
+    const FileSizeLimit limit(4096);
+    reopen();
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_TRUE(std::holds_alternative<store::Failed>(run(store::Put{copy_number(50)})));
+      EXPECT_EQ(readable(10), 10);
+    }
+  }
+  fill(20);
+  EXPECT_EQ(sqlite::Database(file, SQLITE_OPEN_READONLY).integer("SELECT count(*) FROM results"), 20)
+      << "A backup can read it again";
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1203TheUpgradeIsNoAbsenceOfAKeeper) {
+  for (const bool was_away : {false, true}) {
+    restore("released_results_5.sql");
+    now_s = 1'799'441'989 + (was_away ? kEndingsKeptMinS : 60);
+    const LogMark pulled{RelayId{3}, 1, 8458381087408378586};
+    run(store::LogEndings{{}, store::LogEndings::Stretch{pulled, {RelayId{3}, 1, 1}, true, true}});
+    EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).gap, was_away);
+  }
+}
+
+TEST_F(SqliteStore, F1203ALogThatWasOnlyDownForFourDaysLeavesNoGap) {
+  const LogMark pulled{RelayId{3}, 1, 1};
+  run(store::LogEndings{{}, store::LogEndings::Stretch{{RelayId{3}}, pulled}});
+  now_s += kEndingsKeptMinS * 4 / 7;
+  run(store::LogEndings{{}, store::LogEndings::Stretch{{RelayId{2}}, {RelayId{2}, 1, 1}}});
+  run(store::LogEndings{{}, store::LogEndings::Stretch{pulled, {RelayId{3}, 1, 2}, true, true}});
+  KNOWN_BUG("F1203") EXPECT_FALSE(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).gap);
 }
 
 TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {

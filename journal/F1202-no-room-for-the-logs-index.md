@@ -1,0 +1,15 @@
+# F1202: a second restart on a full disk hid every result
+
+**Found by** a tester, with `full-disk-hides-results`. Another program kept the disks full, and after the second orderly restart all 20 results were `unavailable` until there was room. 0.6.0 does the same. Nothing was lost.
+
+**Cause.** An orderly stop deletes SQLite's index of the log, `results.db-shm`. The first restart had spent the reserve, so the index could not be made again, and the file never opened.
+
+**Fix.** Once the disk has refused every kind of write, and the index too, the store reads in SQLite's exclusive mode, which keeps the index in memory. As for [F973](F973-no-room-to-migrate.md), each batch first tries the ordinary way.
+
+**Not chosen:** keeping the index's file. SQLite truncates it at the first opening, so another program could still take the room.
+
+**Not covered.** A log that is not empty is never opened so, since closing it would destroy a tail that a salvage may need. After a crash the index's room is still there.
+
+**Cost.** In that state a backup can find the file locked. Each start opens it once more.
+
+**Test.** `SqliteStore.F1202*` failed before the fix. The script holds, also after an upgrade.
