@@ -122,6 +122,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                    builds.on(shard, load);
                    directory.on(shard, load);
                    link_prober_.on(shard, load);
+                   saver_.on(load);
                    capacity_.on(shard, std::move(load));
                  },
                  [&](recording::Cut& cut) { recorder.outbox.add(std::move(cut)); },

@@ -21,12 +21,10 @@ constexpr Duration kPersistence = 5s;
 
 Saver::Saving* Saver::open(const store::Copy& copy) {
   if (open_.size() >= kOpenMax && !open_.contains(copy.match)) return nullptr;
-  const auto [entry, fresh] = open_.try_emplace(
-      copy.match,
-      Saving{.copy = copy, .backoff = kBackoffFirst, .go_round_at = context_.now + Detours::kPatience});
+  const auto [entry, fresh] = open_.try_emplace(copy.match, Saving{.copy = copy, .backoff = kBackoffFirst});
   Saving& saving = entry->second;
   saving.give_up_at = context_.now + kPersistence;
-  if (fresh) send(saving);
+  if (fresh && pace_.admits()) send(saving);
   return &saving;
 }
 
@@ -67,11 +65,14 @@ bool Saver::send(Saving& saving) {
   if (saving.copy.settled)
     std::erase_if(homes, [&](RelayId home) { return saving.kept.contains(home) || watch_.is_lost(home); });
   using enum Tails::Haste;
+  saving.go_round_at = std::min(saving.go_round_at, context_.now + Detours::kPatience);
   const bool overdue = context_.now >= saving.go_round_at;
+  const std::uint64_t sent_before = context_.trunks.bytes_sent();
   tails_.send(homes, saving.copy,
               saving.attempts > kAttemptsWithTail ? kResultFirst
               : overdue                           ? kOverdue
                                                   : kNone);
+  pace_.charge(context_.trunks.bytes_sent() - sent_before);
   saving.send_at = context_.now + saving.backoff;
   saving.backoff = std::min(2 * saving.backoff, kBackoffMax);
   return !homes.empty();
@@ -108,13 +109,19 @@ void Saver::distrust(RelayId home) {
 }
 
 void Saver::beat() {
-  for (auto entry = open_.begin(); entry != open_.end();) {
-    Saving& saving = entry->second;
-    // A page that every home has is remembered all the same, or it could be saved again while others are.
-    const bool over = context_.now >= saving.give_up_at ||
-                      (context_.now >= saving.send_at && !send(saving) && !saving.before);
-    entry = over ? open_.erase(entry) : std::next(entry);
+  pace_.beat(context_.now);
+  // Whatever has been due for longest goes first, so results whose homes are silent hold up no others.
+  std::vector<Saving*> due;
+  for (auto& [match, saving] : open_) {
+    if (context_.now >= saving.send_at && context_.now < saving.give_up_at) due.push_back(&saving);
   }
+  std::ranges::stable_sort(due, {}, &Saving::send_at);
+  for (Saving* const saving : due) {
+    if (!pace_.admits()) break;
+    // A page that every home has is remembered all the same, or it could be saved again while others are.
+    if (!send(*saving) && !saving->before) saving->give_up_at = context_.now;
+  }
+  std::erase_if(open_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
 }
 
 std::size_t Saver::unsaved() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "control/results/save_pace.h"
 #include "control/results/stand_ins.h"
 #include "control/results/tails.h"
 
@@ -25,6 +26,7 @@ class Saver {
   void complete(const store::Copy& copy);
 
   void on(RelayId from, const Kept& kept);
+  void on(const report::Load& load) { pace_.note(load, context_.me().threads, context_.now); }
   /// What it said before may not be on the disk that it has now.
   void distrust(RelayId home);
   void beat();
@@ -45,8 +47,8 @@ class Saver {
     std::shared_ptr<const MatchResult> before{};  ///< A page's: the result that waits for it.
     std::map<RelayId, Word> kept;
     Duration backoff{};
-    Instant go_round_at;  ///< From then on, homes are also written to by detours.
-    Instant send_at;
+    Instant go_round_at = kNever;  ///< From then on, homes are also written to by detours.
+    Instant send_at = kLongAgo;
     Instant give_up_at;
   };
 
@@ -61,6 +63,7 @@ class Saver {
   Detours& detours_;
   Tails& tails_;
   StandIns stand_ins_{context_, watch_};
+  SavePace pace_;
   std::function<void(const MatchId&)> on_saved_;
   std::map<MatchId, Saving> open_;
 };

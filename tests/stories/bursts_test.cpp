@@ -1,0 +1,62 @@
+// Many matches need the link for something large at one moment, and play must go on beside it.
+#include "lab/sim/lines.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+/// Four relays, on lines that carry so many times what the busiest sends.
+class BusyRegion : public Stage {
+ public:
+  BusyRegion(const Prop::Shape& shape, const Prop::Script& script, double headroom, Duration buffer)
+      : Stage(prop_region(shape, 4)) {
+    for (std::size_t count = 0; count < 48; ++count) {
+      const std::size_t site = count % 4;
+      request::Create wanted = lobby(4, script);
+      for (auto& player : wanted.players) player.rtt_ms = {{mesh->sites[site].name, 5}};
+      const reply::Created created = create(wanted);
+      matches.push_back(created.match);
+      for (const Ticket& ticket : created.tickets)
+        guests.emplace_back(*this, ticket, Visitor::Line{layout.sites[site].place});
+    }
+    run_for(1s);
+    const double busiest = std::ranges::max(Service::during(*this, 500ms).bytes_per_s);
+    for (const auto& machine : machines) network.set_line(machine->node(), {8 * headroom * busiest, buffer});
+    EXPECT_LT(longest_wait_ms(500ms), 100);
+  }
+
+  /// Returns the longest that any player waits for a confirmed state, until all those matches are saved.
+  std::int64_t wait_ms_as_all_end_but(std::size_t playing_on) {
+    for (std::size_t index = playing_on; index < matches.size(); ++index)
+      machines[index % 4]->ask(request::End{matches[index]}, [](const Reply& /*reply*/) {});
+    Duration longest{};
+    const auto all_are_closed = [&] {
+      std::size_t open = 0;
+      for (const Guest& guest : guests) {
+        if (!guest.saw_final) longest = std::max(longest, guest.longest_wait());
+        open += guest.closed == TW_CLOSE_SAVED ? 0 : 1;
+      }
+      return open == 4 * playing_on;
+    };
+    EXPECT_TRUE(run_until(all_are_closed, 6s));
+    return to_ms(longest);
+  }
+
+  std::vector<MatchId> matches;
+};
+
+TEST(Bursts, F630MatchesThatEndAtOnceStallNobodyForASecond) {
+  BusyRegion region({}, {.outcome_bytes = TW_OUTCOME_BYTES_MAX}, 1.5, 200ms);
+  EXPECT_LT(region.wait_ms_as_all_end_but(8), 1000);
+  EXPECT_EQ(region.tally.takeovers, 0);
+}
+
+TEST(Bursts, F621NorDoTheirLastTicksTakeLongerThanOthers) {
+  BusyRegion region({}, {.outcome_bytes = TW_OUTCOME_BYTES_MAX}, 1.5, 200ms);
+  const std::int64_t wait_ms = region.wait_ms_as_all_end_but(0);
+  KNOWN_BUG("F621") EXPECT_LT(wait_ms, 100);
+}
+
+}  // namespace
+}  // namespace tw::sim
