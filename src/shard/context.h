@@ -39,6 +39,8 @@ struct ShardContext {
   bool trunks_apart = false;
   /// When a stall of this thread last ended. Nothing expires for time that it slept through.
   Instant awake_since = kLongAgo;
+  /// In that stall and those before it, back to when it was last awake for kPlayerTimeout.
+  Duration slept{};
 
   /// Frames wait for a datagram that should have come by then, so the shard looks for it between beats.
   Instant alert_until = kLongAgo;

@@ -153,6 +153,56 @@ TEST(Silence, AnIdlePlayerHasItsFiveSecondsAcrossAHandoff) {
   EXPECT_TRUE(timed_out);
 }
 
+/// One of two players has been silent for 4 s.
+class SilentPlayer : public testing::Test {
+ protected:
+  SilentPlayer() {
+    stage_.guests[0].on_event = [this](const tw_event& event) {
+      timed_out_ |= event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_PLAYER_TIMED_OUT;
+    };
+    stage_.guests[1].runs = false;
+    stage_.run_for(4s);
+  }
+
+  void pause_relays(Duration span) {
+    for (const auto& machine : stage_.machines) machine->pause(span);
+    stage_.run_for(span);
+  }
+
+  Stage stage_;
+  const MatchId match_ = stage_.open(stage_.lobby(2));
+  bool timed_out_ = false;
+};
+
+TEST_F(SilentPlayer, F693IsTimedOutThoughTheRelaysPauseEveryFewSeconds) {
+  for (int pauses = 0; pauses < 3; ++pauses) {
+    pause_relays(1100ms);
+    stage_.run_for(2500ms);
+    EXPECT_TRUE(timed_out_);
+  }
+}
+
+TEST_F(SilentPlayer, F693IsNotChargedForTheTimeThatTheRelaysSlept) {
+  stage_.guests[1].runs = true;
+  stage_.run_for(1s);
+  stage_.guests[1].runs = false;
+  for (int pauses = 0; pauses < 2; ++pauses) {
+    pause_relays(3s);
+    stage_.run_for(2400ms);
+  }
+  EXPECT_FALSE(timed_out_);
+  stage_.run_for(3s);
+  EXPECT_TRUE(timed_out_);
+}
+
+TEST_F(SilentPlayer, IsTimedOutAfterFiveSecondsThoughItsAuthorityDies) {
+  stage_.machines[stage_.seat(match_, 0)]->crash();
+  stage_.run_for(1500ms);
+  KNOWN_BUG("F693") EXPECT_TRUE(timed_out_);
+  stage_.run_for(1s);
+  EXPECT_TRUE(timed_out_);
+}
+
 /// Over several outages, with a quarter of the inputs free to move.
 std::ptrdiff_t inputs_predicted_twice(std::uint64_t seed) {
   Layout layout = prop_region();

@@ -8,6 +8,8 @@ using Kind = report::Activity::Kind;
 /// A turn begins no further tick after this long, or after a tick's own length if that is more. So a game
 /// that is too slow holds back its own clock, and not its thread's other matches or its pulses.
 constexpr Duration kTurnMax = 20ms;
+/// For a player who came back while this thread slept to be heard again.
+constexpr Duration kGraceAfterSleep = 2s;
 
 /// The release that covers every authority whose records are in the log, if that is known.
 const seat::Release* release_of_predecessor(const Group& group) {
@@ -108,8 +110,9 @@ void Authority::prepare(const Moment& moment) {
   if (sessions_.has_put_off()) [[unlikely]]
     admit_put_off(moment);
   if (due <= last_due_ || !(pace.will_frame_be_due(due - last_due_) || lags())) return;
-  // What players sent while this thread slept may have been dropped.
-  if (moment.heard_until >= context_.awake_since + kPlayerTimeout) sessions_.time_out(moment.heard_until);
+  // What players sent while this thread slept may have been dropped, so that time is not their silence.
+  if (const Duration awake = moment.heard_until - context_.awake_since; awake >= kGraceAfterSleep)
+    sessions_.time_out(moment.heard_until - (awake < kPlayerTimeout ? context_.slept : Duration{}));
   referee_.prepare(moment.heard_until);
 }
 

@@ -50,7 +50,10 @@ void count_linked_players(LocalMatch& local, Instant now) {
 
 void Scheduler::read_clock() {
   const Instant before = std::exchange(moment_.now, context_.host.now());
-  if (moment_.now - before > 1s) context_.awake_since = moment_.now;
+  if (moment_.now - before <= 1s) return;
+  if (before >= context_.awake_since + kPlayerTimeout) context_.slept = {};
+  context_.slept += moment_.now - before;
+  context_.awake_since = moment_.now;
 }
 
 void Scheduler::run(Instant heard_until, Duration reading) {
