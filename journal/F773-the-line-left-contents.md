@@ -12,3 +12,6 @@ The second rule mends a case that the script does not have: results that waited 
 **Cost.** While any copy is hidden by the line alone, one block of up to 256 is asked about each second.
 
 **Tests.** `Retention.AHomeThatWasAwayUntilItWasLifted...` was expected to fail until now. `Retention.F773...` and `SqliteStore.F773...` failed without the fix.
+
+**Why the rest stays.** After every disk is restored, the disks and the file are byte for byte those of a mesh whose line was mistyped, and which never expired anything. `Expiry.TheLineEmptiesNothing...` demands that this one keep its results.
+So no rule can pass both tests. A line that relays had signed would tell them apart, but that is a new form of the setting, and was not built.

@@ -22,3 +22,6 @@
 - Only draft 02 is spoken, which the manual now says. A browser that drops it falls back to WebSocket.
 
 **Tests.** `QuicRules.*`, `*.F944*` and `NativeWebSocket.*` failed without the fixes. Only the script checks the name that TLS is given.
+
+**A second attempt at the id.** We let spare ids through the filter. A client that migrated was then addressed by its new id, but ngtcp2 aborted in two of the `Quic.F740*` tests, so any client could have ended the gateway.
+Feeding it the spare only at the move would mean forging a frame inside the decrypt callback, and it would still hold two ids. That was not built.

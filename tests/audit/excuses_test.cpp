@@ -83,6 +83,19 @@ TEST_F(Excuses, AnInputThatReachedItsRelaysMachineInTimeIsOwedItsTick) {
   KNOWN_BUG("W6") EXPECT_TRUE(caught);
 }
 
+TEST_F(Excuses, ARecordingIsOwedWholeThoughAnotherHadOneCopyWhenADiskWasLost) {
+  constexpr const char* kWholeCheck = "recording-is-whole";
+  Answer& download = match_.downloads.emplace_back();
+  download.answered = due(kTicks) + 1min;
+  download.status = 409;
+  download.last_word = true;
+  record_.episodes = {{.began = due(kTicks) + 30s, .ended = due(kTicks) + 40s, .loses_disk = true}};
+  EXPECT_TRUE(breaks(kWholeCheck));
+  record_.episodes.front().while_mending = true;
+  const bool caught = breaks(kWholeCheck);
+  KNOWN_BUG("W12") EXPECT_TRUE(caught);
+}
+
 TEST_F(Excuses, ARelaysOwnTimeOfArrivalExcusesNothing) {
   refuse(200);
   Connection& player = match_.connections.front();

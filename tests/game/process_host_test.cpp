@@ -229,6 +229,50 @@ TEST_F(Neighbourhood, RandomWildWritesChangeNoInnocentMatch) {
   }
 }
 
+/// It is given the address that chance gives one wild write in a million.
+TEST(ProcessHost, AWriteThatHitsANeighboursLargeStateChangesNothing) {
+  const auto game = load_build(VANDAL_MODULE, "20000 marks").game;
+  const auto victims_view = [&](std::string_view neighbours_setup) {
+    ProcessHost host;
+    Batch batch(host);
+    HostedStates& victim = batch.add(*game, 1, "tell 1").states;
+    batch.play_until(1);
+    std::uint64_t address = 0;
+    std::memcpy(&address, victim.emitted(1).front().bytes, sizeof address);
+    batch.add(*game, address, neighbours_setup);
+    for (const std::uint32_t tick : {1, 2}) batch.play_until(tick);
+    const ByteView view = victim.view(2, 0).value();
+    return Bytes(view.begin(), view.end());
+  };
+  const Bytes undisturbed = victims_view("");
+  ASSERT_TRUE(victims_view("") == undisturbed);
+  const bool is_unchanged = victims_view("poke 1") == undisturbed;
+  KNOWN_BUG("F890") EXPECT_TRUE(is_unchanged);
+}
+
+TEST(ProcessHost, MatchesThatKeepMemoryShareAChild) {
+  constexpr std::uint64_t kMatches = 8;
+  const auto game = load_build(VANDAL_MODULE, "1017").game;
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint64_t seed = 0; seed < kMatches; ++seed) batch.add(*game, seed, "kept-block 1");
+  batch.play_until(4);
+  for (const Batch::Match& match : batch.matches) EXPECT_EQ(match.fault, std::nullopt);
+  KNOWN_BUG("F356") EXPECT_LT(host.counters().started, kMatches);
+}
+
+TEST_F(Neighbourhood, SmallLeaksAreEndedOnceNoMemoryIsLeft) {
+  use(VANDAL_MODULE, "1018");
+  ProcessHost host;
+  Batch batch(host);
+  for (std::uint64_t seed = 0; seed < 10; ++seed) batch.add(*game_, seed, "drip 1");
+  batch.play_until(5);
+  const std::uint64_t lost = host.counters().lost;
+  LeakWatch::look({.limit = 512 << 20, .left = 0});
+  batch.play_until(7);
+  KNOWN_BUG("F708") EXPECT_GT(host.counters().lost, lost);
+}
+
 TEST_F(Neighbourhood, F708OnlyTheChildThatLeaksIsEndedWhenMemoryRunsShort) {
   use(VANDAL_MODULE, "1015");
   ProcessHost host;
@@ -616,6 +660,32 @@ TEST(ProcessHost, ASuspectIsNotStarved) {
   }
   EXPECT_THAT(batch.matches[0].fault.value_or("sound"), HasSubstr("did not return"));
   EXPECT_LE(nicest, std::max(3, getpriority(PRIO_PROCESS, 0)));
+}
+
+/// This thread stands for a crowd: it never sleeps, and outweighs the child on their one core 100 times or
+/// more.
+TEST(ProcessHost, AHangOnACrowdedCoreIsConvictedWithinASecond) {
+  if (getpriority(PRIO_PROCESS, 0) > 5) GTEST_SKIP() << "This thread is too nice to crowd a core";
+  const auto game = load_build(VANDAL_MODULE, "300001 marks").game;
+  const std::vector<pid_t> earlier = processes_named("tw-game");
+  ProcessHost host;
+  Batch batch(host);
+  const Batch::Match& match = batch.add(*game, 1, "hang 3");
+  batch.play_until(2);
+  const auto schedule = [&](int policy) {
+    const sched_param none{};
+    for (const pid_t child : processes_named("tw-game")) {
+      if (std::ranges::count(earlier, child) == 0) sched_setscheduler(child, policy, &none);
+    }
+  };
+  cpu_set_t usual;
+  sched_getaffinity(0, sizeof usual, &usual);
+  ASSERT_TRUE(pin(0, sched_getcpu()));
+  schedule(SCHED_IDLE);
+  for (const Duration end = read_clock() + 1s; read_clock() < end && batch.advance(3);) continue;
+  schedule(SCHED_OTHER);
+  sched_setaffinity(0, sizeof usual, &usual);
+  KNOWN_BUG("F694") EXPECT_TRUE(match.fault);
 }
 
 TEST(ProcessHost, NeighboursGoOnSharingWhileEachFaultFindsItsCulprit) {

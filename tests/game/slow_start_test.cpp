@@ -9,6 +9,7 @@
 #include "game_host/child_process.h"
 #include "net/clock.h"
 #include "net/process_tree.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/game/hosted.h"
 
@@ -92,6 +93,23 @@ TEST_F(SlowStart, F724AModuleThatNoLongerLoadsIsTriedEverLessOften) {
   EXPECT_TRUE(comes_to_pass([&, told = false]() mutable {
     return told |= revive_spawner(*game_) == "it called exit(7) as it loaded";
   }));
+}
+
+/// Any second load fails, so a child starts only if it waits for none.
+TEST_F(SlowStart, AChildThatIsAskedForAsItsSpawnerDiesWaitsForNoLoad) {
+  const ScratchFolder scratch;
+  ASSERT_NO_FATAL_FAILURE(load(VANDAL_MODULE, ("1109 once=" + (scratch.path / "loads").string()).c_str()));
+  const auto starts = [&] {
+    ChildProcess child(static_cast<Spawner&>(*game_->build()), spawning::Tenancy::kAlone);
+    while (!child.end() && !child.has_started()) child.exchange(10ms, {});
+    return child.has_started();
+  };
+  ASSERT_TRUE(starts());
+  kill(spawner_, SIGKILL);
+  siginfo_t death{};
+  ASSERT_EQ(waitid(P_PID, spawner_, &death, WEXITED | WNOWAIT), 0);
+  const bool has_started = starts();
+  KNOWN_BUG("F724") EXPECT_TRUE(has_started);
 }
 
 TEST_F(SlowStart, F725AProcessThatAGameStartsAsItLoadsHeedsSigterm) {

@@ -5,6 +5,7 @@
 
 #include "session/links.h"
 #include "shard/match_table.h"
+#include "tests/base/known_bug.h"
 
 namespace tw {
 namespace {
@@ -44,6 +45,13 @@ TEST_F(LinkTable, PlayersAreUnreachedOnlyIfNearlyAllRepeatTheirHellos) {
   }
   EXPECT_TRUE(links.unreached(start - 1s));
   EXPECT_FALSE(links.unreached(start));
+}
+
+TEST_F(LinkTable, AFastPathThatLosesHalfOfThePlayersIsNoticed) {
+  for (PlayerIndex player = 0; player < 10; ++player) greet(player, 1).proven = true;
+  for (PlayerIndex player = 0; player < 5; ++player) greet(player, 1);
+  const bool is_noticed = links.unreached(start - 1s).has_value();
+  KNOWN_BUG("F371") EXPECT_TRUE(is_noticed);
 }
 
 TEST_F(LinkTable, APacedFrameGoesOnlyWithinItsLeaseAndUntilTheNext) {

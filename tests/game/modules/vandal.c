@@ -173,6 +173,10 @@ static void do_harm(State* state, const tw_tick* tick, tw_game_event* events) {
     char* volatile block = malloc(1 << 20);
     memset(block, 1, 1 << 20);
   }
+  if (is(state, "drip")) {
+    char* volatile block = malloc(64 << 10);
+    memset(block, 1, 64 << 10);
+  }
   if (is(state, "leak")) {
     void* volatile block = malloc(256 << 20);
     if (block == NULL) abort();
@@ -216,7 +220,18 @@ static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
 
 static uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* events, uint8_t* written) {
   memset(written, 1, (sizeof(State) + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES);
-  return step(state, tick, events);
+  /* One match tells where its state is, and another gets that for its seed. */
+  if (is(state, "poke") && tick->number == 1) {
+    State* other = NULL;
+    memcpy(&other, &((State*)state)->dice, sizeof(uintptr_t));
+    other->words[1] ^= 1;
+  }
+  const uint32_t count = step(state, tick, events);
+  if (is(state, "tell")) {
+    events[0].size = sizeof state;
+    memcpy(events[0].bytes, &state, sizeof state);
+  }
+  return count;
 }
 
 static void view(const void* state, tw_audience audience, void* out) {
