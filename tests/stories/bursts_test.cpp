@@ -9,8 +9,9 @@ namespace {
 /// Four relays, on lines that carry so many times what the busiest sends.
 class BusyRegion : public Stage {
  public:
-  BusyRegion(const Prop::Shape& shape, const Prop::Script& script, double headroom, Duration buffer)
-      : Stage(prop_region(shape, 4)) {
+  BusyRegion(const Prop::Shape& shape, const Prop::Script& script, double headroom, Duration buffer,
+             std::uint64_t seed = 1)
+      : Stage(prop_region(shape, 4), seed) {
     for (std::size_t count = 0; count < 48; ++count) {
       const std::size_t site = count % 4;
       request::Create wanted = lobby(4, script);
@@ -45,6 +46,32 @@ class BusyRegion : public Stage {
 
   std::vector<MatchId> matches;
 };
+
+/// A site dies, and the takeovers are over. Every match needs a new seat, and so a snapshot of 64 KiB.
+class RegionShortOfSeats : public BusyRegion {
+ public:
+  explicit RegionShortOfSeats(std::uint64_t seed)
+      : BusyRegion({.state_bytes = 64 << 10}, {}, 3, 100ms, seed) {
+    fault::crash(*this, 0, kForGood);
+    run_for(300ms);
+  }
+};
+
+TEST(Bursts, F423SnapshotsForAllMatchesOverflowNoLink) {
+  RegionShortOfSeats region(2);
+  EXPECT_LT(region.longest_wait_ms(400ms), 100);
+  const auto is_whole = [&](const MatchId& match) { return region.roll(match).newest().whole; };
+  EXPECT_TRUE(region.run_until([&] { return std::ranges::all_of(region.matches, is_whole); }, 7100ms));
+  for (Node relay = 1; relay < 4; ++relay) EXPECT_EQ(region.network.datagrams(relay).dropped, 0U);
+}
+
+/// About every second seed fails, and any change of traffic draws them again.
+TEST(Bursts, F423NorDoTheyHoldUpPlayAsTheyReachItsRate) {
+  std::int64_t wait_ms = 0;
+  for (std::uint64_t seed = 1; seed <= 20 && wait_ms < 100; ++seed)
+    wait_ms = RegionShortOfSeats(seed).longest_wait_ms(1500ms);
+  KNOWN_BUG("F423") EXPECT_LT(wait_ms, 100);
+}
 
 TEST(Bursts, F630MatchesThatEndAtOnceStallNobodyForASecond) {
   BusyRegion region({}, {.outcome_bytes = TW_OUTCOME_BYTES_MAX}, 1.5, 200ms);

@@ -10,6 +10,13 @@ namespace {
 constexpr double kFullFrom = 0.9;
 constexpr double kBulkShareMin = 0.08;
 constexpr double kBulkMin = 16'000;
+/// Beyond half of what the link is known to have left, bulk grows by degrees, to twice as much in about a
+/// tenth of a second. A leap would overflow the buffer before any evidence came, and hide the link's rate.
+/// A shard with few matches has proved nothing, and leaves that to its trunks' own windows.
+constexpr double kBulkFirst = 500'000;
+constexpr double kBulkGrowth = 2.5;
+/// From one review to the next. Over a long trunk it goes in bursts, a round trip apart.
+constexpr double kBulkRemembered = 0.98;
 /// While a queue stands.
 constexpr double kRepairShare = 0.15;
 /// For repairs, frames and scenes. To pace any more slowly would relieve no link that a relay can live on.
@@ -306,8 +313,13 @@ void LinkGovernor::set_budgets(const Frames& frames) {
       std::max({limit_.allowed() - beside_frames_, kFramesShareMin * beside_frames_, kPaceMin});
   context_.egress.frame_turns = static_cast<std::uint8_t>(
       context_.egress.flooded ? std::clamp(frames.now * overhead_ / for_frames, 1.0, kTurnsMax) : 1);
+  bulk_reached_ = std::max(can_wait_, kBulkRemembered * bulk_reached_);
+  const double ramp =
+      useful < kBulkFirst / 2
+          ? Budgets::kBulkMax
+          : std::max({kBulkGrowth * bulk_reached_, (limit_.proven() - useful) / 2, kBulkFirst});
   context_.egress.budgets.set_rates(
-      {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
+      {.bulk = std::min(std::max({std::min(room, ramp), kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, kPaceMin) : Budgets::kUnlimited,
        .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
        .repair = tight ? std::max(kRepairShare * link, kPaceMin) : Budgets::kUnlimited,

@@ -113,7 +113,8 @@ class LinkGovernor {
   double overhead_ = 1;
   double beside_frames_ = 0;
   double can_wait_ = 0;
-  double held_ = 0;  ///< The share of frames that players' controllers skip.
+  double bulk_reached_ = 0;  ///< The most that that has lately been.
+  double held_ = 0;          ///< The share of frames that players' controllers skip.
   double to_players_beside_frames_ = 0;
   bool full_ = false;
 };
