@@ -65,7 +65,7 @@ Duration round_trip_of(const World& world, const Fixture& match, std::size_t pla
   Duration least = 1h;
   for (const auto& machine : world.machines) {
     const Place entry = world.place_of(machine->node());
-    if ((match.ways_in(player) >> machine->node() & 1) != 0)
+    if (machine->is_running() && (match.ways_in(player) >> machine->node() & 1) != 0)
       least = std::min(least, entrant.place.round_trip_to(entry) + entry.round_trip_to(authority));
   }
   return entrant.access.base_round_trip() + least;
