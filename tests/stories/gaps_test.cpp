@@ -1,4 +1,5 @@
 // How long players wait when the authority's line is bad, and when it hands off.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -23,22 +24,45 @@ TEST(BadLine, ThatLosesAFifthInBurstsCostsNobodyASecond) {
   }
 }
 
+lab::Link lossy_and_stalling(Duration stall) {
+  return {.delay = 8ms,
+          .jitter = 16ms,
+          .loss_pct = 19.9,
+          .loss_burst = 5,
+          .reorder_pct = 10,
+          .stall_every = 1s,
+          .stall = stall};
+}
+
 TEST(BadLine, ThatAlsoStallsCostsNobodyASecond) {
   for (std::uint64_t seed = 1; seed <= 120; ++seed) {
     Story story(wide(), seed);
     Fixture& match = story.play(wired(3));
-    const lab::Link line{.delay = 8ms,
-                         .jitter = 16ms,
-                         .loss_pct = 19.9,
-                         .loss_burst = 5,
-                         .reorder_pct = 10,
-                         .stall_every = 1s,
-                         .stall = story.dice.between(50ms, 600ms)};
+    const lab::Link line = lossy_and_stalling(story.dice.between(50ms, 600ms));
     fault::degrade(story, match.authority(), line, 3s);
     story.run_for(3s);
     for (const auto& player : match.players)
       EXPECT_LT(player->experience().longest_gap, 1s) << "seed " << seed;
   }
+}
+
+/// About one seed in a hundred fails, and any change of traffic draws them again.
+TEST(BadLine, NorBetweenFarSeats) {
+  Layout layout = far_flung();
+  layout.rules.tick_rate = 30;
+  Duration longest{};
+  for (std::uint64_t seed = 1; seed <= 2000 && longest < 1s; ++seed) {
+    World world(layout, seed, nullptr);
+    world.run_for(1s);
+    const Fixture& match = world.host(wired(3));
+    world.run_for(3s);
+    fault::degrade(world, match.authority(), lossy_and_stalling(600ms), 3s);
+    world.run_for(3s);
+    for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
+    // The watchdog sees the same wait.
+    EXPECT_THAT(world.failures.lines(), testing::Each(testing::HasSubstr("did not play for"))) << seed;
+  }
+  KNOWN_BUG("F366") EXPECT_LT(to_ms(longest), 1000);
 }
 
 TEST(BadLine, ThatStallsOneTrunkAndOnePlayerIsLeftByTheOtherTrunk) {

@@ -391,6 +391,14 @@ TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
   }
 }
 
+TEST(Links, EveryPlayerHasTenFramesASecondHalfASecondAfterEveryLinkHasComeBack) {
+  if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
+  double fewest = 60;
+  for (std::uint64_t seed = 1; seed <= 4 && fewest >= 10; ++seed)
+    fewest = std::ranges::min(frames_after_every_link_was_halved(seed).front());
+  KNOWN_BUG("F830") EXPECT_GE(fewest, 10);
+}
+
 TEST(Links, FramesDoNotFallAgainInTenOtherRuns) {
   if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
   std::set<std::uint64_t> missed;
@@ -415,6 +423,33 @@ TEST(Links, ProbesAddLittleToTrafficThatStillFitsANarrowedLink) {
   story.run_for(4s);
   const double share = Service::during(story, 8s).bytes_per_s[0] / story.usual.bytes_per_s[0];
   KNOWN_BUG("F620") EXPECT_LT(share, 1.03);
+}
+
+/// What one match's mesh sends 8 s after its narrow lines were halved, as a share of what it sent before.
+double traffic_after_a_fault(std::uint64_t seed) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  layout.rules.tick_rate = 128;
+  layout.rules.shares_world = true;
+  layout.rules.view_scope = TW_SCOPE_EVERYONE;
+  Story story(layout, seed);
+  MatchPlan plan = wired(3);
+  for (Entrant& entrant : plan.entrants) entrant.habits.predicts_world = true;
+  story.host(plan);
+  for (Node relay = 0; relay < 3; ++relay) story.network.set_line(relay, {1.2e6, 100ms});
+  story.run_for(3s);
+  const Service usual = Service::during(story, 1s);
+  for (Node relay = 0; relay < 3; ++relay)
+    fault::throttle(story, relay, {8 * usual.bytes_per_s[relay] / 2, 100ms}, 2s);
+  story.run_for(10s);
+  return Service::during(story, 2s).all_bytes_per_s() / usual.all_bytes_per_s();
+}
+
+/// About one seed in three fails, and any change of traffic draws them again.
+TEST(Links, NorToASmallMeshsLongAfterAFault) {
+  double share = 1;
+  for (std::uint64_t seed = 1; seed <= 40 && share < 1.25; ++seed) share = traffic_after_a_fault(seed);
+  KNOWN_BUG("F476") EXPECT_LT(share, 1.25);
 }
 
 }  // namespace
