@@ -321,6 +321,7 @@ Daemon::Daemon(const net::Descriptor& listener, const Sharers& sharers,
       MHD_OPTION_END);
   // clang-format on
   if (daemon_ == nullptr) throw std::runtime_error("cannot start the HTTP server");
+  *sharers_.places += connections_max_;
   handshakes_.also_watch(MHD_get_daemon_info(daemon_, MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd);
 }
 
@@ -459,7 +460,10 @@ void Daemon::close_stalled(Instant now) {
 
   // Enough goes that the next few in line need not wait for another sweep.
   std::size_t places_wanted = connections_.size() >= connections_max_ ? connections_max_ / 8 + 1 : 0;
-  const bool all_are_full = *sharers_.connections >= sharers_.count * connections_max_;
+  const bool all_are_full = *sharers_.connections >= *sharers_.places;
+  if (all_are_full) *sharers_.full_at = now;
+  // In a flood some thread has nearly always just made room, and would otherwise get all the newcomers.
+  const bool were_full = now < sharers_.full_at->load() + kGrace;
   std::size_t backends_bytes_wanted = backends_.bytes_to_free();
   std::size_t strangers_bytes_wanted = strangers_.bytes_to_free();
   for (const auto& [connection, state] : dispensable) {
@@ -469,9 +473,9 @@ void Daemon::close_stalled(Instant now) {
     std::size_t& bytes_wanted = state->budget == &backends_ ? backends_bytes_wanted : strangers_bytes_wanted;
     const bool overdue =
         (state->in_exchange || handshakes_.is_waiting(connection)) && waited > kTransferTimeout;
-    // A backend keeps its place if another thread has one, or a stranger's will be free within the grace.
+    // Nobody makes way while another thread has a place, nor a backend if a stranger's will soon be free.
     const bool in_the_way =
-        state->has_token ? all_are_full && places_wanted > new_strangers : places_wanted > 0;
+        state->has_token ? all_are_full && places_wanted > new_strangers : were_full && places_wanted > 0;
     if (!overdue && !in_the_way && !(hoards && bytes_wanted != 0)) continue;
     if (in_the_way && !state->has_token) {
       flooded_until_ = now + kGrace;

@@ -62,6 +62,8 @@ class Daemon {
   struct Sharers {
     unsigned count = 1;
     std::shared_ptr<std::atomic<unsigned>> connections = std::make_shared<std::atomic<unsigned>>();
+    std::shared_ptr<std::atomic<unsigned>> places = std::make_shared<std::atomic<unsigned>>();
+    std::shared_ptr<std::atomic<Instant>> full_at = std::make_shared<std::atomic<Instant>>(kLongAgo);
   };
 
   /// Plain HTTP without a certificate.

@@ -224,7 +224,8 @@ TEST(Daemon, PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend) {
       deaf, [](const RawConnection& stranger) { return stranger.read_some().starts_with("HTTP/1.1 503"); }));
 }
 
-TEST(Daemon, F974ClosesNoBackendWhileAnotherThreadHasRoom) {
+/// Fills one thread and then another with connections that send this.
+void expect_none_closed_until_both_are_full(std::string_view request) {
   Generous handler;
   const net::Descriptor listener = listen_on(loopback(0));
   rlimit usual{};
@@ -237,9 +238,7 @@ TEST(Daemon, F974ClosesNoBackendWhileAnotherThreadHasRoom) {
   setrlimit(RLIMIT_NOFILE, &usual);
   std::vector<RawConnection> backends;
   const auto closed_after_filling = [&](Daemon& daemon) {
-    for (int count = 0; count < 16; ++count)
-      backends.emplace_back(port_of(listener))
-          .write("GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer a\r\n\r\n");
+    for (int count = 0; count < 16; ++count) backends.emplace_back(port_of(listener)).write(request);
     for (int turn = 0; turn < 150; ++turn) {
       daemon.run();
       std::this_thread::sleep_for(10ms);
@@ -248,6 +247,14 @@ TEST(Daemon, F974ClosesNoBackendWhileAnotherThreadHasRoom) {
   };
   EXPECT_EQ(closed_after_filling(first), 0);
   EXPECT_GT(closed_after_filling(second), 0);
+}
+
+TEST(Daemon, F974ClosesNoBackendWhileAnotherThreadHasRoom) {
+  expect_none_closed_until_both_are_full("GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer a\r\n\r\n");
+}
+
+TEST(Daemon, F974NorOneThatHasYetToMakeItsFirstCall) {
+  expect_none_closed_until_both_are_full("");
 }
 
 /// The backend is at host 1.
