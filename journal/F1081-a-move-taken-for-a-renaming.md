@@ -16,6 +16,6 @@
 
 **Fix.** Every excluded site is noted when it is first seen, with one of its relays. A site that another is renamed to only gains relays, so one that has lost that relay is a site of its own. A seat that refuses a renaming keeps those notes.
 
-**Cost.** Two more bytes for each pair. A match does not follow a site to a name that it has seen another site have.
+**Cost.** Two more bytes for each pair. A match does not follow a site to the name of an excluded site that has been removed.
 
 **What no fix can cover.** If no seat ever runs with a file that has the new site's own relay, all that they see is a renaming. That site did not exist when the match was created.

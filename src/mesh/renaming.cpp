@@ -73,7 +73,15 @@ std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   return print;
 }
 
+/// Its name is then free. But a file that lacks its relay too may be from before it was added.
+bool is_renamed(const SitePrints::Other& other, const MatchSpec& spec, const Mesh& mesh) {
+  const Relay* const relay = mesh.find(other.relay);
+  return relay != nullptr && !spec.allows(mesh.sites[relay->site].name) &&
+         std::ranges::count(mesh.sites, other.name, digest_of) == 0;
+}
+
 void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
+  std::erase_if(prints.others, [&](const SitePrints::Other& other) { return is_renamed(other, spec, mesh); });
   if (!mesh.lists_site(name)) {
     const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
       const std::uint64_t print = print_of(site.name, mesh);

@@ -75,6 +75,21 @@ TEST_F(RenamingByPrints, F1081KnowsASiteThatWasAddedAfterTheAllowedOneHadChanged
   EXPECT_THAT(follow(), ElementsAre("a", "b"));
 }
 
+TEST_F(RenamingByPrints, F1121FollowsASiteToTheNameThatAnExcludedOneHasGivenUp) {
+  mesh.sites[2].name = "d";
+  follow();
+  mesh.sites[1].name = "c";
+  EXPECT_THAT(follow(), ElementsAre("a", "c"));
+}
+
+TEST_F(RenamingByPrints, ForgetsNoExcludedSiteForAFileThatMayBeFromBeforeIt) {
+  mesh.relays.pop_back();
+  mesh.sites.pop_back();
+  follow();
+  mesh.sites[1].name = "c";
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
 /// Site "d" was added after a mesh that is still remembered. Then the relay of "b" took the place of its own.
 class AnAddedSite : public RenamingByPrints {
  protected:
