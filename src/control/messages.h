@@ -169,10 +169,13 @@ struct Announce {
   Whereabouts whereabouts;
   bool wants_note = false;
   std::string game_name{};  ///< If Mesh::limits_tokens.
+  /// The homes that the sender tells, if the receiver has another mesh file. It tells the rest of its own.
+  std::vector<RelayId> homes{};
 
   void fields(auto& io) {
     io(whereabouts, wants_note);
     marked_part(io, 1, !game_name.empty(), game_name);
+    marked_part(io, 2, !homes.empty(), homes);
     io.require(!whereabouts.seats.empty());
   }
 };

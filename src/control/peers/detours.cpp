@@ -41,6 +41,14 @@ void Detours::ask(RelayId to, const Message& message, bool also_round) {
     context_.send(courier->id, Detour{context_.self, to, encode(message)});
 }
 
+void Detours::ask_seat(RelayId to, std::span<const RelayId> seats, const Message& message, bool also_round) {
+  ask(to, message, also_round);
+  if (!watch_.is_lost(to)) return;
+  const auto fellow = std::ranges::find_if(
+      seats, [&](RelayId seat) { return seat != context_.self && !watch_.is_lost(seat); });
+  if (fellow != seats.end()) context_.send(*fellow, Detour{context_.self, to, encode(message)});
+}
+
 void Detours::answer(RelayId to, const Message& message) {
   context_.send(to, message);
   const auto way = ways_back_.find(to);
@@ -54,9 +62,13 @@ std::optional<Message> Detours::on(RelayId sender, const Detour& detour, Instant
     if (detour.from == sender) context_.send(detour.to, detour);
     return std::nullopt;
   }
-  if (detour.from == context_.self || context_.mesh->find(detour.from) == nullptr) return std::nullopt;
+  if (detour.from == context_.self) return std::nullopt;
   std::optional<Message> message = decode<Message>(detour.message);
   if (!message || !(is_question(*message) || is_answer(*message))) return std::nullopt;
+  // The courier lists it, and our file may be the older. But it may have been removed, so it gets nothing
+  // kept.
+  if (context_.mesh->find(detour.from) == nullptr && !is_one_of<Visit, Deliver>(*message))
+    return std::nullopt;
   if (!is_question(*message)) return message;
   if (ways_back_.insert_or_assign(detour.from, WayBack{sender, context_.now + kWayBackLife}).second)
     std::erase_if(ways_back_, [&](const auto& entry) { return entry.second.until <= context_.now; });

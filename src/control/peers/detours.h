@@ -17,6 +17,9 @@ class Detours {
 
   /// Sends it directly and, if `also_round`, through a relay that is drawn anew each time.
   void ask(RelayId to, const Message& message, bool also_round);
+  /// Likewise to one of a match's seats. If that seems down, it also goes through another of them, since a
+  /// relay with an older mesh file hears only those that it lists.
+  void ask_seat(RelayId to, std::span<const RelayId> seats, const Message& message, bool also_round);
   /// Sends it directly, and back the way that a recent question came.
   void answer(RelayId to, const Message& message);
 

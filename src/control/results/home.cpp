@@ -19,6 +19,13 @@ bool Home::takes_result_of(const MatchId& match) const {
 
 void Home::on(RelayId from, const Announce& announce) {
   const Whereabouts& fresh = announce.whereabouts;
+  if (!announce.homes.empty()) {
+    for (const RelayId home : context_.homes.of(fresh.match)) {
+      if (std::ranges::count(announce.homes, home) == 0)
+        context_.send(home, Announce{fresh, false, announce.game_name});
+    }
+    if (std::ranges::count(announce.homes, context_.self) == 0) return;
+  }
   if (entries_.size() >= kEntriesMax && !entries_.contains(fresh.match)) return;
   Entry& entry = entries_[fresh.match];
   if (std::tie(fresh.epoch, fresh.revision) >=

@@ -62,10 +62,11 @@ void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool
   Inquiry& inquiry = entry->second;
   inquiry.visited = whereabouts.epoch;
   for (const RelayId seat : whereabouts.seats) {
-    detours_.ask(seat,
-                 inquiry.for_seats ? inquiry.for_seats(entry->first)
-                                   : Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd},
-                 is_slow(inquiry));
+    detours_.ask_seat(seat, whereabouts.seats,
+                      inquiry.for_seats
+                          ? inquiry.for_seats(entry->first)
+                          : Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd},
+                      is_slow(inquiry));
     if (!every_seat) return;
   }
 }

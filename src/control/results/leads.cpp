@@ -54,11 +54,24 @@ void Leads::announce(const Lead& lead, bool refresh) {
   // A former home that still goes by its old file would take our silence for the match's loss.
   std::vector<RelayId> homes = stand_ins_.with_homes(slot_of(match));
   std::ranges::copy(context_.custody.stragglers_of(slot_of(match)), std::back_inserter(homes));
+  // Our file may be the old one, and lack the relays that are the homes now.
+  const auto has_other_homes = [&](RelayId relay) {
+    return !watch_.is_lost(relay) && !watch_.shares_layout(relay);
+  };
+  for (const RelayId seat : lead.whereabouts.seats) {
+    if (refresh && has_other_homes(seat) && std::ranges::count(homes, seat) == 0)
+      context_.send(seat, Announce{lead.whereabouts, false, lead.game_name, homes});
+  }
   for (const RelayId home : homes) {
     const bool wanted = !lead.informed.contains(home) && !watch_.is_lost(home);
     // A refresh goes to a home that seems down too: the fault may be in our link to it.
     const bool round = wanted ? context_.now >= lead.reported_at + Detours::kPatience : watch_.is_lost(home);
-    if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted, lead.game_name}, round);
+    if (wanted || refresh) {
+      detours_.ask(home,
+                   Announce{lead.whereabouts, wanted, lead.game_name,
+                            has_other_homes(home) ? homes : std::vector<RelayId>{}},
+                   round);
+    }
     awaited |= wanted;
   }
   if (awaited || !is_noted(match)) {
