@@ -4,7 +4,7 @@ namespace tw::recording {
 
 void EvictionCheck::beat() {
   const Usage& usage = figures_.usage;
-  if (!sweep && usage.recordings > 0 && !usage.room().has_spare() &&
+  if (!sweep && usage.recordings > 0 && !usage.room().has_spare() && !usage.seems_younger &&
       (usage.evictions >= due_at_evictions_ || host_.now() >= due_at_)) {
     const auto count =
         static_cast<std::uint16_t>(std::min<std::uint64_t>(usage.recordings / 4 + 1, List::kOldestMax));

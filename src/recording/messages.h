@@ -88,12 +88,14 @@ struct Holdings {
   bool evicted_elsewhere = false;  ///< By a relay that has drained since. It says nothing of age or room.
   bool dated = false;              ///< Its ages include the time for which it was last down.
   Position unconcluded = 0;        ///< No length up to this is right, whoever gives it.
+  /// It is not `dated` yet, and has recordings from before it was down.
+  bool seems_younger = false;
 
   [[nodiscard]] bool is_empty() const { return spans.empty() && !length; }
 
   void fields(auto& io) {
     io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving, partial,
-       oldest_age_us, written, attrition, eviction, evicted_elsewhere, dated, unconcluded);
+       oldest_age_us, written, attrition, eviction, evicted_elsewhere, dated, unconcluded, seems_younger);
   }
 };
 

@@ -9,6 +9,8 @@ constexpr Duration kSweepRepeatPeriod = 500ms;
 /// After this a relay whose own copy is about to go makes do with those that have answered.
 constexpr Duration kPromptAnswer = 3s;
 constexpr Duration kCheckTimeMax = 10s;
+/// A relay that starts knows the date well within this, if most sites are up and agree on it.
+constexpr Duration kDatePatience = 5s;
 /// Well below what a home's disk must take from matches in play.
 constexpr Rate kCopyRate{4'000'000, 256'000};
 /// When fewer homes stay, other relays stand in. A search asks the whole mesh if the homes lack anything.
@@ -159,19 +161,26 @@ void Sweep::ask_about_checks() {
 }
 
 void Sweep::on(RelayId from, const Holdings& holdings) {
-  if (!holdings.readable) return;
+  if (!holdings.readable || awaits_date(from, holdings)) return;
   overdue_.erase(from);
   const auto entry = checks_.find(holdings.question);
   if (entry == checks_.end()) return;
   entry->second.heard[from] = holdings;
-  last_heard_[from] = {
-      .kept_age_us = holdings.kept_age_us, .room = holdings.room, .leaving = holdings.leaving};
+  last_heard_[from] = {.kept_age_us = holdings.kept_age_us,
+                       .room = holdings.room,
+                       .leaving = holdings.leaving,
+                       .seems_younger = holdings.seems_younger};
   compare_ages(entry->second);
   if (!conclude(entry->second)) return;
   checks_.erase(entry);
   if (!checks_.empty()) return;
   ask_at_ = kLongAgo;
   advance();
+}
+
+bool Sweep::awaits_date(RelayId from, const Holdings& holdings) {
+  if (!holdings.seems_younger || (from != host_.self() && holdings.room.has_spare())) return false;
+  return host_.now() < undated_since_.try_emplace(from, host_.now()).first->second + kDatePatience;
 }
 
 /// Our disk knows only from the calendar for how long we were down, and the calendar may have stepped.
@@ -211,9 +220,10 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, const Test& takes) con
   const auto* const leaving = std::get_if<Leaving>(&purpose_);
   const bool given_before = leaving != nullptr && leaving->copied.contains(check.match);
   // A relay that we do not hear may have a copy, or room, or older ones to evict.
-  const bool may_displace = leaving == nullptr || !misses_a_relay(check);
+  const bool may_displace = !ours_in(check).seems_younger && (leaving == nullptr || !misses_a_relay(check));
   std::vector<RelayId> takers = those_in(check, [&](const Holdings& theirs) {
-    if (!may_displace && theirs.spans.empty() && !theirs.room.has_spare()) return false;
+    const bool displaces = theirs.spans.empty() && !theirs.room.has_spare();
+    if (displaces && (!may_displace || theirs.seems_younger)) return false;
     const bool did_not_keep_it = given_before && theirs.evicted && !theirs.room.has_spare();
     return !theirs.leaving && theirs.room.takes_pieces() && !did_not_keep_it && takes(theirs);
   });
@@ -316,12 +326,12 @@ const Holdings* Sweep::word_of(RelayId relay, const Check& check) const {
 
 /// Not if each other relay has spent its budget on newer recordings, or is of our site and stops with us.
 bool Sweep::may_room_come(const Check& check) const {
-  if (misses_a_relay(check)) return true;
+  if (misses_a_relay(check) || ours_in(check).seems_younger) return true;
   return std::ranges::any_of(host_.mesh().listed(), [&](const Relay& relay) {
     if (!is_another_store(host_, relay)) return false;
     if (host_.is_leaving(relay.id)) return host_.are_apart(relay.id, host_.self());
     const Holdings* const theirs = word_of(relay.id, check);
-    return theirs == nullptr || theirs->leaving || !theirs->room.takes_pieces() ||
+    return theirs == nullptr || theirs->leaving || theirs->seems_younger || !theirs->room.takes_pieces() ||
            theirs->room.is_shrinking() || would_keep(*theirs, ours_in(check).age_us);
   });
 }

@@ -89,6 +89,8 @@ class Sweep {
   [[nodiscard]] std::vector<RelayId> those_in(const Check& check, const Test& test) const;
   [[nodiscard]] std::vector<Span> short_in(const Check& check, const Test& counts, std::size_t wanted) const;
   [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, const Test& takes) const;
+  /// For a while, an answer whose ages lack its relay's downtime is asked for again.
+  bool awaits_date(RelayId from, const Holdings& holdings);
   [[nodiscard]] bool misses_a_relay(const Check& check) const;
   /// Its answer in this check, or else what it last said of its room. Null if it has said nothing.
   [[nodiscard]] const Holdings* word_of(RelayId relay, const Check& check) const;
@@ -123,6 +125,7 @@ class Sweep {
   Instant checks_began_at_;
   std::set<RelayId> overdue_;               ///< We make do without them, until they answer again.
   std::map<RelayId, Holdings> last_heard_;  ///< Only what it says of their room.
+  std::map<RelayId, Instant> undated_since_;
   std::deque<Shortage> shortages_;
   Question question_ = 0;  ///< To our own disk.
   Instant ask_at_ = kLongAgo;

@@ -129,7 +129,8 @@ struct Usage {
   bool salvaging = false;    ///< A damaged file has pages that could not be read yet.
   /// The latest Holdings::written among the evictions.
   std::int64_t evicted_through = INT64_MIN;
-  bool dated = false;  ///< As in Holdings.
+  bool dated = false;  ///< As in Holdings, like the next.
+  bool seems_younger = false;
 
   [[nodiscard]] Room room() const { return {bytes, allowed_bytes}; }
   /// Why it stores nothing, for an operator. Empty if it does, or is not meant to.

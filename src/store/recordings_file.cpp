@@ -113,6 +113,7 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
   guard_bare_lengths();
   closed_at_us_ = now_us_;
   usage_.dated = false;
+  usage_.seems_younger = usage_.recordings > 0;
   usage_.bytes = database_.integer("PRAGMA page_count") * kPageBytes;
 }
 
@@ -145,6 +146,7 @@ void RecordingsFile::keep_time(const TaskTime& time) {
     closed_for_us_ = date_us + lead_us - now_us_;
     skip_to(date_us + lead_us);
     usage_.dated = true;
+    usage_.seems_younger = false;
     written_early_.clear();
     lead_us_ = lead_us;
   }
@@ -266,7 +268,8 @@ Answer RecordingsFile::perform(const Seek& seek) {
                     .oldest_age_us = oldest_age_us(),
                     .eviction = evictions_.number_of(seek.match),
                     .evicted_elsewhere = evictions_.is_evicted_elsewhere(seek.match),
-                    .dated = usage_.dated};
+                    .dated = usage_.dated,
+                    .seems_younger = usage_.seems_younger};
   holdings.evicted = holdings.eviction != 0;
   if (!entry) return holdings;
   verify(seek, *entry);
@@ -480,6 +483,7 @@ std::vector<bool> RecordingsFile::take_in(std::span<const LooseRow> rows) {
   for (const LooseRow& row : rows) taken.push_back(take_in(row));
   last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
   verified_.clear();
+  usage_.seems_younger = !usage_.dated;
   has_written_ = true;
   commit();
   give_back();

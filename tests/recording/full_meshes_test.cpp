@@ -1,5 +1,6 @@
 // A drain in a full mesh costs recordings. With status 0, they are only the oldest that the mesh has.
 #include "tests/base/known_bug.h"
+#include "tests/base/scratch.h"
 #include "tests/recording/stocked.h"
 
 namespace tw::sim {
@@ -154,6 +155,82 @@ TEST(FullMesh, LosesOnlyItsOldestToDrainsAmongRestarts) {
     story.run_for(15s);
     EXPECT_LT(story.batches_out_of_turn(), kBatches / 8) << seed;
   }
+}
+
+/// Its relay 0 has a real file, which learns only from the calendar for how long it was closed.
+class AfterDowntime : public testing::Test {
+ protected:
+  AfterDowntime() {
+    story.machines[0]->recording_store.path = scratch.path / "recordings.db";
+    story.machines[0]->recording_store.reopen();
+    for (const auto& machine : story.machines) machine->calendar_offset = 1'800'000'000s;
+    story.run_for(5s);
+  }
+
+  /// After a minute. Half of the calendars are then wrong for so long, so that the mesh agrees on no date.
+  void restart(Duration undated_for) {
+    fault::crash(story, 0, 1min);
+    story.machines[0]->recording_store.reopen();
+    story.run_for(59s);
+    for (const Node relay : {Node{2}, Node{3}}) fault::step_calendar(story, relay, 24h, 1s + undated_for);
+    story.run_for(1100ms);
+    story.let_disks_report();
+  }
+
+  bool each_has(const std::vector<Node>& relays, const Stocked::Items& items) {
+    return std::ranges::all_of(
+        relays, [&](Node relay) { return std::ranges::includes(story.on_disk_of(relay), items); });
+  }
+
+  ScratchFolder scratch;
+  Crowded story{{1, 1, 1, 1}};
+};
+
+TEST_F(AfterDowntime, AFullRelayDoesNotPassItsOldestOffAsYoung) {
+  story.add_batch(115, {0});
+  const Stocked::Items newer = story.add_batch(120, {1, 2, 3});
+  restart(1s);
+  story.run_for(15s);
+  ASSERT_TRUE(story.usage(0).dated);
+  EXPECT_TRUE(each_has({1, 2, 3}, newer));
+}
+
+TEST_F(AfterDowntime, NorDoesOneThatDrains) {
+  story.add_batch(60, {0});
+  const Stocked::Items newer = story.add_batch(120, {1, 2, 3});
+  restart(1s);
+  EXPECT_EQ(story.drain(0, 10s), 0);
+  EXPECT_TRUE(each_has({1, 2, 3}, newer));
+}
+
+TEST_F(AfterDowntime, NorOneToWhichNoDateComes) {
+  story.add_batch(60, {0});
+  const Stocked::Items newer = story.add_batch(120, {1, 2, 3});
+  restart(1min);
+  story.run_for(20s);
+  ASSERT_FALSE(story.usage(0).dated);
+  EXPECT_TRUE(each_has({1, 2, 3}, newer));
+}
+
+TEST_F(AfterDowntime, SecondCopiesAreMadeThoughNoDateComes) {
+  const Stocked::Items older = story.add_batch(60, {0});
+  const Stocked::Items newer = story.add_batch(120, {1, 2});
+  story.usage(3).allowed_bytes *= 4;
+  restart(1min);
+  story.run_for(20s);
+  ASSERT_FALSE(story.usage(0).dated);
+  EXPECT_TRUE(each_has({3}, older));
+  EXPECT_TRUE(each_has({1, 2}, newer));
+}
+
+TEST_F(AfterDowntime, AnotherRelaysDrainDoesNotTakeItsOldestForYoung) {
+  story.add_batch(120, {0});
+  const Stocked::Items newer = story.add_batch(40, {1, 2, 3});
+  story.add_batch(75, {1, 2, 3});
+  story.add_batch(50, {2, 3});
+  restart(1s);
+  EXPECT_EQ(story.drain(1, 20s), 0);
+  EXPECT_EQ(story.missing(newer, true).size(), 0);
 }
 
 TEST(FullMesh, ALargerRelayHandsOverWhatOnlyItHas) {
