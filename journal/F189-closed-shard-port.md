@@ -44,3 +44,9 @@ None is mended. A healthy thread now costs no byte in its first minute, so those
 
 A thread counted as reached once it had heard anything. It must now be answered: by a receipt, or by a neighbour that says that the thread's reply to its greeting came.
 `AClosedPort.F189SoIsOneThatOnlyCannotSend` shows it. It failed without the fix.
+
+## A check at the start, again
+
+It is one line: a thread that has never been answered is quiet. With it alone, a closed port is found soon after a restart, but seeds 1229 and 1475 [fail](link-fixes-tried.md), and so do seven stories.
+Those are three of `LargeBirths`, two of `Allowance` that keep a lifted limit, `Links.FramesDoNotFallAgainInTen...` and `FarEntry.ItsDistance...`, and a mark of F641 passes by luck.
+Only the last of the seven was traced. Three births that fail together look like a harm of the calls, and not like chance, so it is not in.

@@ -1,7 +1,7 @@
 # Fixes for full links that were tried, and are not in
 
 These were built together with those of [F630](F630-results-took-the-link.md), [F423](F423-snapshots-leapt-past-the-link.md) and [F189](F189-closed-shard-port.md), which have since gone in one by one.
-With all of them, two `Allowance` stories kept a limit that had been lifted, and `FarEntry.ItsDistance*` failed. Those were not traced. The notes below describe each as it was built, and its tests went with it.
+With all of them, two `Allowance` stories kept a limit that had been lifted, which was not traced. `FarEntry.ItsDistance*` failed too, as it did on other seeds ([F1160](F1160-a-far-entry-began-with-no-window.md)). The notes below describe each as it was built, and its tests went with it.
 
 Two seeds failed as well, and neither for these changes.
 
