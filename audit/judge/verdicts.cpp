@@ -26,6 +26,17 @@ struct Standing {
   uint32_t last_join = 0;
 };
 
+// As the verdict came. A starved authority's head lags behind its clock, by which it judges.
+uint32_t tick_due_when_told(const Fate& fate) {
+  uint32_t due = fate.told_with->head;
+  for (const Frame& frame : fate.connection->frames) {
+    const auto since = fate.told_with->arrived - frame.arrived;
+    if (&frame > fate.told_with || frame.epoch != fate.told_with->epoch || since > 1s) continue;
+    due = std::max(due, frame.head + static_cast<uint32_t>(std::max<int64_t>(0, since * kTickRate / 1s)));
+  }
+  return due;
+}
+
 bool has_grounds(const Case& c, const Fate& fate, const Standing& standing) {
   const Input& input = *fate.input;
   const uint32_t late = fate.verdict->late_ticks;
@@ -44,7 +55,7 @@ bool has_grounds(const Case& c, const Fate& fate, const Standing& standing) {
       return !in_order || input.stamp < standing.last_join;
     default:  // A late input may find no tick left to move to.
       return !c.newest.final || input.stamp > c.newest.tick || fate.told_with == nullptr ||
-             fate.told_with->head >= std::min(input.stamp + kWindowTicks, c.newest.tick);
+             tick_due_when_told(fate) >= std::min(input.stamp + kWindowTicks, c.newest.tick);
   }
 }
 

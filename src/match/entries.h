@@ -217,7 +217,8 @@ struct Dated {
   void fields(auto& io) { io(ended); }
 };
 
-/// When tick 0 was due. The match's clock tells that until it slips, so it is logged then, or at the end.
+/// When tick 0 was due. It is logged once the sites agree on the date, or else before the match's clock
+/// slips, or at the end.
 struct Begun {
   MatchDate date;
 

@@ -258,7 +258,8 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   const std::int64_t steps = std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
-  if (slipped_) date_the_start();
+  if (slipped_ || (ledger_.begun().date_s == 0 && wall_clock_ != nullptr && wall_clock_->agreed))
+    date_the_start();
   log_hidden_data();
   if (draft_.sealed_ticks > 1) ledger_.write(0, draft_.passed, draft_.entries);
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};

@@ -244,6 +244,20 @@ TEST_F(RefereeTest, AStepThatFailsInASlowHostEndsOnAStateWithJustTheInputsThatWe
   }
 }
 
+TEST_F(RefereeTest, F1204ASuccessorWhoseClockLagsDoesNotDateTheStart) {
+  const WallClock calendar{.offset_ms = 1'800'000'000'000, .agreed = true};
+  referee->date_by(calendar);
+  frames_through(20);
+  const MatchDate start = calendar.date_at(clock.origin);
+  clock.origin += 3s;
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{21}));
+  referee->date_by(calendar);
+  referee->end(EndReason::kEndedByBackend);
+  for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
+  ASSERT_TRUE(standby.ledger.outcome());
+  EXPECT_EQ(standby.ledger.begun(), start);
+}
+
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
   send(0, 1, -1ms);
   frame(1);

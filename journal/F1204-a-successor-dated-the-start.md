@@ -1,0 +1,11 @@
+# F1204: a successor with a lagging clock dated a match's start
+
+**Found by** a tester's checker, in seeds 4007 and 4017, and then with `slow-trunk-misdates-start`. After a takeover over trunks that had grown 2.5 s slower, `started_at_s` was 2 to 3 s late, for good.
+
+**Cause.** The start was logged only at the clock's first slip or at the end, by whoever led then. A successor's clock lags by its trunk's delay.
+
+**Fix.** An authority logs the start as soon as it has a date that the sites agree on, which is normally in the first record. Without one it waits as before, since a later date may be agreed.
+
+**Cost.** About ten bytes in each snapshot.
+
+**Test.** `RefereeTest.F1204*` failed before the fix.
