@@ -49,4 +49,5 @@ A thread counted as reached once it had heard anything. It must now be answered:
 
 It is one line: a thread that has never been answered is quiet. With it alone, a closed port is found soon after a restart, but seeds 1229 and 1475 [fail](link-fixes-tried.md), and so do seven stories.
 Those are three of `LargeBirths`, two of `Allowance` that keep a lifted limit, `Links.FramesDoNotFallAgainInTen...` and `FarEntry.ItsDistance...`, and a mark of F641 passes by luck.
-Only the last of the seven was traced. Three births that fail together look like a harm of the calls, and not like chance, so it is not in.
+Only the last of the seven was traced. The others may be chance: without the check, the story of four births fails on 14 of 96 seeds (F157), and `Allowance.OneThatWasFoundIsForgotten...` on 5 of 16.
+That one allows 6 s, and probes of a known allowance come ever more seldom, up to a minute apart. The check stays out, since those would have to be mended first, and seed 1475 needs another player protocol.

@@ -8,6 +8,8 @@ The leap in delay then hid the link's rate: a relay took 480 kB a second for its
 **Fix.** A thread that sends over 250 kB a second begins snapshots at half of the room that it has proved, or 500 kB a second, and doubles that in about 100 ms.
 
 **What failed.** The same on idle threads slowed large creations and spectators' keys behind long trunks, so those are left to their trunks' windows.
+At first a large creation's own headers made its thread count as busy, and one of four such creations got 503 on 26 of 96 seeds, where it had on 14. A thread is now judged only while it sends little bulk, and the same 14 fail as before (F157).
+`LargeBirths.F423...` has two of the seeds that failed in between. The table is from before this. Now three of its eight seeds wait 100 to 172 ms.
 
 | Eight seeds, from 0.3 s after a site's death | Before | After |
 |---|---|---|

@@ -64,6 +64,10 @@ TEST(LargeBirths, AnIdleMeshTakesFourAtOnceOverFarTrunks) {
   EXPECT_EQ(created_over_far_trunks(4), 4);
 }
 
+TEST(LargeBirths, F423TheirOwnHeadersDoNotMakeAnIdleThreadPaceThem) {
+  for (const std::uint64_t seed : {3, 5}) EXPECT_EQ(created_over_far_trunks(4, seed), 4) << seed;
+}
+
 TEST(LargeBirths, AnIdleMeshTakesEightAtOnceOverFarTrunks) {
   int fewest = created_over_far_trunks(8);
   EXPECT_GE(fewest, 7);

@@ -314,10 +314,11 @@ void LinkGovernor::set_budgets(const Frames& frames) {
   context_.egress.frame_turns = static_cast<std::uint8_t>(
       context_.egress.flooded ? std::clamp(frames.now * overhead_ / for_frames, 1.0, kTurnsMax) : 1);
   bulk_reached_ = std::max(can_wait_, kBulkRemembered * bulk_reached_);
+  // Much bulk makes any shard look busy, by its headers and its repairs.
+  if (bulk_reached_ < kBulkFirst) was_idle_ = useful < kBulkFirst / 2;
   const double ramp =
-      useful < kBulkFirst / 2
-          ? Budgets::kBulkMax
-          : std::max({kBulkGrowth * bulk_reached_, (limit_.proven() - useful) / 2, kBulkFirst});
+      was_idle_ ? Budgets::kBulkMax
+                : std::max({kBulkGrowth * bulk_reached_, (limit_.proven() - useful) / 2, kBulkFirst});
   context_.egress.budgets.set_rates(
       {.bulk = std::min(std::max({std::min(room, ramp), kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, kPaceMin) : Budgets::kUnlimited,

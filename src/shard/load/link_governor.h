@@ -116,6 +116,7 @@ class LinkGovernor {
   double bulk_reached_ = 0;  ///< The most that that has lately been.
   double held_ = 0;          ///< The share of frames that players' controllers skip.
   double to_players_beside_frames_ = 0;
+  bool was_idle_ = true;  ///< When there last was little bulk.
   bool full_ = false;
 };
 
