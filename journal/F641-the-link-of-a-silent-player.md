@@ -11,5 +11,19 @@ The player then wrote up a link that was gone.
 
 **Test.** `TimelyInputs.F641AMatchDoesNotReturn...` failed on each of its seeds without the fix.
 
-**Left.** A handoff for trouble does not wait for its heir's links. Seed 674000932 at ba7730d4 shows it: the heir had restarted 0.2 s before, and four inputs lost their ticks. Seed 670046687 at 5327b69c looks alike.
-Waiting would keep the match at a troubled relay for up to a second more, and was not tried.
+## A handoff for trouble
+
+**Found by** the simulator, in seed 674000932. The heir had restarted 0.2 s before, and four inputs lost their ticks.
+
+**Cause.** Such a handoff did not wait for its heir's links at all.
+
+**Fix.** It waits while an heir that has just restarted has fewer links than the authority, until a second after that heir was seated. The players that the authority hears would be too low a count, since they turn away from it.
+Seeds 674000932, 700010855 and 703006422 (`--world`) now pass.
+
+**Cost.** A match can stay at a troubled relay for up to a second more, if its only heir restarted in the last 3 s.
+
+**Tried.** Waiting the whole 3 s, in drains too. A draining third seat then left first, and a pair is not handed off at all. Two stories failed so.
+
+**Left.** A takeover cannot wait (seed 700014365). And a relay that cannot send to a player never gets a new link with it, however long the wait (seed 700002170).
+
+**Test.** `TimelyInputs.F641AHandoffForTrouble...` failed without the fix. Its two moments are those of twenty tried that the fix changes. With a line of 42 ms, one still loses inputs.

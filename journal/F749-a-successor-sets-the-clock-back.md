@@ -16,6 +16,7 @@ And if a vote brought a slip or an epoch that it had not followed, it took the l
 **Cost.** Up to 7 bytes in a vote. Just after a change of authority, a stamp can be taken that is 52 ticks past the inherited head. Epochs that each pass their records on, and fail before they
 commit or reach their limit, each begin the count again.
 
-**Left.** If no voter has followed the clock of the last record, its head is still taken to be due now.
+**Left.** If no voter has followed the clock of the last record, its head is still taken to be due now. The same happens if a new epoch's only record was long on its way: `TimelyInputs.F749OutliveATakeover...` shows that, and is expected to fail.
+Keeping the clock of the epoch before would mend that story. But if the new epoch had served on a later clock, that would move the clock forward, and call timely inputs late. The heir cannot tell the two apart.
 
 **Tests.** `AnHeirThatMissedAStall.F749...`, whose two cases failed without the fix. `TimelyInputs.F749ARecord...` failed with the old count put back.

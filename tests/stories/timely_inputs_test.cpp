@@ -167,6 +167,26 @@ TEST_F(ARestartedHeir, F641GivesWayToAnAuthorityThatHasJustSteppedDown) {
   EXPECT_EQ(match.authority(), first);
 }
 
+/// The authority loses its way to the players and to the other standby, just as the heir has a seat again.
+TEST(TimelyInputs, F641AHandoffForTroubleWaitsForTheLinksOfARestartedHeir) {
+  for (const Duration unheard : {800ms, 900ms}) {
+    SCOPED_TRACE(to_ms(unheard));
+    Story story(triangle());
+    Fixture& match = story.play(pinned({.entrants = {2, Entrant{{-2, -2}, {.delay = 22ms}}}}));
+    const Node first = match.authority();
+    const Node restarted = seat(match, 1);
+    const Node other = seat(match, 2);
+    fault::crash(story, restarted, 1s);
+    story.run_for(1s);
+    fault::isolate(story, restarted, unheard, fault::From::kPlayers, fault::Way::kOutOnly);
+    ASSERT_TRUE(story.run_until([&] { return match.roll().newest().whole; }, 500ms));
+    fault::isolate(story, other, 2s, fault::From::kRelays);
+    fault::isolate(story, first, 3s, fault::From::kPlayers, fault::Way::kOutOnly);
+    EXPECT_TRUE(story.run_until([&] { return match.authority() == restarted; }, 1500ms));
+    story.run_for(2s);
+  }
+}
+
 /// The other two relays drain just as it has a seat again.
 TEST(TimelyInputs, F641AHandoffWaitsForTheLinksOfARestartedHeir) {
   for (Duration after = 1400ms; after <= 1700ms; after += 75ms) {
@@ -241,6 +261,45 @@ TEST(TimelyInputs, F641OutliveATakeoverThatOnlyARestartedHeirCanMake) {
   ASSERT_EQ(refused_by_a_restarted_heir(5s), 0);
   const int refused = refused_by_a_restarted_heir(0s);
   KNOWN_BUG("F641") EXPECT_EQ(refused, 0);
+}
+
+/// How many inputs are refused after a handoff whose heir dies at once. Its first record reaches only one
+/// seat, and takes `delay` longer than it should.
+int refused_after_a_brief_epoch(Duration delay) {
+  Layout layout = prop_region({}, 3);
+  layout.sites = triangle().sites;
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  const MatchId match = stage.open(lobby, {.access = {.delay = 100ms}});
+  stage.run_for(2s);
+  const Node first = stage.seat(match, 0);
+  int refused = 0;
+  stage.guests[0].on_event = [&](const tw_event& event) {
+    if (event.kind == TW_EVENT_VERDICT && event.verdict.fate != TW_FATE_APPLIED) ++refused;
+  };
+  stage.on_report = [&](Node relay, const Report& report) {
+    const auto* const activity = std::get_if<report::Activity>(&report);
+    if (relay != first || activity == nullptr || activity->kind != report::Activity::Kind::kHandingOff)
+      return;
+    stage.timeline.after(2ms, [&, heir = node_of(activity->other)] {
+      fault::cut(stage, heir, first, kForGood, fault::Way::kOutOnly);
+      fault::cut(stage, first, static_cast<Node>(3 - first - heir), 690ms);
+      fault::degrade(stage, heir, {.delay = delay}, 1s);
+      stage.timeline.after(10ms, [&, heir] { fault::crash(stage, heir, kForGood); });
+    });
+  };
+  stage.machines[first]->drain();
+  stage.run_for(3s);
+  stage.on_report = nullptr;
+  EXPECT_GT(stage.roll(match).newest().epoch, Epoch{2});
+  return refused;
+}
+
+TEST(TimelyInputs, F749OutliveATakeoverByASeatThatHadNoTimeToFollowTheClock) {
+  ASSERT_EQ(refused_after_a_brief_epoch(0ms), 0);
+  const int refused = refused_after_a_brief_epoch(650ms);
+  KNOWN_BUG("F749") EXPECT_EQ(refused, 0);
 }
 
 }  // namespace

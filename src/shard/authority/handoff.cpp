@@ -52,7 +52,9 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
       return best->condition.has_lived_through && !best->condition.leaving
                  ? std::optional(StepDown{Cause::kTrouble, best->id})
                  : std::nullopt;
-    if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
+    restless_ = restless_ || is_relinking(*best);
+    if (!is_pressed(*best, now_) && !best->condition.leaving && !is_relinking(*best) &&
+        context_.exodus.take_place())
       return StepDown{Cause::kTrouble, best->id};
   }
   const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);
@@ -99,6 +101,15 @@ bool HandoffPolicy::lacks_links(const Standby& standby) const {
          std::ranges::any_of(leader_.standbys(), [&](const Standby& other) {
            return other.condition.linked_players > linked && !is_cut_off(other);
          });
+}
+
+/// Its relay has just restarted, and a player may still be writing up a link that it has forgotten. Those
+/// whom we serve badly are seldom heard, so this goes by our links.
+bool HandoffPolicy::is_relinking(const Standby& standby) const {
+  const Instant restarted_at = standby.peer->restarted_at();
+  return now_ < std::min(std::max(standby.seeded_at, restarted_at) + timing::kTenureMin,
+                         restarted_at + timing::kSeatWaitMax) &&
+         standby.condition.linked_players < group_.condition.linked_players;
 }
 
 bool HandoffPolicy::is_ready(const Standby* heir) const {

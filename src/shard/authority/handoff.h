@@ -65,6 +65,7 @@ class HandoffPolicy {
   /// Its trunk is dead, though a courier may stand in.
   [[nodiscard]] bool is_cut_off(const Leader::Standby& standby) const;
   [[nodiscard]] bool lacks_links(const Leader::Standby& standby) const;
+  [[nodiscard]] bool is_relinking(const Leader::Standby& standby) const;
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
   [[nodiscard]] bool starves_players(const Sessions::Service& service);
   [[nodiscard]] bool loses_frames(const Sessions::Service& service);
