@@ -11,3 +11,5 @@ A semaphore told the watcher that a shard had started. The first used that up, s
 **Cost.** One descriptor. A crash before the new watcher runs is a silent death. One that is only stopped is not replaced.
 
 **Test.** `GameFaults.F1181...` failed without the fix. It also failed when we killed the second watcher just before the relay, so it does depend on the notice.
+
+**What the fix broke.** A tester saw every orderly stop log `watcher_restarts`: a watcher exits with 0 once the shards have ended, and was replaced. Only one that did not is now. The same test checks the log, and failed on that before.

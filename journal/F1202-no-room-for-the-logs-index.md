@@ -13,3 +13,6 @@
 **Cost.** In that state a backup can find the file locked. Each start opens it once more.
 
 **Test.** `SqliteStore.F1202*` failed before the fix. The script holds, also after an upgrade.
+
+**A second way.** A tester of this fix left room for the migration's log, but not for the file to take it in, with `log-without-room-hides-results upgrade 60`. The checkpoint at opening threw, so the file never opened.
+That checkpoint is there to sync the log, which it does before it moves anything. So on a disk that takes no writes, its failed write now passes. `SqliteStore.F1202SoIs*` failed before.

@@ -104,9 +104,13 @@ Watcher::~Watcher() {
 }
 
 std::string Watcher::revive() {
-  if (child_ != 0 && waitpid(child_, nullptr, WNOHANG) == 0) return "";
-  child_ = 0;
-  if (net::now() < revived_at_ + kRevivalGap) return "";
+  if (child_ != 0) {
+    int status = -1;
+    if (waitpid(child_, &status, WNOHANG) == 0) return "";
+    child_ = 0;
+    has_seen_the_end_ = status == 0;
+  }
+  if (has_seen_the_end_ || net::now() < revived_at_ + kRevivalGap) return "";
   revived_at_ = net::now();
   // A fork would now hold up the shards, and keep a copy of all their memory.
   posix_spawn_file_actions_t files;

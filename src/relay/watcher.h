@@ -74,6 +74,7 @@ class Watcher {
   net::Descriptor file_;
   Memory memory_;
   pid_t child_ = 0;
+  bool has_seen_the_end_ = false;  ///< Of every shard.
   Instant revived_at_ = kLongAgo;
 };
 

@@ -24,7 +24,15 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_c
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {
   const bool is_alone = !takes_writes && sqlite::lacks_room_for_index(file);
   if (is_alone) database_.keep_index_in_memory();
-  if (!takes_writes && database_.integer("PRAGMA user_version") > 0) checkpoint();
+  // The log is synced before any of it is moved, and can be read where it is.
+  const auto sync_log = [&] {
+    try {
+      checkpoint();
+    } catch (const sqlite::Error& error) {
+      if (takes_writes || !error.is_failed_write()) throw;
+    }
+  };
+  if (!takes_writes && database_.integer("PRAGMA user_version") > 0) sync_log();
   bring_up_to_date(database_);
   if (takes_writes && database_.in_transaction()) database_.run("COMMIT");
   only_reads_ = is_alone || database_.in_transaction();
@@ -36,8 +44,8 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_c
     fail_as_corrupt("the count of commits is missing");
   }
   database_.watch_log();
-  // A crash can leave a commit in the log, readable but never synced. This syncs it.
-  checkpoint();
+  // A crash can leave a commit in the log, readable but never synced.
+  sync_log();
 }
 
 void ResultsFile::read_tallies() {

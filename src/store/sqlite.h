@@ -24,6 +24,7 @@ class Error : public std::runtime_error {
   [[nodiscard]] int code() const { return code_ & 0xff; }
   /// The file itself is damaged, so trying again is of no use.
   [[nodiscard]] bool is_corruption() const { return code() == SQLITE_CORRUPT || code() == SQLITE_NOTADB; }
+  [[nodiscard]] bool is_failed_write() const { return code() == SQLITE_FULL || code_ == SQLITE_IOERR_WRITE; }
   /// The index of the log, which connections share, could not be given its size.
   [[nodiscard]] bool lacks_room_for_index() const { return code_ == SQLITE_IOERR_SHMSIZE; }
   /// The disk would not give some of the file, which may well be sound. Close it before trying again.

@@ -112,6 +112,7 @@ TEST_F(GameFaults, F724KilledSpawnersAreReplacedAtOnceThoughNothingNeedsThem) {
 TEST_F(GameFaults, F1181AKilledWatcherIsReplacedByOneThatAnnouncesTheCrash) {
   relays_.at("london-1").signal(SIGTERM);
   ASSERT_TRUE(eventually([&] { return relays_.at("london-1").ending().has_value(); }));
+  EXPECT_THAT(contents(folder_ / "london-1"), Not(HasSubstr("watcher_restarts")));
   const std::string match = start_match("");
   ASSERT_TRUE(eventually(
       [&] { return client("frankfurt-1").get("/v1/matches/" + match).body["seats"].size() == 2; }));

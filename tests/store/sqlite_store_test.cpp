@@ -873,6 +873,17 @@ TEST_F(SqliteStore, F1202AFileWhoseLogHasNoRoomForAnIndexIsStillRead) {
   EXPECT_FALSE(damaged);
 }
 
+TEST_F(SqliteStore, F1202SoIsOneThatHasNoRoomToTakeItsLogIn) {
+  fill(1);
+  sqlite::Database keeps_the_log(file, SQLITE_OPEN_READONLY);
+  ASSERT_EQ(keeps_the_log.integer("SELECT count(*) FROM results"), 1);
+  fill(10);
+  const FileSizeLimit limit(4096);
+  reopen();
+  EXPECT_EQ(readable(10), 10);
+  EXPECT_FALSE(damaged);
+}
+
 TEST_F(SqliteStore, F1203TheUpgradeIsNoAbsenceOfAKeeper) {
   for (const bool was_away : {false, true}) {
     restore("released_results_5.sql");
