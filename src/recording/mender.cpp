@@ -110,6 +110,7 @@ void Mender::beat() {
   // Only now can a sweep compare our ages with others'.
   if (!std::exchange(dated_, figures_.usage.dated) && dated_) queue_sweep(host_.self());
   const bool holds_any = figures_.usage.recordings > 0;
+  if (!holds_any && figures_.usage.room().takes_pieces() && !figures_.usage.salvaging) rehoming_ = false;
   if (!sweep && holds_any) begin_sweep();
   if (sweep) sweep->advance();
   if (sweep && sweep->is_done()) end_sweep();
@@ -154,7 +155,7 @@ void Mender::end_sweep() {
 void Mender::stand_down() {
   confess();
   sweep.reset();
-  figures_.mending = catching_up_ = false;
+  figures_.mending = catching_up_ = rehoming_ = false;
 }
 
 }  // namespace tw::recording

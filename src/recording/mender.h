@@ -19,8 +19,9 @@ class Mender {
 
   /// Since a doubt, it has yet to make all the second copies that it can.
   [[nodiscard]] bool is_catching_up() const { return catching_up_ && figures_.usage.recordings > 0; }
-  /// And that began with a change of homes, so a removed relay may have left it last copies.
-  [[nodiscard]] bool is_rehoming() const { return rehoming_ && is_catching_up(); }
+  /// Likewise since a change of homes, so a removed relay may have left it last copies. Or since its start,
+  /// which such a change may have come before.
+  [[nodiscard]] bool is_rehoming() const { return rehoming_ && figures_.usage.recordings > 0; }
   /// What a relay last said of its own is_rehoming().
   void hear(RelayId from, bool rehoming);
   /// We have, and no other relay is rehoming.
@@ -57,7 +58,7 @@ class Mender {
   bool dated_ = false;
   bool owes_sweep_ = false;  ///< None has begun since the last call of doubt().
   bool catching_up_ = false;
-  bool rehoming_ = false;
+  bool rehoming_ = true;
   std::set<RelayId> others_rehoming_;
 
   std::map<RelayId, Instant> lost_since_;

@@ -1,5 +1,5 @@
-// results.db counts its transactions, and the file `results.commits` repeats the count after each. So a
-// database that has lost its last ones, or that a backup has replaced, is known for what it is.
+// A database counts its transactions, and a file such as `results.commits` repeats the count after each. So
+// one that has lost its last ones, or that a backup has replaced, is known for what it is.
 #pragma once
 
 #include <cstdint>

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/commit_count.h"
 #include "store/wrecks.h"
 
 namespace tw {
@@ -66,6 +67,7 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
   if (const auto why = file_ ? std::nullopt : folder_.claim()) throw std::runtime_error(*why);
   fs::space_info disk = tend_reserve();
   if (!file_ || salvager_.wants_a_look()) close_and_inspect();
+  if (!file_) check_end_of_log();
   if (salvager_.has_work()) {
     if (!file_) file_.emplace(path_, usage_);
     salvager_.salvage_into(*file_);
@@ -90,6 +92,8 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const T
   if (!file_) file_.emplace(path_, usage_);
   std::vector<Answer> answers = file_->execute(tasks, time, disk.available);
   if (file_->has_moved()) throw sqlite::Error(SQLITE_IOERR, "it or its log was deleted");
+  if (std::exchange(noted_commits_, file_->commits()) != file_->commits())
+    note_commits(path_, noted_commits_);
   if (ours > std::max(usage_.bytes, usage_.allowed_bytes)) file_->give_back();
   return answers;
 }
@@ -119,6 +123,16 @@ void RecordingStore::recover_from(const sqlite::Error& error) {
   }
 }
 
+/// SQLite takes damage to the last transaction for a torn write, and would write over it.
+void RecordingStore::check_end_of_log() {
+  noted_commits_ = noted_commits(path_);
+  if (noted_commits_ == 0 || !fs::exists(log_of(path_)) || fs::is_empty(log_of(path_)) ||
+      commits_in(path_) >= noted_commits_)
+    return;
+  salvager_.note({SQLITE_CORRUPT, "the log has lost its end"});
+  close_and_inspect();
+}
+
 void RecordingStore::close_and_inspect() {
   file_.reset();
   if (!salvager_.set_aside_if_damaged()) return;
@@ -129,6 +143,9 @@ void RecordingStore::close_and_inspect() {
 /// The other relays then make second copies again.
 void RecordingStore::count_as_lost() {
   ++usage_.losses;
+  // The next file counts from the start.
+  noted_commits_ = 0;
+  note_commits(path_, 0);
   usage_.recordings = 0;
   usage_.bytes = 0;
 }

@@ -25,6 +25,8 @@ class RecordingStore {
   /// Frees or takes again what evictions need, and measures the disk.
   std::filesystem::space_info tend_reserve();
   void recover_from(const sqlite::Error& error);
+  /// While the file is closed.
+  void check_end_of_log();
   void close_and_inspect();
   void count_as_lost();
 
@@ -35,6 +37,7 @@ class RecordingStore {
   Salvager salvager_;
   Reserve for_evictions_;
   recording::Usage usage_;
+  std::int64_t noted_commits_ = 0;
   std::optional<RecordingsFile> file_;
 };
 

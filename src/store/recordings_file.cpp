@@ -109,6 +109,8 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
   last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
   now_us_ = std::max(kFirstDate, database_.integer("SELECT max(written) FROM recordings"));
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
+  if (database_.integer("SELECT count(*) FROM sqlite_schema WHERE name = 'file'") != 0)
+    commits_ = database_.integer("SELECT commits FROM file");
   database_.watch_log();
   guard_bare_lengths();
   closed_at_us_ = now_us_;
@@ -207,8 +209,12 @@ void RecordingsFile::begin() {
 }
 
 void RecordingsFile::commit() {
-  if (std::exchange(has_written_, false))
+  if (std::exchange(has_written_, false)) {
     database_.run("REPLACE INTO guarded SELECT 0, coalesce(max(written), 0) FROM recordings");
+    // Not sooner, so that an earlier release's file opens on a full disk.
+    database_.run("CREATE TABLE IF NOT EXISTS file(only INTEGER PRIMARY KEY, commits INTEGER NOT NULL)");
+    database_.run("REPLACE INTO file VALUES(0, ?)", ++commits_);
+  }
   database_.run("COMMIT");
 }
 

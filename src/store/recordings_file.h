@@ -32,6 +32,8 @@ class RecordingsFile : public Refuge {
   /// It evicts nothing.
   std::vector<bool> take_in(std::span<const LooseRow> rows) override;
 
+  /// Of those transactions that added or dated anything. See commit_count.h.
+  [[nodiscard]] std::int64_t commits() const { return commits_; }
   [[nodiscard]] bool has_moved() const { return database_.has_moved() || database_.has_lost_log(); }
 
  private:
@@ -87,6 +89,7 @@ class RecordingsFile : public Refuge {
   sqlite::Database database_;
   EvictionsTables evictions_{database_};
   recording::Usage& usage_;
+  std::int64_t commits_ = 0;
   std::int64_t last_inherited_ = 0;
   std::map<std::int64_t, std::uint64_t> verified_;           ///< By number: for which audit it last was.
   std::set<std::uint64_t> audits_;                           ///< For which the caches have been dropped.

@@ -193,6 +193,27 @@ TEST_F(AfterARemoval, F946NorWhileAHomeIsCutOffThatMayHaveTheOnlyOne) {
   EXPECT_EQ(story.missing(recordings).size(), 0);
 }
 
+TEST_F(AfterARemoval, F1101NorIfThatHomeHasRestartedSince) {
+  const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
+  remove();
+  fault::crash(story, 1, 100ms);
+  story.run_for(200ms);
+  story.let_disks_report();
+  story.run_for(1500ms);
+  fault::crash(story, 1, 6min);
+  story.run_for(330s);
+  ASSERT_GT(story.missing(recordings, true).size(), 0);
+  for (const Node relay : {Node{0}, Node{2}, Node{3}}) {
+    EXPECT_FALSE(status(relay).caught_up);
+    EXPECT_THAT(status(relay).awaited, testing::ElementsAre(story.mesh->relays[1].name));
+  }
+  story.run_for(31s);
+  story.let_disks_report();
+  catch_up();
+  story.lose_with_its_disk(1, kForGood);
+  EXPECT_EQ(story.missing(recordings).size(), 0);
+}
+
 TEST_F(AfterARemoval, MendingEndsThoughTheRemovedRelayStaysDown) {
   story.plant(kRecording, 20);
   stopped_for = 3s;

@@ -298,6 +298,32 @@ TEST_F(OnDisk, AFileThatHasLostATableIsSetAsideWithItsPieces) {
   EXPECT_EQ(sqlite::Database(wreck, SQLITE_OPEN_READONLY).integer("SELECT count(*) FROM pieces"), 8);
 }
 
+TEST_F(OnDisk, F1102DamageToTheLogsLastTransactionIsNoticedAndATornOneIsNot) {
+  const MatchId match = recorded_id(1);
+  const Bytes frame = Compressor{}(Section{Section::Kind::kItems, match, 0, Bytes(100, 1)});
+  put(2, {0, 1});
+  const ScratchFolder torn;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.path().extension() == ".commits") fs::copy(entry, torn.path);
+  }
+  ASSERT_EQ(ask<Offered>(Offer{0, {match, {0, 1}}, frame}).state, State::kHeld);
+  const ScratchFolder damaged;
+  for (const fs::path& crashed : {torn.path, damaged.path}) {
+    fs::copy(folder, crashed, fs::copy_options::recursive | fs::copy_options::skip_existing);
+    // In the checksum of the last frame, so every row is intact.
+    std::fstream log(crashed / "recordings.db-wal", std::ios::binary | std::ios::in | std::ios::out);
+    const int byte = log.seekg(-4097, std::ios::end).get();
+    log.seekp(-4097, std::ios::end).put(static_cast<char>(byte ^ 1)).flush();
+
+    const bool was_confirmed = crashed == damaged.path;
+    const Task seek = Seek{0, match};
+    const TaskDone done = RecordingStore(crashed, 2 * kMib).execute({&seek, 1});
+    EXPECT_EQ(done.usage.damages, was_confirmed ? 1 : 0);
+    EXPECT_EQ(std::get<Holdings>(done.answers.at(0)).is_empty(), !was_confirmed);
+    EXPECT_EQ(RecordingStore(crashed, 2 * kMib).execute({&seek, 1}).usage.damages, 0);
+  }
+}
+
 TEST_F(OnDisk, AWreckGivesWayBeforeAnyRecording) {
   std::ofstream(wreck) << "junk";
   fill(1);

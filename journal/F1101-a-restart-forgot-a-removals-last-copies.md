@@ -1,0 +1,16 @@
+# F1101: after a restart, a relay no longer said that it had a removal's last copies
+
+**Found by** a tester, with `restart-forgets-rehoming`. It is a hole in the fix of [F946](F946-caught-up-with-one-copy.md).
+
+**How it showed.** A relay was drained and removed. The holder of its recordings' last copies restarted, and died before it had doubled them. All others said that they were caught up, so the removed disk went,
+and 10 of 80 recordings were lost with the dead one.
+
+**Cause.** Only a reload made a relay say so, and it kept that in memory. Its first beacon after a restart took the word back. One that took the new file by a restart never gave it.
+
+**Fix.** A relay that starts with recordings says so too, until its sweeps have nothing left to copy. A note in `layout` would have spared ordinary restarts, but a restored folder may lack it.
+
+**Cost.** If a relay with recordings dies in the seconds after its start, the mesh is not caught up until it is back or removed. Only what is reported changes.
+
+**Not covered.** It says nothing until its file of recordings has opened. So the hole remains if that takes longer than the others need to compare their results with it, as in a salvage, and it dies meanwhile.
+
+**Test.** `AfterARemoval.F1101...` failed without the fix. In three runs of the script the others now await the dead relay.
