@@ -16,3 +16,4 @@ Waiting for the date without limit was left out. Two sites whose calendars are a
 
 **Tests.** `AfterDowntime.*`. Three failed before the fix, and `NorOneToWhichNoDateComes` fails without its one condition. `SecondCopiesAreMade...` guards against an endless wait, and passed before.
 The script now loses none in three runs, nor with `--upgrade`.
+The last check of `SecondCopiesAreMade...` shows what is not covered, and is expected to fail.

@@ -14,3 +14,4 @@ and 10 of 80 recordings were lost with the dead one.
 **Not covered.** It says nothing until its file of recordings has opened. So the hole remains if that takes longer than the others need to compare their results with it, as in a salvage, and it dies meanwhile.
 
 **Test.** `AfterARemoval.F1101...` failed without the fix. In three runs of the script the others now await the dead relay.
+`NorIfItDiesAgain...` shows what is not covered, and is expected to fail.

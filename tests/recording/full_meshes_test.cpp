@@ -221,6 +221,11 @@ TEST_F(AfterDowntime, SecondCopiesAreMadeThoughNoDateComes) {
   ASSERT_FALSE(story.usage(0).dated);
   EXPECT_TRUE(each_has({3}, older));
   EXPECT_TRUE(each_has({1, 2}, newer));
+  const recording::Task seek = recording::Seek{0, older.begin()->second};
+  const recording::TaskDone copy =
+      story.machines[3]->recording_store.execute({&seek, 1}, story.machines[3]->now());
+  const std::uint64_t age_s = std::get<recording::Holdings>(copy.answers[0]).age_us / 1'000'000;
+  KNOWN_BUG("F1100") EXPECT_GE(age_s, 95);
 }
 
 TEST_F(AfterDowntime, AnotherRelaysDrainDoesNotTakeItsOldestForYoung) {

@@ -1,4 +1,5 @@
 // Recordings keep two copies beside relays with little room, none, or a dead disk.
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/recording/stocked.h"
 
@@ -212,6 +213,19 @@ TEST_F(AfterARemoval, F1101NorIfThatHomeHasRestartedSince) {
   catch_up();
   story.lose_with_its_disk(1, kForGood);
   EXPECT_EQ(story.missing(recordings).size(), 0);
+}
+
+TEST_F(AfterARemoval, NorIfItDiesAgainBeforeItsRecordingsHaveOpened) {
+  const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
+  remove();
+  fault::crash(story, 1, 100ms);
+  story.machines[1]->recording_store.extra_latency = 1min;
+  story.run_for(3s);
+  fault::crash(story, 1, kForGood);
+  story.run_for(330s);
+  ASSERT_GT(story.missing(recordings, true).size(), 0);
+  const bool caught_up = status(0).caught_up;
+  KNOWN_BUG("F1101") EXPECT_FALSE(caught_up);
 }
 
 TEST_F(AfterARemoval, MendingEndsThoughTheRemovedRelayStaysDown) {
