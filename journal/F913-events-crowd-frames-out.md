@@ -10,6 +10,6 @@ Of 26 simulated lines, 19 now apply more inputs. The longest wait fell from 6.2 
 
 **What failed.** Making room however late the events are, or stopping them altogether: lines that have room for the events got gaps.
 
-**Left.** With frames of several kB, up to four fifths of the inputs are still missing. Beside 0.6.0 on those 26 lines, 17 apply more inputs, 7 are within 8%, and 2 apply far fewer: both buffer only 3 kB, and there 0.6.0 lost the events. It had gaps on 22 lines.
+**Left.** With frames of several kB, up to four fifths of the inputs are still missing. Beside 0.6.0 on those 26 lines, 18 apply more inputs, 6 are within 8%, and 2 apply far fewer: both buffer only 3 kB, and there 0.6.0 lost the events. It had gaps on 22 lines.
 
 **Test.** `EventStreams.F913*`. It was seen to fail without the fix, with 653 inputs where it now has 1,284. Its last check is expected to fail.

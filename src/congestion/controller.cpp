@@ -33,6 +33,8 @@ constexpr Duration kQueueChangeMin = 4ms;
 /// Loss is judged over this many messages, or sooner once this many datagrams are gone.
 constexpr std::uint32_t kMessagesToJudgeLoss = 24;
 constexpr std::uint32_t kLossesToJudge = 8;
+/// A small buffer overflows before its queue is long enough to count. The two signs then add up.
+constexpr float kToleranceBehindQueue = 1.0F / 3;
 /// One trial can mistake a full path for a lossy one, so what it found fades over this many judgements.
 constexpr float kOwnLossMemory = 32;
 constexpr float kArrivingMin = 0.25F;
@@ -192,7 +194,8 @@ bool Controller::judge_loss(Instant now) {
   if (total < kMessagesToJudgeLoss * (may_be_early ? 1 : pieces_)) return false;
   loss_ = static_cast<float>(lost_) / static_cast<float>(total);
   arrived_ = lost_ = 0;
-  lossy_rounds_ = loss_ > own_loss_ + tolerance() ? lossy_rounds_ + 1 : 0;
+  const float borne = shows_some_queue() ? tolerance() * kToleranceBehindQueue : tolerance();
+  lossy_rounds_ = loss_ > own_loss_ + borne ? lossy_rounds_ + 1 : 0;
   if (phase_ != Phase::kTryingLoss && queue_delay() < tuning_->queue_target)
     own_loss_ += (std::min(loss_, tolerance()) - own_loss_) / kOwnLossMemory;
   return true;
@@ -266,6 +269,9 @@ void Controller::try_loss(bool judged, Instant now) {
   const bool clean = lost_ == 0 && arrived_ > 0;
   if (!judged && now < phase_began_ + (clean ? tuning_->clean_trial_max : kLossTrialMax)) return;
   if (judged && loss_ - own_loss_ > (trial_loss_ - own_loss_) * kFutileLoss) {
+    // A queue has drained, so the path was full. The loss may be old news, or the cut too small.
+    if (least_ < std::exchange(last_least_, least_) - tuning_->queue_target / 4)
+      return enter(Phase::kTryingLoss, rate_ * kCut, now);
     own_loss_ = std::min((trial_loss_ + loss_) / 2, kCut);
     return lift();
   }
@@ -300,9 +306,12 @@ void Controller::lift() {
   paced_at_ = kLongAgo;
 }
 
+bool Controller::shows_some_queue() const {
+  return queue_delay() > tuning_->queue_target / 2 + kJitterAllowed * jitter_;
+}
+
 bool Controller::is_worsening() const {
-  return rate_ > 0 || is_stalled() || queue_delay() > tuning_->queue_target / 2 + kJitterAllowed * jitter_ ||
-         loss_ > own_loss_ + tolerance() / 2;
+  return rate_ > 0 || is_stalled() || shows_some_queue() || loss_ > own_loss_ + tolerance() / 2;
 }
 
 }  // namespace tw::congestion

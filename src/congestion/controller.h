@@ -128,6 +128,7 @@ class Controller {
   [[nodiscard]] float tolerance() const { return tuning_->loss_tolerance / static_cast<float>(pieces_); }
   [[nodiscard]] Duration queue_borne() const;
   [[nodiscard]] Duration noise() const;
+  [[nodiscard]] bool shows_some_queue() const;
   void pace(std::size_t bytes, Instant now);
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);

@@ -2,6 +2,7 @@
 #include "game/module.h"
 #include "lab/sim/chaos.h"
 #include "match/recent_ticks.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -158,9 +159,10 @@ TEST(WholeWorld, TheTicksThatSeatsKeepAreBoundedInBytes) {
   EXPECT_TRUE(ticks.between(Tick{1000 - down::Steps::kCountMax}, Tick{1000}));
 }
 
-TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
-  Stage stage(shared_prop({.view_bytes = 1024, .state_bytes = 3 * kWorldBytes / 2}));
-  stage.open(stage.lobby(1, {.churn_bytes = 512}), {.access = {.delay = 38ms, .down_kbit_s = 200}});
+/// Returns the frames in the 31st second after it began.
+std::uint32_t fetch_over_a_line_that_views_fill(const lab::Link& line, std::uint64_t seed) {
+  Stage stage(shared_prop({.view_bytes = 1024, .state_bytes = 3 * kWorldBytes / 2}), seed);
+  stage.open(stage.lobby(1, {.churn_bytes = 512}), {.access = line});
   stage.run_for(9s);
   const Guest& guest = stage.guests[0];
   const auto frames_in_a_second = [&] {
@@ -168,11 +170,33 @@ TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
     stage.run_for(1s);
     return guest.frames - before;
   };
-  EXPECT_LT(frames_in_a_second(), 45U);
-  ASSERT_EQ(tw_client_use_world(guest.client(), &stage.game->table(), nullptr), 1);
+  EXPECT_LT(frames_in_a_second(), 45 * line.down_kbit_s / 200);
+  EXPECT_EQ(tw_client_use_world(guest.client(), &stage.game->table(), nullptr), 1);
   for (int second = 0; second < 30; ++second) EXPECT_GE(frames_in_a_second(), 5U);
-  const std::uint32_t frames = frames_in_a_second();
-  EXPECT_GE(frames, 59U);
+  return frames_in_a_second();
+}
+
+TEST(WholeWorld, ALineThatViewsFillStillGetsItsStateAndThenEveryFrame) {
+  EXPECT_GE(fetch_over_a_line_that_views_fill({.delay = 38ms, .down_kbit_s = 200}, 1), 59U);
+}
+
+TEST(WholeWorld, F1041SoItDoesThoughItsLossOutlastsATrialOfALowerRate) {
+  for (const std::uint64_t seed : {2, 8})
+    EXPECT_GE(fetch_over_a_line_that_views_fill({.delay = 38ms, .down_kbit_s = 200}, seed), 59U) << seed;
+}
+
+TEST(WholeWorld, F1041SoDoesOneThatLosesTooLittleForATrial) {
+  for (const std::uint64_t seed : {1, 2})
+    EXPECT_GE(fetch_over_a_line_that_views_fill({.delay = 60ms, .down_kbit_s = 260}, seed), 59U) << seed;
+}
+
+TEST(WholeWorld, F1041SoDoesOneThatBuffersOneDatagram) {
+  std::uint32_t fewest = 60;
+  for (const std::uint64_t seed : {1, 2}) {
+    const lab::Link line{.delay = 25ms, .down_kbit_s = 200, .buffer_kb = 1.6};
+    fewest = std::min(fewest, fetch_over_a_line_that_views_fill(line, seed));
+  }
+  KNOWN_BUG("F1041") EXPECT_GE(fewest, 59U);
 }
 
 TEST(WholeWorld, F914ComesQuicklyOverAWideLossyLine) {
