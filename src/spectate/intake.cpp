@@ -17,6 +17,8 @@ constexpr Duration kOfferStands = kSourceSilenceMax / 2;
 constexpr Duration kFetchPeriod = 200ms;
 constexpr Duration kDownloadStallMax = 1s;
 constexpr std::size_t kChunksPerFetchMin = 32;
+/// With more loss, the path may be full.
+constexpr std::size_t kChunksPerLossBorne = 5;
 constexpr std::size_t kEarlyReelsMax = 32;
 
 }  // namespace
@@ -43,10 +45,8 @@ void Intake::tend(Instant now) {
     ask(source, source.relay == streaming_from_ ? Want::Ask::kStream : Want::Ask::kKeep, now);
   }
   if (download_ && now - download_->progressed > kDownloadStallMax) download_.reset();
-  if (download_ && now - std::max(download_->asked, download_->progressed) > kFetchPeriod) {
-    download_->window = std::max(download_->window / 2, kChunksPerFetchMin);
-    fetch(now);
-  }
+  if (download_ && now - std::max(download_->asked, download_->progressed) > kFetchPeriod)
+    fetch_after_loss(now);
 }
 
 void Intake::ask(Source& source, Want::Ask ask, Instant now) {
@@ -113,7 +113,13 @@ void Intake::fetch(Instant now) {
   }
   download_->asked = now;
   download_->awaited = fetch.chunks.size();
+  download_->last_asked = fetch.chunks.back();
   mail_.send(download_->from, {showing_, std::move(fetch)});
+}
+
+void Intake::fetch_after_loss(Instant now) {
+  download_->window = std::max(download_->window / 2, kChunksPerFetchMin);
+  fetch(now);
 }
 
 void Intake::hear(RelayId from, const Chunk& chunk, Instant now) {
@@ -128,7 +134,9 @@ void Intake::hear(RelayId from, const Chunk& chunk, Instant now) {
   download.held[chunk.number] = true;
   download.progressed = now;
   if (std::ranges::count(download.held, false) != 0) {
-    if (--download.awaited != 0) return;
+    // They are sent in order, so any that the last has overtaken are lost.
+    if (--download.awaited != 0 && chunk.number != download.last_asked) return;
+    if (download.awaited > download.window / kChunksPerLossBorne) return fetch_after_loss(now);
     download.window = std::min(2 * download.window, kChunksPerFetchMax);
     return fetch(now);
   }

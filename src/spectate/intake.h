@@ -73,7 +73,8 @@ class Intake {
     Instant progressed;
     Instant asked = kLongAgo;
     std::size_t awaited = 0;
-    std::size_t window = 0;  ///< Chunks to ask for at a time. It grows while they all come.
+    std::uint16_t last_asked = 0;
+    std::size_t window = 0;  ///< Chunks to ask for at a time. It grows while nearly all come.
   };
 
   void ask(Source& source, Want::Ask ask, Instant now);
@@ -81,6 +82,7 @@ class Intake {
   [[nodiscard]] bool can_spare(const Source& source, Instant now) const;
   [[nodiscard]] bool awaits_older_key(const Offer& offer, Instant now);
   void fetch(Instant now);
+  void fetch_after_loss(Instant now);
   void unreel(const Reel& reel, Instant now);
   [[nodiscard]] bool has_usable_key(const Offer& offer) const {
     return offer.key_bytes > 0 && offer.key >= least_key_;
