@@ -13,4 +13,18 @@ Relays of 0.6.0 answer these already.
 
 **Tests.** `FallbackTest.ItTunnelsIfUdpPassesLittleMoreThanAGreeting`, which was expected to fail before, and `ItSaysSoIfUdpPasses*`. Their stand-in for a relay now answers tests of size, as a relay does.
 
-**Left,** by reading. A spectator's link answers no test of size, so a spectator behind such a firewall still gets no scenes. No fix was tried.
+## Spectators
+
+Behind such a firewall a spectator got the answer to each `Watch`, and no scene. So it never even counted as lost.
+
+**Fix.** The numbers of those answers show what is lost between them. If over a third is lost for 5 s, with no state and no datagram of 256 bytes, the spectator tunnels, or is told `NO_WAY_IN`.
+
+**Not chosen.** Tests of size, as for players. Each needs a link, and the crowd of a dead relay would open three more apiece.
+
+On real relays behind a limit of 200 bytes, a spectator had its states through a gateway after 5 s. With no gateway it was told after 9 s.
+
+**Left.** Under about 70 bytes the answers are lost too, which a relay that is silent also explains. One test of `Starving` is expected to fail for that.
+
+**Cost.** Such a spectator keeps to its gateway for as long as that works.
+
+**Tests.** `Starving.*` and `FallbackTest.F872*`. They use the new calls, so they were not seen to fail. The test that was expected to fail took the spectator for lost, and is replaced by them.

@@ -29,12 +29,12 @@ bool Fallback::is_blocked() const {
 }
 
 bool Fallback::is_too_narrow() const {
-  return check_.tests_sent() >= kTestsUntilTooNarrow;
+  return is_starved_ || check_.tests_sent() >= kTestsUntilTooNarrow;
 }
 
 void Fallback::update(Instant now, bool is_lost) {
   updated_at_ = now;
-  if (!is_lost && !tunnelling_) {
+  if (!is_lost && !is_starved_ && !tunnelling_) {
     if (unanswered_ > 0 || blocked_at_ != kNever) close();
     return;
   }

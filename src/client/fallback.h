@@ -17,7 +17,10 @@ class Fallback {
 
   /// Before each update of the client.
   void update(Instant now, bool is_lost);
-  /// In its place, once the client has closed.
+  /// Before that, for a spectator, whose relays answer no test of size. So it keeps to a tunnel that this has
+  /// led to, for as long as that works.
+  void take_starving(bool is_starved) { is_starved_ = is_starved || (is_starved_ && tunnelling_); }
+  /// In place of update, once the client has closed.
   void close();
 
   /// A player has one for each lane of the tunnel, and so turns at once from a gateway that is cut off.
@@ -45,6 +48,7 @@ class Fallback {
   unsigned unanswered_ = 0;  ///< Rounds of greetings since the last answer.
   unsigned answered_ = 0;    ///< Rounds that were answered with no long gap, while tunnelling.
   bool tunnelling_ = false;
+  bool is_starved_ = false;
   std::string trouble_;
   bool told_ = false;
 };

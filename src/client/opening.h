@@ -19,6 +19,7 @@ class TransportOwner {
   /// Updates a player or a spectator, and the transport around it.
   void update(auto& client, Instant now) {
     if (!fallback_ || client.is_closed()) return client.update(now);
+    if constexpr (requires { client.is_starved(); }) fallback_->take_starving(client.is_starved());
     fallback_->update(now, client.is_lost());
     if constexpr (requires { client.set_interface_count(1); })
       client.set_interface_count(fallback_->interface_count());

@@ -24,6 +24,11 @@ constexpr std::int64_t kManyEvents = 24;
 constexpr Duration kWatchGapMin = 100ms;
 constexpr unsigned kFirstWishes = 2;
 constexpr Duration kWishGap = 1s;
+/// A longer run of losses is an outage, and counts as this.
+constexpr std::int64_t kLossesInARowMax = 2;
+constexpr std::int64_t kStarvedFrom = 20;
+/// The relay has tried every size of datagram by then.
+constexpr Duration kStarvedAfter = 5s;
 /// Beside those of its ticket.
 constexpr std::size_t kOfferedRelaysMax = 8;
 
@@ -62,6 +67,18 @@ void Spectator::update(Instant now) {
 
 bool Spectator::wants_relay(Instant now) const {
   return !link_ || now - heard_at_ > kSilenceMax;
+}
+
+bool Spectator::is_starved() const {
+  return starving_ >= kStarvedFrom && heard_at_ >= starving_since_ + kStarvedAfter;
+}
+
+void Spectator::weigh_datagram(std::size_t bytes, std::int64_t lost_before) {
+  if (starving_ == 0) starving_since_ = heard_at_;
+  const std::int64_t lost = std::clamp<std::int64_t>(lost_before, 0, kLossesInARowMax);
+  starving_ = phase_ == TW_SPECTATOR_WAITING || bytes >= up::Shrink::kBytesMin
+                  ? 0
+                  : std::clamp<std::int64_t>(starving_ + 2 * lost - 1, 0, 2 * kStarvedFrom);
 }
 
 Instant Spectator::next_call() const {
@@ -119,9 +136,12 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
     return;
   }
 
-  std::optional<down::Message> message = link_ ? link_->take(*header, datagram, arrived) : std::nullopt;
+  if (!link_) return;
+  const std::int64_t lost = link_->lost_before(*header);
+  std::optional<down::Message> message = link_->take(*header, datagram, arrived);
   if (!message) return;
   heard_at_ = std::max(arrived, updated_at_);
+  weigh_datagram(datagram.size(), lost);
   std::visit(
       Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
                  [&](down::Programme& programme) { take_programme(programme, arrived); },
@@ -195,6 +215,7 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
   events_.make_way_for(body, views_);
   if (views_.add(body, arrived) == Views::Added::kNewest) {
     held_ = number;
+    starving_ = 0;
     events_.push(TW_EVENT_CONFIRMED, arrived, views_.newest()).confirmed = {0, scene.tick.value,
                                                                             scene.final ? 1 : 0};
   }

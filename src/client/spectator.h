@@ -20,6 +20,8 @@ class Spectator {
   void receive(ByteSpan datagram, Instant arrived);
   [[nodiscard]] Instant next_call() const;
   [[nodiscard]] bool is_lost() const { return phase_ == TW_SPECTATOR_SEEKING; }
+  /// Its relay has long been sending scenes, and only the small datagrams between them arrive.
+  [[nodiscard]] bool is_starved() const;
   [[nodiscard]] bool is_closed() const { return phase_ == TW_SPECTATOR_CLOSED; }
 
   bool poll(tw_event& event) { return events_.poll(views_, event); }
@@ -30,6 +32,7 @@ class Spectator {
   void connect(const Scout::Answer& answer, Instant now);
   void leave_relay(Instant now);
   [[nodiscard]] bool wants_relay(Instant now) const;
+  void weigh_datagram(std::size_t bytes, std::int64_t lost_before);
   void send_watch(Instant now);
   /// Scenes are large, so the relay may have missed or forgotten that wish.
   void wish_again(Instant now);
@@ -60,6 +63,9 @@ class Spectator {
   Instant watched_at_ = kLongAgo;
   Instant greet_at_ = kLongAgo;
   std::uint64_t bytes_received_ = 0;
+  /// Grows while over a third of the datagrams are lost, until a state or a large datagram comes.
+  std::int64_t starving_ = 0;
+  Instant starving_since_;
 
   tw_spectator_phase phase_ = TW_SPECTATOR_SEEKING;
   std::uint32_t wait_ms_ = 0;

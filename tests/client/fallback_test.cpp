@@ -6,7 +6,6 @@
 
 #include "client/transport_of.h"
 #include "protocol/up.h"
-#include "tests/base/known_bug.h"
 #include "tests/client/fake_gateways.h"
 
 namespace tw::client {
@@ -155,9 +154,25 @@ TEST_F(FallbackTest, F872ASpectatorTunnelsOrIsToldIfUdpPassesLittleMoreThanAGree
   Fallback spectator({.player = kSpectatorPlayer, .gateways = {{"wss://a"}}}, transport_of(relay), {},
                      gateways.dialer({Carrier::kWebSocket}));
   relay.passes_bytes = 200;
-  const std::string carrier = run(spectator, 20s, true);
-  ASSERT_GT(relay.greetings, 0);
-  KNOWN_BUG("F872") EXPECT_TRUE(carrier != "udp" || !complaints.empty());
+  spectator.take_starving(true);
+  EXPECT_EQ(run(spectator, 2s, false), "wss://a");
+  spectator.take_starving(false);
+  EXPECT_EQ(run(spectator, 20s, false), "wss://a");
+  EXPECT_GT(relay.greetings, 0);
+}
+
+TEST_F(FallbackTest, F872ASpectatorIsToldIfNoGatewayAnswersEither) {
+  gateways.states = {{"wss://a", FakeGateways::State::kDown}};
+  Fallback spectator({.player = kSpectatorPlayer, .gateways = {{"wss://a"}}}, transport_of(relay), {},
+                     gateways.dialer({Carrier::kWebSocket}));
+  spectator.take_starving(true);
+  EXPECT_EQ(run(spectator, 9s, false), "udp");
+  EXPECT_THAT(complaints, ::testing::ElementsAre(::testing::StartsWith("only the smallest UDP datagrams")));
+}
+
+TEST_F(FallbackTest, ASpectatorTunnelsIfUdpPassesNothing) {
+  Fallback spectator({.player = kSpectatorPlayer, .gateways = {{"wss://a"}}}, transport_of(relay), {},
+                     gateways.dialer({Carrier::kWebSocket}));
   relay.passes_bytes = 0;
   EXPECT_EQ(run(spectator, 20s, true), "wss://a");
 }

@@ -1,0 +1,64 @@
+// A spectator finds out that its path passes only the smallest datagrams, and takes no other trouble for
+// that.
+#include "client/spectator.h"
+#include "spectate/tickets.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+/// It has the library's own spectator, since a transport of the caller's gets no fallback.
+class BareViewer : public Visitor {
+ public:
+  BareViewer(World& world, const Ticket& ticket, const lab::Link& line)
+      : Visitor(world, ticket, {.access = line}), spectator_(ticket, *options_.transport, {}) {}
+
+  void arrive(Datagram datagram) override { spectator_.receive(datagram.bytes, Instant{Duration{now_ns()}}); }
+
+  bool has_starved = false;
+
+ private:
+  void turn() override {
+    spectator_.update(Instant{Duration{now_ns()}});
+    for (tw_event event; spectator_.poll(event);) note(event);
+    has_starved = has_starved || spectator_.is_starved();
+  }
+
+  client::Spectator spectator_;
+};
+
+/// With `stands_still`, the match stops after the first 2 s.
+bool spectator_starves(std::uint32_t view_bytes, const lab::Link& line, Duration span,
+                       bool stands_still = false) {
+  Stage stage(prop_region({.view_bytes = view_bytes}, 2));
+  const MatchId match = stage.open(stage.lobby(1, {.churn_bytes = 16}));
+  BareViewer viewer(stage, spectate::issue_ticket(*stage.mesh, match, {}, stage.roll(match).newest().seats),
+                    line);
+  stage.run_for(2s);
+  if (stands_still) fault::cut(stage, 0, 1, span);
+  stage.run_for(span - 2s);
+  return viewer.has_starved;
+}
+
+TEST(Starving, F872IsFoundBehindAFirewallThatPassesLittleMoreThanAGreeting) {
+  for (const std::uint32_t view_bytes : {300U, 1024U, 8000U})
+    EXPECT_TRUE(spectator_starves(view_bytes, {.delay = 25ms, .mtu = 200}, 8s)) << view_bytes;
+}
+
+TEST(Starving, F872SoItIsWhereNotEvenTheAnswersToItsWatchesPass) {
+  const bool is_found = spectator_starves(300, {.delay = 25ms, .mtu = 76}, 20s);
+  KNOWN_BUG("F872") EXPECT_TRUE(is_found);
+}
+
+TEST(Starving, IsNotFoundOnANarrowPathOrALossyOneOrInAStandstill) {
+  for (const std::uint32_t view_bytes : {300U, 8000U}) {
+    SCOPED_TRACE(view_bytes);
+    EXPECT_FALSE(spectator_starves(view_bytes, {.delay = 25ms, .mtu = 300}, 20s));
+    EXPECT_FALSE(spectator_starves(view_bytes, {.delay = 25ms, .loss_pct = 30}, 20s));
+    EXPECT_FALSE(spectator_starves(view_bytes, {.delay = 25ms, .loss_pct = 20}, 20s, true));
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
