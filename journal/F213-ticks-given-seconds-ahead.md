@@ -9,9 +9,10 @@
 | 41037023, 41080352 | A paused authority woke, read the commit of a join and answered it before its clock had slipped. The `Standing` said that tick 500 was due, and the next head was 165 | The `Standing` goes by the clock with any slip that is due, as verdicts do. This helps released clients too |
 | 41018606 | Probes had sat out the standstill. The client took 4.4 s for its round trip, and set its clock that far ahead of the first head | The clock believes a round trip of at most 1 s |
 
-**Left.** Such probes can still cost a player up to a second without ticks, and clients of 0.4 and earlier up to 5 s. A lower limit would set the clock late on lines that are really that long.
+Such probes could still cost a player a second without ticks. So after a slip, the clock now believes at most 200 ms more than the round trip that it knew before, and the rest by degrees.
+The same limit at all times made a player late whose way in had really become 340 ms longer, and failed `FarEntry.ItsDistance*`. The fault is in the client, so released libraries keep it.
 
-**Tests.** `Slips.APlayerWhoseJoinSatOutTheAuthoritysPause...` and `Clock.GivesTicksAgainWithinASecond...`. Both failed before.
+**Tests.** `Slips.APlayerWhoseJoinSatOutTheAuthoritysPause...` and `Clock.GivesTicksAgainWithinASecond...`. Both failed before. The second now has the limit that it was expected to miss.
 
 **A wrong guess.** I first blamed the round trip for all three, as in [K22](K21-K22-K29-last-seeds.md#k22-a-clients-clock-that-never-settled).
 

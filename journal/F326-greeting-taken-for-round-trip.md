@@ -14,4 +14,12 @@ and 300 ms is the limit. An echo corrected it 40 ms later, too late. We had susp
 
 **Test.** `Slips.APlayerWhoseFirstGreetingSatOut...`. Joins 260 to 360 ms before the pause's end failed with 10 of 24 dice, and now with none.
 
-**Left.** Two standstills, one for the Hello and one for the Join, would still mislead it.
+## Two standstills
+
+One for the Hello and one for the Join still misled it, and two or three inputs were refused.
+
+**Fix.** After a first round trip of over 200 ms, the clock gives no tick until a shorter one is measured, or that time has passed again.
+
+**Cost.** A player who really is that far away begins a round trip later.
+
+**Test.** `Slips.F326*`, which was seen to fail before.

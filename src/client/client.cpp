@@ -284,6 +284,7 @@ void Client::take_frame(down::Frame& frame, Path& path, Instant arrived) {
   if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
   served_at_ = arrived;
   paths_.take_frame(path, frame.body.epoch, arrived);
+  play_.note_authority(frame.body.epoch);
   if (frame.body.has_steps()) {
     const std::optional<down::FrameBody> viewed =
         prediction_ ? prediction_->copy().take_steps(frame.body) : std::nullopt;
@@ -320,6 +321,7 @@ void Client::take_hold(const down::Hold& hold, Path& path, Instant arrived) {
 
 void Client::take_standing(const down::Standing& standing, Path& path, Instant arrived) {
   if (standing.revoked()) return close(TW_CLOSE_REVOKED, arrived);
+  play_.note_authority(standing.epoch);
   if (standing.generation < generation_) return;
   const bool ours = standing.connection == context_.hello.connection;
   if (phase_ == Phase::kWithdrawing) {

@@ -22,6 +22,10 @@ constexpr int kDelayedForStep = 10;
 /// While it glides, a tick is longer or shorter by at most one part in this many.
 constexpr int kGlideRatio = 16;
 constexpr unsigned kHeadsForGuess = 30;
+/// A round trip that is overrated by this much still gets no input refused as too far ahead. After a
+/// slip, a greater rise may be the standstill that the probes sat out, and is believed only by degrees.
+constexpr Duration kHarmlessError = 200ms;
+constexpr int kHeadsPerPeriodOfRise = 4;
 
 /// What would be at `rank` if they were sorted. It halves the range of values, with no branch on the data:
 /// std::nth_element mispredicts so often that it takes four times as long.
@@ -43,6 +47,11 @@ void InputClock::start(Instant origin, Tick first_tick, Instant now) {
   reset(origin);
   next_ = std::max(first_tick, rate_.tick_at(now - send_origin_) + 1);
   wait_from_ = std::max(now, send_origin_ + rate_.time_of(next_)) + patience();
+}
+
+void InputClock::take_first_round_trip(Duration rtt, Tick first_tick, Instant now) {
+  usual_rtt_ = std::min(rtt, kRoundTripMax);
+  if (rtt > kHarmlessError) doubt_ = {now + usual_rtt_, first_tick};
 }
 
 void InputClock::reset(Instant origin) {
@@ -109,15 +118,21 @@ void InputClock::summarise() {
 void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
   head_ = head;
   rtt = std::min(rtt, kRoundTripMax);
+  const Duration rtt_after_slip = std::min(rtt, usual_rtt_ + kHarmlessError);
+  usual_rtt_ = std::min(rtt, usual_rtt_ + rate_.period() / kHeadsPerPeriodOfRise);
   const Instant seen = arrived - rate_.time_of(head);
+  if (doubt_) {
+    if (rtt > kHarmlessError && arrived < doubt_->until) return;
+    return start(seen - rtt, std::exchange(doubt_, std::nullopt)->first_tick, arrived);
+  }
   const Duration silence = arrived + patience() - std::exchange(wait_from_, arrived + patience());
   const bool may_have_slipped = silence + kStep > rate_.time_of(Tick{} + kOutageTicksMax);
-  if (may_have_slipped && seen - rtt > origin_ + kStep) {
+  if (may_have_slipped && seen - rtt_after_slip > origin_ + kStep) {
     guessing_ = true;
     slipped_at_ = arrived;
-    return reset(seen - rtt);
+    return reset(seen - rtt_after_slip);
   }
-  if (guessing_ && seen - rtt < origin_) return reset(seen - rtt);
+  if (guessing_ && seen - rtt_after_slip < origin_) return reset(seen - rtt_after_slip);
   // No tick can be simulated and back here before its deadline.
   if (seen < origin_ - kStep) return reset(seen - rtt);
 

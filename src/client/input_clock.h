@@ -24,6 +24,9 @@ class InputClock {
 
   /// `origin` is a first guess.
   void start(Instant origin, Tick first_tick, Instant now);
+  /// The guess rests on this. If it could be wrong by enough to have inputs refused, no tick is given until a
+  /// second measurement has had time to come.
+  void take_first_round_trip(Duration rtt, Tick first_tick, Instant now);
 
   /// The input stamped `tick`, first sent at `sent`, arrived `lead` early.
   void take_lead(Tick tick, Instant sent, Duration lead);
@@ -37,7 +40,7 @@ class InputClock {
   /// given ahead of it could not be given again.
   [[nodiscard]] Instant next_tick_at() const {
     const Instant due = send_origin_ + rate_.time_of(next_);
-    return due <= wait_from_ ? due : kNever;
+    return due <= wait_from_ && !doubt_ ? due : kNever;
   }
 
   /// The newest tick that has been given, and when its time came.
@@ -58,6 +61,11 @@ class InputClock {
  private:
   static constexpr std::size_t kSamplesPerSummary = 8;
   static constexpr std::size_t kSamplesKept = 64;
+
+  struct Doubt {
+    Instant until;
+    Tick first_tick;
+  };
 
   void reset(Instant origin);
   void add_sample(Instant origin);
@@ -93,6 +101,8 @@ class InputClock {
   Instant head_origin_ = kNever;
   Instant slipped_at_ = kLongAgo;  ///< When a head last showed that the match's clock had slipped.
   bool guessing_ = false;          ///< The origin rests on heads that may have been held up.
+  Duration usual_rtt_{};           ///< Falls at once and rises slowly.
+  std::optional<Doubt> doubt_;
 
   std::array<Instant, kSamplesKept> samples_{};
 };

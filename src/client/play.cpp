@@ -43,6 +43,7 @@ Play::Play(const Ticket& ticket, std::optional<Duration> fixed_lead)
 void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) {
   const Duration match_time = rate_.time_of(standing.due) + std::chrono::microseconds{standing.due_for_us};
   clock_.start(arrived - std::min(rtt, InputClock::kRoundTripMax) - match_time, standing.first_tick, arrived);
+  clock_.take_first_round_trip(rtt, standing.first_tick, arrived);
   inputs_ = OpenInputs(standing.next_seq);
   joined_after_the_end_ = standing.first_tick == down::Standing::kNoMoreStamps;
   next_lead_ = standing.next_seq;
@@ -120,8 +121,8 @@ void Play::give_final_view(const down::Reckoning& reckoning, Instant now) {
   held_.view.reset();
   if (!confirmed_ || lone_final_->tick > *confirmed_) {
     confirmed_ = lone_final_->tick;
-    events_.push_confirmed(std::move(lone_final_->view), now).confirmed = {epoch().value, confirmed_->value,
-                                                                           1};
+    events_.push_confirmed(std::move(lone_final_->view), now).confirmed = {authority_epoch_.value,
+                                                                           confirmed_->value, 1};
   }
   if (!reckoning.account) return;
   over_ = has_final_view_ = true;

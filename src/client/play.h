@@ -37,6 +37,8 @@ class Play {
   bool take_events(down::EventRun run, Instant arrived);
   [[nodiscard]] Instant receipt_due_at() const { return match_events_.receipts().due_at(); }
   up::Receipt receipt(Instant now) { return match_events_.receipts().write(now); }
+  /// An authority of that epoch has spoken, whether or not any frame of its can be decoded.
+  void note_authority(Epoch epoch) { authority_epoch_ = std::max(authority_epoch_, epoch); }
   /// The final state, from an authority that can make no frame.
   void take_final_view(const down::Scene& scene);
   /// Gives the game that state, if it has come, and with it the verdicts that a final frame would have had.
@@ -147,6 +149,7 @@ class Play {
   Bytes predicted_;
   OpenInputs inputs_;
   std::optional<LoneFinal> lone_final_;
+  Epoch authority_epoch_;
 };
 
 }  // namespace tw::client

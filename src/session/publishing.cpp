@@ -292,9 +292,11 @@ bool Sessions::has_final_frame(PlayerIndex player) const {
 }
 
 /// No frame may show it: the lease is over, or the match ended behind a head that an earlier authority can
-/// have published.
+/// have published. A scene names no epoch, so a Standing of generation 0, which says nothing else, goes
+/// ahead.
 void Sessions::tell_final_state(PlayerIndex player) {
   if (std::optional<down::Scene> scene = bodies_.final_scene(player)) {
+    tell(sessions_[player].path, down::Standing{.epoch = epoch_});
     tell(sessions_[player].path, *std::move(scene));
   } else {
     referee_.handle_failure();

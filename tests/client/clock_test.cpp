@@ -1,5 +1,4 @@
 #include "client/input_clock.h"
-#include "tests/base/known_bug.h"
 #include "tests/client/player.h"
 
 namespace tw::client::testing {
@@ -94,8 +93,8 @@ TEST(Clock, GivesTicksAgainWithinASecondThoughItsProbesSatOutAStandstill) {
     while (const std::optional<Tick> tick = clock.take_tick(now)) furthest = std::max(furthest, *tick - head);
   }
   EXPECT_GT(furthest, 0);
-  EXPECT_LE(furthest, 61) << "No tick is given twice, so the player waits as long for its next";
-  KNOWN_BUG("F213") EXPECT_LE(furthest, ahead_ticks_max(60));
+  EXPECT_LE(furthest, ahead_ticks_max(60))
+      << "No tick is given twice, so the player waits as long for its next";
 }
 
 TEST(Clock, BelievesNoLeadThatPutsTheMatchFarPastItsHead) {

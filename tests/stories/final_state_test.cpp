@@ -145,6 +145,42 @@ TEST_F(DarkEnd, F1000TheSuccessorWaitsOutTenSecondsOfSilence) {
   EXPECT_TRUE(guest().saw_final);
 }
 
+/// The player is away while a successor ends the match, and then loses its lease. No frame can show the end.
+class FramelessEnd : public DarkEnd {
+ protected:
+  std::uint32_t epoch_of_final_state() {
+    guest().on_event = [this](const tw_event& event) {
+      if (event.kind == TW_EVENT_CONFIRMED && event.confirmed.final != 0) epoch_ = event.confirmed.epoch;
+    };
+    fault::isolate(stage_, guest().node(), 8s);
+    const Node survivor = stage_.seat(match_, 1);
+    lose_authority_and_end();
+    for (const auto& machine : stage_.machines) {
+      if (machine->node() != survivor) fault::cut(stage_, survivor, machine->node(), 20s);
+    }
+    EXPECT_TRUE(closes());
+    EXPECT_TRUE(guest().saw_final);
+    EXPECT_EQ(guest().epoch, 1U);
+    return epoch_;
+  }
+
+ private:
+  std::uint32_t epoch_ = 0;
+};
+
+TEST_F(FramelessEnd, F1140TheFinalStateHasTheSuccessorsEpoch) {
+  EXPECT_EQ(epoch_of_final_state(), 2U);
+}
+
+TEST_F(FramelessEnd, F1140SoItHasThoughTheDatagramThatNamesItIsLost) {
+  const std::size_t bytes = DownHeader::datagram_bytes(encode(down::Message{down::Standing{}}).size());
+  guest().filter = [bytes](ByteView datagram) {
+    return !DownHeader::peek(datagram) || datagram.size() != bytes;
+  };
+  const std::uint32_t epoch = epoch_of_final_state();
+  KNOWN_BUG("F1140") EXPECT_EQ(epoch, 2U);
+}
+
 TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
   fault::isolate(stage_, guest().node(), 15s);
   lose_authority_and_end();

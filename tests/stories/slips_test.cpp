@@ -73,6 +73,27 @@ TEST(Slips, APlayerWhoseFirstGreetingSatOutAStandstillIsNotTooFarAhead) {
   }
 }
 
+TEST(Slips, F326NorIsOneWhoseJoinThenSatOutAnother) {
+  for (Duration first = 300ms; first <= 340ms; first += 10ms) {
+    SCOPED_TRACE(to_ms(first));
+    Stage stage(prop_region({}, 2));
+    const reply::Created created = stage.create(stage.lobby(2));
+    const Guest other(stage, created.tickets[0]);
+    stage.run_for(1s);
+    const Node standby = stage.seat(created.match, 1);
+    fault::pause(stage, stage.seat(created.match, 0), first);
+    fault::pause(stage, standby, first + 400ms);
+    Guest joiner(stage, created.tickets[1]);
+    int too_far_ahead = 0;
+    joiner.on_event = [&](const tw_event& event) {
+      too_far_ahead += event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_TOO_FAR_AHEAD ? 1 : 0;
+    };
+    stage.run_for(3s);
+    EXPECT_EQ(too_far_ahead, 0);
+    EXPECT_GT(joiner.applied, 100U);
+  }
+}
+
 // The join is answered as the authority wakes, before its clock has slipped.
 TEST(Slips, APlayerWhoseJoinSatOutTheAuthoritysPauseIsNotLeftWithoutTicks) {
   for (Duration joined = 0ms; joined <= 60ms; joined += 4ms) {
