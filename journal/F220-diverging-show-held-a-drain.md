@@ -8,4 +8,9 @@
 
 **Test.** `Sparing.NeedsNoPastFromBeforeAFailedReplay`, which failed before.
 
-**Left.** The last independent check saw the script's drain take 7.0 s with a delay of 2 s, against 1.2 s for a sound game. Three drains in its random runs took 10 to 17 s with delays of up to 8 s. That was not traced, and has no test.
+**Left.** The last independent check saw the script's drain take 7.0 s with a delay of 2 s, against 1.2 s for a sound game. Three drains in its random runs took 10 to 17 s with delays of up to 8 s.
+
+**A trace of what is left.** `AWatchedMatch.HoldsADrainNoLongerForDiverging` is expected to fail. The longest of its drains, over 24 seeds, takes 5.5 s. In four that were traced, each relay that went on showing the match spared the spool within 0.3 s.
+But a failing replay sends its spectators from relay to relay, and a show that they have left stops asking without a word. Its need then stands for 5 s, so that they can turn up elsewhere. In two traces that show was the draining relay's own. In the other two it is inferred.
+
+The spool could drop such a need once another show of the same delay spares it. That was not built: the other show vouches only for the records from its own place on, and the spectators who moved may be owed earlier events.
