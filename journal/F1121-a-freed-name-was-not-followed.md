@@ -11,3 +11,16 @@
 **Cost.** None.
 
 **Test.** `RenamingByPrints.F1121...` failed without the fix. The tester's script passes.
+
+## Two more forms
+
+**Found by** a tester of that fix, with `freed-name-not-followed`: 9 of 9 matches.
+
+**Cause.** The note stayed if its relay had been replaced, or if it was made while an allowed site was half renamed.
+
+**Fix.** A note takes another of the site's relays when its own goes, and remembers that one went. It is dropped when its name becomes an allowed one.
+
+**Left.** In the second form, 1 of 9 matches still lacked its seat. That run was not traced. A seat whose file is one edit behind its match notes the old half as excluded, which would explain it.
+Dropping every note whose relay is at an allowed site would undo [F1122](F1122-an-excluded-site-took-an-allowed-name.md).
+
+**Tests.** The first two `RenamingByPrints.F1121Likewise...` failed without the fix. The third is expected to fail.

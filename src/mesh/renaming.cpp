@@ -29,7 +29,7 @@ RelayId first_listed_at(const Site& site, const Mesh& mesh) {
 /// with none, is a site of its own.
 bool was_another(const Site& site, const SitePrints& prints, const Mesh& mesh) {
   const auto other = std::ranges::find(prints.others, digest_of(site), &SitePrints::Other::name);
-  return other != prints.others.end() && !is_at(other->relay, site, mesh);
+  return other != prints.others.end() && (other->has_lost_one || !is_at(other->relay, site, mesh));
 }
 
 bool was_another(const Site& site, const Mesh& before, const Mesh& mesh) {
@@ -80,28 +80,44 @@ bool is_renamed(const SitePrints::Other& other, const MatchSpec& spec, const Mes
          std::ranges::count(mesh.sites, other.name, digest_of) == 0;
 }
 
+void note_others(const MatchSpec& spec, std::vector<SitePrints::Other>& others, const Mesh& mesh) {
+  for (const Site& site : mesh.sites) {
+    if (!site.in_file) continue;
+    const auto other = std::ranges::find(others, digest_of(site), &SitePrints::Other::name);
+    if (spec.allows(site.name)) {
+      if (other != others.end()) others.erase(other);
+    } else if (other == others.end()) {
+      others.push_back({digest_of(site), first_listed_at(site, mesh)});
+    } else if (!is_at(other->relay, site, mesh)) {
+      *other = {other->name, first_listed_at(site, mesh), true};
+    }
+  }
+}
+
 void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
   std::erase_if(prints.others, [&](const SitePrints::Other& other) { return is_renamed(other, spec, mesh); });
-  if (!mesh.lists_site(name)) {
+  const bool has_gone = !mesh.lists_site(name);
+  // An excluded site may have taken the name in the very edit that gave this one another.
+  const auto has_come = [&](const SitePrints::Other& other) { return is_at(other.relay, {name}, mesh); };
+  if (has_gone || std::ranges::any_of(prints.others, has_come)) {
     const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
       const std::uint64_t print = print_of(site.name, mesh);
-      return print != 0 && (print == prints.first || print == prints.last) && !spec.allows(site.name) &&
-             !was_another(site, prints, mesh);
+      return print != 0 && (print == prints.last || (has_gone && print == prints.first)) &&
+             !spec.allows(site.name) && !was_another(site, prints, mesh);
     });
-    if (heir == mesh.sites.end()) return;
-    for (SiteLag& lag : spec.sites) {
-      if (lag.site == name) lag.site = heir->name;
+    if (heir != mesh.sites.end()) {
+      for (SiteLag& lag : spec.sites) {
+        if (lag.site == name) lag.site = heir->name;
+      }
+      if (spec.pinned_site == name) spec.pinned_site = heir->name;
+      name = heir->name;
+    } else if (has_gone) {
+      return;
     }
-    if (spec.pinned_site == name) spec.pinned_site = heir->name;
-    name = heir->name;
   }
   prints.last = print_of(name, mesh);
   if (prints.first == 0) prints.first = prints.last;
-  for (const Site& site : mesh.sites) {
-    if (site.in_file && !spec.allows(site.name) &&
-        std::ranges::count(prints.others, digest_of(site), &SitePrints::Other::name) == 0)
-      prints.others.push_back({digest_of(site), first_listed_at(site, mesh)});
-  }
+  note_others(spec, prints.others, mesh);
 }
 
 }  // namespace

@@ -14,12 +14,13 @@ using FormerMeshes = std::span<const std::shared_ptr<const Mesh>>;
 struct SitePrints {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
-  /// An excluded site, as it was first seen beside this one.
+  /// An excluded site that has been seen beside this one.
   struct Other {
-    std::uint32_t name = 0;    ///< A digest.
-    RelayId relay = kNoRelay;  ///< One of its listed relays.
+    std::uint32_t name = 0;     ///< A digest.
+    RelayId relay = kNoRelay;   ///< One of its listed relays.
+    bool has_lost_one = false;  ///< It had another there before, or none.
 
-    void fields(auto& io) { io(name, relay); }
+    void fields(auto& io) { io(name, relay, has_lost_one); }
   };
   std::vector<Other> others{};
 

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/base/known_bug.h"
+
 namespace tw {
 namespace {
 
@@ -80,6 +82,55 @@ TEST_F(RenamingByPrints, F1121FollowsASiteToTheNameThatAnExcludedOneHasGivenUp) 
   follow();
   mesh.sites[1].name = "c";
   EXPECT_THAT(follow(), ElementsAre("a", "c"));
+}
+
+TEST_F(RenamingByPrints, F1121LikewiseIfThatOneHadReplacedItsRelay) {
+  mesh.relays.back().id = RelayId{9};
+  follow();
+  mesh.sites[2].name = "d";
+  follow();
+  mesh.sites[1].name = "c";
+  EXPECT_THAT(follow(), ElementsAre("a", "c"));
+}
+
+TEST_F(RenamingByPrints, F1121LikewiseToANameThatAnAllowedSiteHadInPassing) {
+  mesh.sites.push_back({"z"});
+  mesh.relays[0].site = 3;
+  follow();
+  mesh.relays[1].site = 3;
+  mesh.sites[0].in_file = false;
+  follow();
+  mesh.sites[3].name = "y";
+  follow();
+  mesh.sites[1].name = "z";
+  EXPECT_THAT(follow(), ElementsAre("y", "z"));
+}
+
+// The seat is told the new name by one that has reloaded before it.
+TEST_F(RenamingByPrints, F1121LikewiseIfItsFileWasOneEditBehindTheMatch) {
+  mesh.sites.push_back({"z"});
+  mesh.relays[0].site = 3;
+  spec.allowed_sites[0] = "z";
+  follow();
+  mesh.relays[1].site = 3;
+  mesh.sites[0] = {"unused", false, false};
+  follow();
+  mesh.sites[1].name = "a";
+  KNOWN_BUG("F1121") EXPECT_THAT(follow(), ElementsAre("z", "a"));
+}
+
+TEST_F(RenamingByPrints, F1122FollowsASiteWhoseNameAnExcludedOneTakesAtOnce) {
+  mesh.sites[1].name = "g";
+  mesh.sites[2].name = "b";
+  EXPECT_THAT(follow(), ElementsAre("a", "g"));
+}
+
+TEST_F(RenamingByPrints, StaysWithASiteThatGainsAnExcludedRelayAndThenLosesItsOwn) {
+  mesh.relays[3].site = 1;
+  follow();
+  mesh.sites[2].name = "g";
+  mesh.relays[2].site = 2;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
 }
 
 TEST_F(RenamingByPrints, ForgetsNoExcludedSiteForAFileThatMayBeFromBeforeIt) {
