@@ -12,7 +12,7 @@
 
 ## The heir's death lost the match
 
-**Found by** a tester of that fix, with `oneseat kill 0.03`: 2 of 30 matches were lost, though the draining relay lived. A move to a less busy relay of the site had the same gap.
+**Found by** a tester of that fix, with `oneseat kill 0.03`: 2 of 30 matches were lost, though the draining relay lived.
 
 **Cause.** The joint seating of one seat and another needs both, but was not counted as a pair. So none of a pair's ways out applied.
 
