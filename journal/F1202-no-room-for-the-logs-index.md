@@ -6,7 +6,7 @@
 
 **Fix.** Once the disk has refused every kind of write, and the index too, the store reads in SQLite's exclusive mode, which keeps the index in memory. As for [F973](F973-no-room-to-migrate.md), each batch first tries the ordinary way.
 
-**Not chosen:** keeping the index's file. SQLite truncates it at the first opening, so another program could still take the room.
+Keeping the index's file would not be enough. SQLite truncates it at the first opening, so another program could still take the room.
 
 **Not covered.** A log that is not empty is never opened so, since closing it would destroy a tail that a salvage may need. After a crash the index's room is still there.
 
@@ -16,3 +16,6 @@
 
 **A second way.** A tester of this fix left room for the migration's log, but not for the file to take it in, with `log-without-room-hides-results upgrade 60`. The checkpoint at opening threw, so the file never opened.
 That checkpoint is there to sync the log, which it does before it moves anything. So on a disk that takes no writes, its failed write now passes. `SqliteStore.F1202SoIs*` failed before.
+
+**A third way.** A full XFS makes no file at all, and nor does a disk that is out of inodes, so the log itself could not be made (`full-xfs-hides-results`, `no-new-files-hides-results`).
+So the files are kept after all, the log empty, and the index in memory covers the truncation. `SqliteStore.F1202AStop*` failed before, and both scripts hold. A stop by an earlier release still deletes them.

@@ -34,6 +34,7 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_c
   };
   if (!takes_writes && database_.integer("PRAGMA user_version") > 0) sync_log();
   bring_up_to_date(database_);
+  database_.keep_log_files();
   if (takes_writes && database_.in_transaction()) database_.run("COMMIT");
   only_reads_ = is_alone || database_.in_transaction();
   read_tallies();

@@ -133,6 +133,16 @@ void Database::drop_caches() {
   }
 }
 
+void Database::keep_index_in_memory() {
+  keep_log_files();
+  run("PRAGMA locking_mode = EXCLUSIVE");
+}
+
+void Database::keep_log_files() {
+  int keep = 1;
+  sqlite3_file_control(handle_.get(), "main", SQLITE_FCNTL_PERSIST_WAL, &keep);
+}
+
 bool Database::has_moved() const {
   int moved = 0;
   sqlite3_file_control(handle_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &moved);

@@ -99,7 +99,10 @@ class Database {
   void drop_caches();
 
   /// Before the first statement. That keeps every other connection out, until this one is closed.
-  void keep_index_in_memory() { run("PRAGMA locking_mode = EXCLUSIVE"); }
+  void keep_index_in_memory();
+  /// Closing leaves the log's files, since a full disk may make no new ones. It empties the log only if there
+  /// is a `journal_size_limit`.
+  void keep_log_files();
   /// The file was deleted or replaced, so what we write to it will never be read.
   [[nodiscard]] bool has_moved() const;
   /// Call it once the log is in use.

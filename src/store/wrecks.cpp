@@ -62,6 +62,7 @@ fs::path set_aside(const fs::path& file) {
 
   delete_database(wreck);
   fs::remove(log_index_of(file));
+  if (std::error_code no_log; fs::file_size(log_of(file), no_log) == 0) fs::remove(log_of(file));
   // Wherever a crash leaves the file, its log is beside it. SQLite deletes a log that it finds beside no
   // file.
   std::error_code no_link;

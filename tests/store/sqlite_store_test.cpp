@@ -873,6 +873,20 @@ TEST_F(SqliteStore, F1202AFileWhoseLogHasNoRoomForAnIndexIsStillRead) {
   EXPECT_FALSE(damaged);
 }
 
+/// A full XFS makes no file, even an empty one.
+TEST_F(SqliteStore, F1202AStopLeavesEveryFileThatAStartNeedsAndNothingInTheLog) {
+  fill(10);
+  for (const rlim_t bytes : {rlim_t{1} << 30, rlim_t{4096}}) {
+    store.reset();
+    const FileSizeLimit limit(bytes);
+    reopen();
+    EXPECT_EQ(readable(10), 10);
+    store.reset();
+    EXPECT_EQ(fs::file_size(file.string() + "-wal"), 0U);
+    EXPECT_TRUE(fs::exists(file.string() + "-shm"));
+  }
+}
+
 TEST_F(SqliteStore, F1202SoIsOneThatHasNoRoomToTakeItsLogIn) {
   fill(1);
   sqlite::Database keeps_the_log(file, SQLITE_OPEN_READONLY);
