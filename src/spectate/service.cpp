@@ -32,6 +32,13 @@ constexpr Duration kSceneWaitForEventsMax = 2 * watch::kWatchPeriod;
 
 /// Rounds that take longer than this give under ten scenes a second.
 constexpr Duration kRoundMax = 100ms;
+/// A link that seems to leave fewer bytes a second than this may only have a delay that wanders, and then
+/// every relay's seems so. Whoever was shed would find no better one, and would cost a whole view at each.
+/// So it keeps as many as can get a scene each second, and a few in any case, while rounds are not too slow.
+constexpr double kLinkRoomLow = 32'000;
+constexpr double kKeptOnLowLinkMin = 16;
+constexpr Duration kRoundOnLowLinkMax = 2s;
+constexpr double kSceneBytesSmoothing = 16;
 constexpr Duration kReviewPeriod = 500ms;
 constexpr std::uint32_t kShedOneIn = 4;
 /// A crowd that was shed must have time to settle elsewhere. A few were shed for a dip of the link instead,
@@ -90,7 +97,12 @@ Instant Service::steady(Instant reading) {
 Service::Worked Service::run(const Turn& turn) {
   const Instant start = host_.now();
   allowance_.refill(turn.slept, turn.player_bytes, turn.link_room, start);
-  if (steady(start) - reviewed_ >= kReviewPeriod) review(steady_);
+  steady(start);
+  if (turn.link_room < kLinkRoomLow && !allowance_.has_bytes()) {
+    link_low_at_ = steady_;
+    kept_on_low_link_ = static_cast<std::size_t>(std::max(turn.link_room / scene_bytes_, kKeptOnLowLinkMin));
+  }
+  if (steady_ - reviewed_ >= kReviewPeriod) review(steady_);
 
   const Instant deadline = std::min(turn.deadline, start + kSliceMax);
   Instant now = start;
@@ -280,7 +292,8 @@ bool Service::go_round(Instant now) {
   for (int seen = 0; entry != stand.spectators.end(); ++seen) {
     auto& [handle, spectator] = *entry;
     round.next_handle = handle;
-    if (seen == kSpectatorsPerStepMax || links.datagrams_sent() >= enough) return true;
+    if (seen == kSpectatorsPerStepMax || links.datagrams_sent() >= enough || !allowance_.has_bytes())
+      return true;
     // A closed link's handle may have gone to the holder of another ticket.
     Link* const link = links.find(handle);
     if (link == nullptr || link->hello.connection != spectator.pass ||
@@ -292,7 +305,7 @@ bool Service::go_round(Instant now) {
     if (feed.is_live() && stand.channel) serve(*link, *stand.channel, spectator, now);
     ++entry;
   }
-  (now - round.queued > kRoundMax ? served_late_ : served_in_time_) += stand.spectators.size();
+  (is_late(round, kRoundMax, now) ? served_late_ : served_in_time_) += stand.spectators.size();
   stand.in_round = false;
   rounds_.pop_front();
   return true;
@@ -387,12 +400,19 @@ ByteView Service::next_scene(Link& link, SceneEncoder& channel, Spectator& spect
 
 void Service::show(Link& link, ByteView scene) {
   links_.links.send(link, scene);
-  allowance_.spend(DownHeader::datagram_bytes(scene.size()));
+  const std::size_t bytes = DownHeader::datagram_bytes(scene.size());
+  allowance_.spend(bytes);
+  scene_bytes_ += (static_cast<double>(bytes) - scene_bytes_) / kSceneBytesSmoothing;
+}
+
+bool Service::is_late(const Round& round, Duration usual, Instant now) const {
+  const bool excused = link_low_at_ >= round.queued && figures_.spectators <= kept_on_low_link_;
+  return now - round.queued > (excused ? kRoundOnLowLinkMax : usual);
 }
 
 /// Sheds if most rounds are slow. Those who are shed learn of it in answer to their next Watch.
 void Service::review(Instant now) {
-  const bool stuck = !rounds_.empty() && now - rounds_.front().queued > kReviewPeriod;
+  const bool stuck = !rounds_.empty() && is_late(rounds_.front(), kReviewPeriod, now);
   const bool slow = std::exchange(served_late_, 0) > std::exchange(served_in_time_, 0);
   reviewed_ = now;
   if (!stuck && !slow) return;

@@ -75,6 +75,8 @@ class Service {
   void stream_events(Link& link, const SceneEncoder& channel, Spectator& spectator, Instant now);
   ByteView next_scene(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);
   void show(Link& link, ByteView scene);
+  /// Whether it has taken longer than `usual`, and longer than the state of the link excuses.
+  [[nodiscard]] bool is_late(const Round& round, Duration usual, Instant now) const;
   void review(Instant now);
   [[nodiscard]] bool is_admitting(Instant now) const { return now >= full_until_ && !host_.draining(); }
 
@@ -94,6 +96,9 @@ class Service {
   std::size_t served_in_time_ = 0;  ///< Since then.
   std::size_t served_late_ = 0;
   Instant full_until_ = kLongAgo;
+  Instant link_low_at_ = kLongAgo;  ///< When the link last left spectators next to nothing.
+  std::size_t kept_on_low_link_ = 0;
+  double scene_bytes_ = kDatagramBytesMax;  ///< Smoothed.
   std::uint32_t shed_turn_ = 0;
   Instant steady_;
   Instant last_reading_;
