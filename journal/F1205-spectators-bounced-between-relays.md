@@ -13,7 +13,7 @@
 | 24 at four relays, 400 bytes a state | 7.5 s | 0.6 s, and none changes its relay |
 | 80 at four relays, 100 bytes a state | 3.9 s with a fixed 16 kept | 0.8 s |
 
-**Cost.** If only one relay's link is that full, a few spectators stay there with one to three states a second, though another relay has room. With 100 at a simulated relay whose line fell to 300 to 800 kbit/s, 4 to 16 stayed, against 1 to 6. The longest waits were 2.7 to 6.0 s both before and after, and 1.2 s longer at one of the six rates.
+**Cost.** If only one relay's link is that full, a few spectators stay there with one to three states a second, though another relay has room. With 100 at a simulated relay whose line fell to 300 to 800 kbit/s, 4 to 16 stayed, against 1 to 6 with nobody kept. The longest waits were 2.7 to 6.0 s both before and after, and 1.2 s longer at one of the six rates.
 
 **Tests.** `Spectators.F1205...` was seen to fail without the fix. `Spectators.StillLeave...` guards the shedding, and is not meant to fail without it. Keeping more than 16 was shown only on real relays: the simulated game's scenes grow to 400 bytes when they are slow, so 20 at each relay are already too many, and wait 2.5 s.
 
