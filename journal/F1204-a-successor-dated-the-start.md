@@ -9,3 +9,6 @@
 **Cost.** About ten bytes in each snapshot.
 
 **Test.** `RefereeTest.F1204*` failed before the fix.
+
+**What the fix broke.** A tester set a lone relay's calendar right during a match (`set-clock-starts-after-end`), and the start was then an hour after the end. 0.6.0 gave both rightly, unless its clock had slipped.
+So whoever leads when the agreed date steps by over 2 s moves the start with it. `RefereeTest.F1204TheStartFollows*` failed without that. A step during an election is missed.

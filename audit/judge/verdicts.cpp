@@ -27,8 +27,10 @@ struct Standing {
 };
 
 // As the verdict came. A starved authority's head lags behind its clock, by which it judges.
-uint32_t tick_due_when_told(const Fate& fate) {
+uint32_t tick_due_when_told(const Case& c, const Fate& fate) {
   uint32_t due = fate.told_with->head;
+  const auto is_starved = [](const Episode& episode) { return episode.starves || episode.stall; };
+  if (!c.overlaps_episode({fate.verdict->at - 1s, fate.verdict->at}, is_starved)) return due;
   for (const Frame& frame : fate.connection->frames) {
     const auto since = fate.told_with->arrived - frame.arrived;
     if (&frame > fate.told_with || frame.epoch != fate.told_with->epoch || since > 1s) continue;
@@ -55,7 +57,7 @@ bool has_grounds(const Case& c, const Fate& fate, const Standing& standing) {
       return !in_order || input.stamp < standing.last_join;
     default:  // A late input may find no tick left to move to.
       return !c.newest.final || input.stamp > c.newest.tick || fate.told_with == nullptr ||
-             tick_due_when_told(fate) >= std::min(input.stamp + kWindowTicks, c.newest.tick);
+             tick_due_when_told(c, fate) >= std::min(input.stamp + kWindowTicks, c.newest.tick);
   }
 }
 

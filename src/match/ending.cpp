@@ -29,6 +29,14 @@ void Referee::date_the_start() {
     ledger_.write(0, entry::Begun{wall_clock_->date_at(began_at_)}, draft_.entries);
 }
 
+void Referee::follow_calendar() {
+  const std::int64_t before_ms = std::exchange(followed_offset_ms_, wall_clock_->offset_ms.value_or(0));
+  MatchDate begun = ledger_.begun();
+  if (before_ms == 0 || !begun.agreed || ledger_.outcome()) return date_the_start();
+  begun.date_s += std::chrono::round<std::chrono::seconds>((followed_offset_ms_ - before_ms) * 1ms).count();
+  ledger_.write(0, entry::Begun{begun}, draft_.entries);
+}
+
 void Referee::conclude(entry::Ending ending, std::string outcome) {
   date_the_start();
   log_hidden_data();

@@ -5,6 +5,9 @@
 namespace tw {
 namespace {
 
+/// An agreed date that moves by less has only drifted.
+constexpr Duration kCalendarStep = 2s;
+
 constexpr Tick kLastTick{~0U};
 /// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no
 /// successor.
@@ -258,8 +261,10 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   const std::int64_t steps = std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
-  if (slipped_ || (ledger_.begun().date_s == 0 && wall_clock_ != nullptr && wall_clock_->agreed))
-    date_the_start();
+  if (slipped_) date_the_start();
+  if (wall_clock_ != nullptr && wall_clock_->agreed &&
+      std::abs(wall_clock_->offset_ms.value_or(0) - followed_offset_ms_) > to_ms(kCalendarStep)) [[unlikely]]
+    follow_calendar();
   log_hidden_data();
   if (draft_.sealed_ticks > 1) ledger_.write(0, draft_.passed, draft_.entries);
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};

@@ -243,6 +243,8 @@ class Referee {
   void retry_abort();
   void compare_outcome(const std::string& outcome);
   void date_the_start();
+  /// The sites have just agreed on a date, or on another.
+  void follow_calendar();
   /// No later than the record that seals a tick in which the game hid something.
   void log_hidden_data() {
     if (rollback_.hidden_data() > ledger_.hidden_data() && !ledger_.outcome())
@@ -288,7 +290,8 @@ class Referee {
   std::optional<std::uint64_t> others_outcome_;
   std::unique_ptr<std::string> unplayed_fault_;  ///< The outcome of an abort() that waits for a process.
   const WallClock* wall_clock_ = nullptr;
-  std::uint32_t sealed_hash_;  ///< Of the state at the seal.
+  std::int64_t followed_offset_ms_ = 0;  ///< Its offset, as the start was last dated by it.
+  std::uint32_t sealed_hash_;            ///< Of the state at the seal.
 
   struct Draft {
     Bytes entries;

@@ -93,7 +93,13 @@ TEST_F(GameFaults, AMatchOutlivesEveryProcessThatRanItsGame) {
 TEST_F(GameFaults, F724KilledSpawnersAreReplacedAtOnceThoughNothingNeedsThem) {
   for (int round = 0; round < 2; ++round) {
     std::vector<pid_t> killed;
+    std::map<std::string, std::size_t> processes;
+    const auto processes_of = [&](const RelayEntry& relay) {
+      return net::descendants_of(relays_.at(relay.name).pid()).size();
+    };
     for (const RelayEntry& relay : file_.relays) {
+      ASSERT_NE(await_child(relay.name, "tw-spawner"), 0);
+      processes[relay.name] = processes_of(relay);
       ASSERT_NO_FATAL_FAILURE(kill_child(relay.name, "tw-spawner", killed.emplace_back()));
     }
     // A relay looks every 50 ms, at the start of the turn in which it also answers.
@@ -102,8 +108,9 @@ TEST_F(GameFaults, F724KilledSpawnersAreReplacedAtOnceThoughNothingNeedsThem) {
       for (int turn = 0; turn < 2; ++turn)
         ASSERT_TRUE(eventually([&] { return client(relay.name).status().ok(); }));
     }
-    // Each is reaped as the next starts.
     for (const pid_t process : killed) EXPECT_NE(kill(process, 0), 0) << "round " << round;
+    for (const RelayEntry& relay : file_.relays)
+      EXPECT_GE(processes_of(relay), processes[relay.name]) << "round " << round;
   }
   for (const RelayEntry& relay : file_.relays) EXPECT_NE(await_child(relay.name, "tw-spawner"), 0);
 }

@@ -46,6 +46,7 @@ class RefereeTest : public testing::Test {
   }
 
   MatchClock clock{Instant{1h}, 60};
+  WallClock calendar{.offset_ms = 1'800'000'000'000, .agreed = true};
   Replica standby{Ledger(2, 60), Bytes(sizeof(summing::State))};
   std::optional<Referee> referee{std::in_place, summing::game(), standby, Referee::Succession::kOrderly,
                                  clock,         clock.origin};
@@ -245,7 +246,6 @@ TEST_F(RefereeTest, AStepThatFailsInASlowHostEndsOnAStateWithJustTheInputsThatWe
 }
 
 TEST_F(RefereeTest, F1204ASuccessorWhoseClockLagsDoesNotDateTheStart) {
-  const WallClock calendar{.offset_ms = 1'800'000'000'000, .agreed = true};
   referee->date_by(calendar);
   frames_through(20);
   const MatchDate start = calendar.date_at(clock.origin);
@@ -256,6 +256,18 @@ TEST_F(RefereeTest, F1204ASuccessorWhoseClockLagsDoesNotDateTheStart) {
   for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
   ASSERT_TRUE(standby.ledger.outcome());
   EXPECT_EQ(standby.ledger.begun(), start);
+}
+
+TEST_F(RefereeTest, F1204TheStartFollowsACalendarThatIsSetRight) {
+  referee->date_by(calendar);
+  for (const bool fails_over : {false, true}) {
+    if (fails_over) succeed(Referee::Succession::kOrderly, clock.due(standby.ledger.head()));
+    referee->date_by(calendar);
+    frames_through(standby.ledger.head().value + 20);
+    calendar.offset_ms = calendar.offset_ms.value() - 3'600'000;
+    frames_through(standby.ledger.head().value + 20);
+    EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
+  }
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
