@@ -15,3 +15,10 @@ and 10 of 80 recordings were lost with the dead one.
 
 **Test.** `AfterARemoval.F1101...` failed without the fix. In three runs of the script the others now await the dead relay.
 `NorIfItDiesAgain...` shows what is not covered, and is expected to fail.
+
+## What a tester found next
+
+**A death in a drain** (`drain-takes-rehoming-back`). The holder of the last copy got `SIGTERM`, which took its word back before anything was handed over, and then died. The word now stands through a drain.
+So a relay that is drained while it is still making second copies is awaited until it is back or removed. `AfterARemoval.F1101NorIfThatHomeDiesInADrain` failed without that.
+
+**A restore by the manual** (`restore-drops-recordings-note`) kept only `recordings.db*`, and so deleted `recordings.commits`. It now keeps `recordings*`.

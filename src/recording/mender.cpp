@@ -155,7 +155,7 @@ void Mender::end_sweep() {
 void Mender::stand_down() {
   confess();
   sweep.reset();
-  figures_.mending = catching_up_ = rehoming_ = false;
+  figures_.mending = catching_up_ = false;
 }
 
 }  // namespace tw::recording

@@ -31,7 +31,7 @@ class Mender {
 
   void on(RelayId from, Lost lost);
   void beat();
-  /// In its place, once the relay drains.
+  /// In its place, once the relay drains. It is still rehoming if it was, since the drain may not finish.
   void stand_down();
 
   std::optional<Sweep> sweep;

@@ -215,6 +215,19 @@ TEST_F(AfterARemoval, F1101NorIfThatHomeHasRestartedSince) {
   EXPECT_EQ(story.missing(recordings).size(), 0);
 }
 
+TEST_F(AfterARemoval, F1101NorIfThatHomeDiesInADrain) {
+  const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
+  remove();
+  story.run_for(1200ms);
+  story.machines[1]->recording_store.extra_latency = 1min;
+  story.machines[1]->drain();
+  story.run_for(1500ms);
+  fault::crash(story, 1, kForGood);
+  story.run_for(330s);
+  ASSERT_GT(story.missing(recordings, true).size(), 0);
+  for (const Node relay : {Node{0}, Node{2}, Node{3}}) EXPECT_FALSE(status(relay).caught_up);
+}
+
 TEST_F(AfterARemoval, NorIfItDiesAgainBeforeItsRecordingsHaveOpened) {
   const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
   remove();
