@@ -1,5 +1,7 @@
 #include "mesh/renaming.h"
 
+#include <map>
+
 #include "mesh/scatter.h"
 
 namespace tw {
@@ -60,6 +62,12 @@ void follow(std::string& name, const SitePrints& prints, FormerMeshes former, co
     name = site.name;
 }
 
+std::uint64_t print_with(std::uint64_t print, const Relay& relay) {
+  print = scatter(scatter(print, static_cast<std::uint64_t>(relay.id)), relay.address.port);
+  for (const std::uint8_t byte : relay.address.ip) print = scatter(print, byte);
+  return print;
+}
+
 /// 0 if it has no listed relay, or one that could move with no edit of the file.
 std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   const std::optional<SiteIndex> site = mesh.find_site(name);
@@ -67,8 +75,7 @@ std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   for (const Relay& relay : mesh.listed()) {
     if (relay.site != site) continue;
     if (relay.by_name) return 0;
-    print = scatter(scatter(print, static_cast<std::uint64_t>(relay.id)), relay.address.port);
-    for (const std::uint8_t byte : relay.address.ip) print = scatter(print, byte);
+    print = print_with(print, relay);
   }
   return print;
 }
@@ -94,30 +101,57 @@ void note_others(const MatchSpec& spec, std::vector<SitePrints::Other>& others, 
   }
 }
 
-void follow_one(MatchSpec& spec, std::string& name, SitePrints& prints, const Mesh& mesh) {
-  std::erase_if(prints.others, [&](const SitePrints::Other& other) { return is_renamed(other, spec, mesh); });
-  const bool has_gone = !mesh.lists_site(name);
-  // An excluded site may have taken the name in the very edit that gave this one another.
+/// Whether `site`, which has just the last relays of the allowed site `name`, is that site though others now
+/// have its name.
+bool has_left_name(const std::string& name, const Site& site, const SitePrints& prints, const Mesh& mesh) {
+  const auto namesake = std::ranges::find(prints.others, digest_of(site), &SitePrints::Other::name);
+  if (namesake == prints.others.end()) return true;
+  // The excluded site that had the new name must live on under another.
+  if (!is_at(namesake->relay, site, mesh)) return mesh.find(namesake->relay) != nullptr;
+  // The file may be from before that relay came to the allowed site.
   const auto has_come = [&](const SitePrints::Other& other) { return is_at(other.relay, {name}, mesh); };
-  if (has_gone || std::ranges::any_of(prints.others, has_come)) {
-    const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
-      const std::uint64_t print = print_of(site.name, mesh);
-      return print != 0 && (print == prints.last || (has_gone && print == prints.first)) &&
-             !spec.allows(site.name) && !was_another(site, prints, mesh);
-    });
-    if (heir != mesh.sites.end()) {
-      for (SiteLag& lag : spec.sites) {
-        if (lag.site == name) lag.site = heir->name;
-      }
-      if (spec.pinned_site == name) spec.pinned_site = heir->name;
-      name = heir->name;
-    } else if (has_gone) {
-      return;
-    }
-  }
-  prints.last = print_of(name, mesh);
-  if (prints.first == 0) prints.first = prints.last;
-  note_others(spec, prints.others, mesh);
+  return !namesake->has_lost_one && std::ranges::any_of(prints.others, has_come);
+}
+
+/// As it has when a renaming that goes a relay at a time has ended.
+bool has_its_last_relay(const Site& site, const SitePrints& prints, const Mesh& mesh) {
+  return std::ranges::any_of(mesh.listed(), [&](const Relay& relay) {
+    return is_at(relay.id, site, mesh) && print_with(0, relay) == prints.last;
+  });
+}
+
+const Site* heir_of(const std::string& name, const SitePrints& prints, const MatchSpec& spec,
+                    const Mesh& mesh) {
+  const bool has_gone = !mesh.lists_site(name);
+  if (!has_gone && print_of(name, mesh) == prints.last) return nullptr;
+  const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
+    const std::uint64_t print = print_of(site.name, mesh);
+    if (print == 0) return false;
+    if (print == prints.last)
+      return has_gone ? !was_another(site, prints, mesh) : has_left_name(name, site, prints, mesh);
+    return print == prints.first && (has_gone || has_its_last_relay(site, prints, mesh)) &&
+           !spec.allows(site.name) && !was_another(site, prints, mesh);
+  });
+  return heir != mesh.sites.end() ? &*heir : nullptr;
+}
+
+/// New names by old ones.
+using NewNames = std::map<std::string, std::string>;
+
+/// All at once, since one site's new name may be another's old one. None gets a name that stays allowed.
+void rename_sites(MatchSpec& spec, NewNames names) {
+  const auto is_taken = [&](const auto& entry) {
+    return spec.allows(entry.second) && !names.contains(entry.second);
+  };
+  for (auto taken = std::ranges::find_if(names, is_taken); taken != names.end();
+       taken = std::ranges::find_if(names, is_taken))
+    names.erase(taken);
+  const auto rename = [&](std::string& name) {
+    if (const auto entry = names.find(name); entry != names.end()) name = entry->second;
+  };
+  for (SiteLag& lag : spec.sites) rename(lag.site);
+  rename(spec.pinned_site);
+  for (std::string& name : spec.allowed_sites) rename(name);
 }
 
 }  // namespace
@@ -137,15 +171,29 @@ void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh,
 
 void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshes former, const Mesh& mesh) {
   prints.resize(spec.allowed_sites.size());
+  NewNames names;
   for (std::size_t index = 0; index < prints.size(); ++index) {
-    std::string& name = spec.allowed_sites[index];
+    const std::string& name = spec.allowed_sites[index];
+    SitePrints& own = prints[index];
     const auto lists_it = [&](const auto& before) { return before->lists_site(name); };
     // Former meshes tell more, such as that the new name was another site's.
-    if (mesh.lists_site(name) || std::ranges::none_of(former, lists_it)) {
-      follow_one(spec, name, prints[index], mesh);
-    } else {
-      prints[index].first = prints[index].last = 0;
+    if (!mesh.lists_site(name) && std::ranges::any_of(former, lists_it)) {
+      own.first = own.last = 0;
+      continue;
     }
+    std::erase_if(own.others, [&](const SitePrints::Other& other) { return is_renamed(other, spec, mesh); });
+    const Site* const heir = heir_of(name, own, spec, mesh);
+    if (heir != nullptr && std::ranges::count(names, heir->name, &NewNames::value_type::second) == 0)
+      names.emplace(name, heir->name);
+  }
+  rename_sites(spec, std::move(names));
+  for (std::size_t index = 0; index < prints.size(); ++index) {
+    const std::string& name = spec.allowed_sites[index];
+    if (!mesh.lists_site(name)) continue;
+    SitePrints& own = prints[index];
+    own.last = print_of(name, mesh);
+    if (own.first == 0) own.first = own.last;
+    note_others(spec, own.others, mesh);
   }
 }
 

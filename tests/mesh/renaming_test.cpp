@@ -125,6 +125,63 @@ TEST_F(RenamingByPrints, F1122FollowsASiteWhoseNameAnExcludedOneTakesAtOnce) {
   EXPECT_THAT(follow(), ElementsAre("a", "g"));
 }
 
+TEST_F(RenamingByPrints, F1123FollowsASiteThatExchangesNamesWithAnExcludedOneAndBack) {
+  std::swap(mesh.sites[0].name, mesh.sites[2].name);
+  EXPECT_THAT(follow(), ElementsAre("c", "b"));
+  EXPECT_THAT(follow(), ElementsAre("c", "b"));
+  EXPECT_EQ(spec.pinned_site, "c");
+  std::swap(mesh.sites[0].name, mesh.sites[2].name);
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+TEST_F(RenamingByPrints, F1123FollowsASiteWhoseNameANewOneTakesAtOnce) {
+  mesh.sites[1].name = "g";
+  mesh.sites.push_back({"b"});
+  mesh.relays.push_back({.id = RelayId{9}, .site = 3});
+  EXPECT_THAT(follow(), ElementsAre("a", "g"));
+}
+
+TEST_F(RenamingByPrints, F1123FollowsAChainOfNamesWithThePinAndTheLags) {
+  spec.sites.push_back({"b"});
+  mesh.sites = {{"b"}, {"g"}, {"a"}};
+  EXPECT_THAT(follow(), ElementsAre("b", "g"));
+  EXPECT_EQ(spec.pinned_site, "b");
+  EXPECT_EQ(spec.sites[0].site, "b");
+  EXPECT_EQ(spec.sites[1].site, "g");
+}
+
+TEST_F(RenamingByPrints, F1123FollowsASiteWhoseNameIsTakenAsItsLastRelayIsRenamed) {
+  mesh.sites.push_back({"z"});
+  mesh.relays[0].site = 3;
+  follow();
+  mesh.relays[1].site = 3;
+  mesh.relays[3].site = 0;
+  mesh.sites[2].in_file = false;
+  EXPECT_THAT(follow(), ElementsAre("z", "b"));
+}
+
+TEST_F(RenamingByPrints, StaysWithASiteWhoseRelayReplacesThatOfAnExcludedOne) {
+  mesh.relays[2].site = 2;
+  mesh.relays[3] = {.id = RelayId{9}, .site = 1};
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+TEST_F(RenamingByPrints, StaysWithASiteInAFileFromBeforeItGainedAnExcludedRelay) {
+  const Mesh old = mesh;
+  mesh.relays[3].site = 1;
+  follow();
+  mesh.relays.erase(mesh.relays.begin() + 2);
+  follow();
+  mesh = old;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+TEST_F(RenamingByPrints, NeverGivesTwoAllowedSitesOneName) {
+  mesh.relays.erase(mesh.relays.begin() + 2);
+  mesh.sites = {{"b"}, {"unused", false, false}, {"c"}};
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
 TEST_F(RenamingByPrints, StaysWithASiteThatGainsAnExcludedRelayAndThenLosesItsOwn) {
   mesh.relays[3].site = 1;
   follow();
