@@ -160,6 +160,19 @@ TEST_F(RenamingByPrints, F1123FollowsASiteWhoseNameIsTakenAsItsLastRelayIsRename
   EXPECT_THAT(follow(), ElementsAre("z", "b"));
 }
 
+TEST_F(RenamingByPrints, F1123LikewiseAsItsLastTwoAre) {
+  mesh.relays.push_back({.id = RelayId{9}, .site = 0});
+  prints.clear();
+  follow();
+  mesh.sites.push_back({"z"});
+  mesh.relays[0].site = 3;
+  follow();
+  mesh.relays[1].site = mesh.relays[4].site = 3;
+  mesh.relays[3].site = 0;
+  mesh.sites[2].in_file = false;
+  KNOWN_BUG("F1123") EXPECT_THAT(follow(), ElementsAre("z", "b"));
+}
+
 TEST_F(RenamingByPrints, StaysWithASiteWhoseRelayReplacesThatOfAnExcludedOne) {
   mesh.relays[2].site = 2;
   mesh.relays[3] = {.id = RelayId{9}, .site = 1};
