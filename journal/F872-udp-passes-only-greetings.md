@@ -28,3 +28,6 @@ On real relays behind a limit of 200 bytes, a spectator had its states through a
 **Cost.** Such a spectator keeps to its gateway for as long as that works.
 
 **Tests.** `Starving.*` and `FallbackTest.F872*`. They use the new calls, so they were not seen to fail. The test that was expected to fail took the spectator for lost, and is replaced by them.
+
+**What a tester found next** (`starved-spectator-never-turns`). One that joins behind the firewall turns only if each scene's short last piece gets through. It stayed in 2 of 2 runs at 200 bytes with one size of scene, of eight sizes, and in 8 of 8 at 80 to 160 bytes with another.
+Where small scenes pass, it can get states but no events. 0.6.0 never turns. No further fix was tried.

@@ -33,8 +33,10 @@ class MockMesh::Host : public ControlHost {
     jobs_.push_back(std::move(job));
     if (jobs_.size() > 1) return;
     world_.visit(*this, world_.now() + machine.disk_delay, [this](ControlPlane& plane) {
-      machine.disk.set_time(to_ms(world_.now().time_since_epoch() + machine.calendar_error) / 1000);
+      const Instant done_at = world_.now() - machine.outcome_wait;
+      machine.disk.set_time(to_ms(done_at.time_since_epoch() + machine.calendar_error) / 1000);
       for (store::Outcome& outcome : machine.disk.execute(std::exchange(jobs_, {}))) {
+        outcome.done_at = done_at;
         plane.stored(std::move(outcome), world_.now());
       }
     });

@@ -52,6 +52,7 @@ class MockMesh {
     MemoryStore disk;
     Duration disk_delay = 2ms;
     Duration calendar_error{};
+    Duration outcome_wait{};         ///< Its disk's outcomes were dated this long before they are read.
     bool cut_off = false;            ///< From other relays, both ways.
     bool mute = false;               ///< What it sends is lost.
     std::set<RelayId> out_of_reach;  ///< What it sends to these is lost.

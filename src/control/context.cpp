@@ -55,7 +55,8 @@ void Context::finish(store::Outcome outcome) {
   const Waiting job = std::move(jobs_.front());
   jobs_.pop_front();
   disk_silent_for_ = {};
-  calendar.set_own(outcome.calendar_ms, now);
+  if (outcome.calendar_ms != 0)
+    calendar.set_own(outcome.calendar_ms + to_ms(now - outcome.done_at.value_or(now)), now);
   const bool failed = std::holds_alternative<store::Failed>(outcome.answer);
   if (failed) ++counters.store_failures;
   if (failed || job.writes) note_write(outcome.answer);

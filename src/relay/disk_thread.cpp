@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "net/clock.h"
+
 namespace tw {
 
 void DiskThread::submit(store::Job job) {
@@ -25,6 +27,8 @@ void DiskThread::run(DiskWorker<State>::Shared& state, const std::stop_token& st
     std::vector<store::Job> jobs = std::exchange(state.jobs, {});
     lock.unlock();
     std::vector<store::Outcome> outcomes = state.store->execute(jobs);
+    const Instant done_at = net::now();
+    for (store::Outcome& outcome : outcomes) outcome.done_at = done_at;
     jobs.clear();
     lock.lock();
     std::ranges::move(outcomes, std::back_inserter(state.outcomes));

@@ -434,6 +434,21 @@ TEST(Dates, F853AFastCalendarThatWasOutvotedStaysSoWhileASiteIsAway) {
   EXPECT_EQ(calendar.wall_clock(now + 10s).date_at(now), (MatchDate{kTodayMs / 1000, true}));
 }
 
+TEST(Dates, F1207AreNotEarlyByThePauseInWhichTheCalendarsReadingWaited) {
+  World world(europe(3));
+  const RelayId paused = world.mesh().relays[0].id;
+  world.run_for(10s);
+  const auto error_s = [&] {
+    return world.shards().date_at(paused).date_s - world.now().time_since_epoch() / 1s;
+  };
+  const std::int64_t usual_s = error_s();
+  for (const Relay& relay : world.mesh().relays) world.machine(relay.id).outcome_wait = 3s;
+  for (int look = 0; look < 50; ++look) {
+    world.run_for(200ms);
+    ASSERT_LE(std::abs(error_s() - usual_s), 1) << look;
+  }
+}
+
 TEST(Dates, F853AndForARelayThatStartsMeanwhile) {
   World world(europe(3));
   const std::vector<Relay>& relays = world.mesh().relays;

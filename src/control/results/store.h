@@ -314,7 +314,8 @@ struct Outcome {
   Answer answer;
   /// Copies were found corrupt, and are gone. Set no later than on the first answer that lacks them.
   bool damaged = false;
-  std::int64_t calendar_ms = 0;  ///< The machine's own, since 1970, when the job was done.
+  std::int64_t calendar_ms = 0;      ///< The machine's own, since 1970, when the job was done.
+  std::optional<Instant> done_at{};  ///< If the outcome may have waited since.
 };
 
 }  // namespace tw::store
