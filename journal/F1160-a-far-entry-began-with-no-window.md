@@ -7,8 +7,9 @@
 **Cause.** [F132](F132-far-entry-taken-for-a-queue.md) has the uplink measure afresh there, and that also put its window back to 2,000 bytes, or about one message. So it sent only probes, every 100 ms, and its acknowledgements went with them.
 In the trace, the authority's baseline then stays where it is, and frames stop for 0.6 s at the limit of its age. Only frames open the uplink's window.
 
-**Fix.** The uplink keeps its window, since the player's own line is the same. It still forgets its round trips and its rate. None of the 100 seeds fails now.
+**A fix that was undone.** The uplink kept its window, and none of the 100 seeds failed. But a tester put the far relay behind 300 kbit/s with 64 kB of buffer (`farentry`).
+Six players then had 19 to 78% of their inputs on time for 30 s and more, where they had 54 to 98% without the fix and 69 to 95% on 0.6.0. The kept window probably fills the buffer. That is worse than the bug.
 
-**Cost.** If the way to the far relay is narrower than the near one was, the first round trip can send as much as that carried. A new authority still begins at 2,000 bytes, which was not looked into. Clients of 0.6 and earlier keep the fault.
+**Left to try:** a window of the old sending rate times the new round trip.
 
-**Test.** `FarEntry.F1160...`. Four of its seeds failed without the fix, when they were run as shifts of the older story.
+**Test.** `FarEntry.F1160...` is expected to fail.

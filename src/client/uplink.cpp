@@ -170,21 +170,19 @@ void Uplink::follow_authority(Instant now) {
   sent_at_ = kLongAgo;
   sent_input_ = false;
   copies_.refill();
-  measure_afresh(kOpeningBytes);
+  measure_afresh();
 }
 
 /// The longer way to a far relay would pass for a queue, and nothing that is sent less would shorten it.
-/// The player's own line is the same, and the longer way needs no less in flight.
 void Uplink::follow_primary() {
   const Path* const primary = paths_.primary();
   if (primary == nullptr || std::exchange(first_relay_, primary->relay) == primary->relay) return;
-  if (primary->link.rtt() > least_first_hop_ + kTuning.queue_target)
-    measure_afresh(std::max(kOpeningBytes, controller_.window()));
+  if (primary->link.rtt() > least_first_hop_ + kTuning.queue_target) measure_afresh();
   least_first_hop_ = std::min(least_first_hop_, primary->link.rtt());
 }
 
-void Uplink::measure_afresh(std::uint32_t opening_bytes) {
-  controller_ = congestion::Controller(kTuning, opening_bytes);
+void Uplink::measure_afresh() {
+  controller_ = congestion::Controller(kTuning, kOpeningBytes);
   play_.inputs().forget_marks();
   news_origin_ = kNever;
   first_relay_ = paths_.primary() != nullptr ? paths_.primary()->relay : kNoRelay;

@@ -38,7 +38,7 @@ class Uplink {
   void assess(Instant now);
   void follow_authority(Instant now);
   void follow_primary();
-  void measure_afresh(std::uint32_t opening_bytes);
+  void measure_afresh();
   void test_size(Instant now);
 
   void send(Instant now);

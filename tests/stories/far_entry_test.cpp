@@ -1,10 +1,12 @@
 // A player whose only way in becomes much longer.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
 namespace {
 
-void keep_ticks_by_the_far_one(std::uint64_t seed) {
+/// In the worst of four seconds.
+std::uint64_t ticks_kept_by_the_far_one(std::uint64_t seed) {
   constexpr Node kNearEntry = 1;
   Layout layout{.sites = {{{0, 0}, 2, 1, 1}, {{170, 0}, 2, 1, 1}, {{0, 10}}, {{8, 8}}}};
   layout.rules.tick_rate = 128;
@@ -18,18 +20,20 @@ void keep_ticks_by_the_far_one(std::uint64_t seed) {
   story.run_for(2s);
   story.network.cut(player.node(), kNearEntry, true);
   story.run_for(2500ms);
-  for (int second = 0; second < 4; ++second) EXPECT_GT(story.during(1s, player).on_tick, 115U) << second;
+  std::uint64_t least = ~0U;
+  for (int second = 0; second < 4; ++second)
+    least = std::min<std::uint64_t>(least, story.during(1s, player).on_tick);
+  return least;
 }
 
 TEST(FarEntry, ItsDistanceIsNotTakenForAQueue) {
-  keep_ticks_by_the_far_one(1);
+  EXPECT_GT(ticks_kept_by_the_far_one(1), 115U);
 }
 
 TEST(FarEntry, F1160NorDoesTheUplinkStartFromNothingThere) {
-  for (std::uint64_t seed = 2; seed <= 13; ++seed) {
-    SCOPED_TRACE(seed);
-    keep_ticks_by_the_far_one(seed);
-  }
+  std::uint64_t least = ~0U;
+  for (std::uint64_t seed = 2; seed <= 13; ++seed) least = std::min(least, ticks_kept_by_the_far_one(seed));
+  KNOWN_BUG("F1160") EXPECT_GT(least, 115U);
 }
 
 }  // namespace
