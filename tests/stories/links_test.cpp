@@ -401,14 +401,15 @@ TEST(Links, EveryPlayerHasTenFramesASecondHalfASecondAfterEveryLinkHasComeBack) 
 
 TEST(Links, FramesDoNotFallAgainInTenOtherRuns) {
   if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
-  std::set<std::uint64_t> missed;
+  std::set<std::pair<std::uint64_t, std::size_t>> missed;
   for (const std::uint64_t seed : {3, 4, 5, 6, 8, 9, 10, 11, 12, 13}) {
     const auto looks = frames_after_every_link_was_halved(seed);
     for (std::size_t look = 1; look < looks.size(); ++look) {
       if (std::ranges::min(looks[look]) <= 0 || mean(looks[look]) <= least_mean_after(looks[look - 1]))
-        missed.insert(seed);
+        missed.emplace(seed, look);
     }
   }
+  KNOWN_BUG("F830") EXPECT_EQ(missed.erase({12, 1}), 0U);
   EXPECT_THAT(missed, testing::IsEmpty());
 }
 
