@@ -32,7 +32,7 @@ class Reports {
 
   void take_frame(const down::Frame& frame, Instant arrived) {
     const auto& [body, tail] = frame;
-    crowded_ = crowded_ || (tail.events && tail.events->events.size() >= down::EventBatch::kUsualCount);
+    if (tail.events) take_batch(*tail.events, body.confirmed);
     // Where frames of two large views never arrive, the only sign of them is one whose head is confirmed.
     dear_ = body.confirmed_delta.size() > down::FrameBody::kCheapConfirmedBytes ||
             (body.head == body.confirmed && body.head_delta.size() > kDatagramBytesMax);
@@ -91,6 +91,19 @@ class Reports {
   static constexpr Duration kRepeatGap = 100ms;
   static constexpr Duration kFewerGap = 500ms;
 
+  /// Where frames with the usual batch never arrive, the only sign of them is a smaller one that was cut
+  /// short.
+  void take_batch(const down::EventBatch& batch, Tick confirmed) {
+    const auto was_left_out = [this](const MatchEvent& event) {
+      return event.number >= batch_end_ && event.tick < batch_confirmed_;
+    };
+    crowded_ = crowded_ || batch.events.size() >= down::EventBatch::kUsualCount ||
+               std::ranges::any_of(batch.events, was_left_out);
+    if (batch.events.empty() || batch.end <= batch_end_) return;
+    batch_end_ = batch.end;
+    batch_confirmed_ = confirmed;
+  }
+
   static std::uint8_t saturated(std::int32_t count) {
     return static_cast<std::uint8_t>(std::min(count, 255));
   }
@@ -105,7 +118,9 @@ class Reports {
   Instant wish_at_ = kLongAgo;
   bool dear_ = false;  ///< The newest frame's confirmed view was.
   Instant fewer_at_ = kLongAgo;
-  bool crowded_ = false;  ///< A frame had as many events as it usually may, or one of a few pieces was lost.
+  bool crowded_ = false;   ///< A frame had no room for more events, or one of a few pieces was lost.
+  EventNumber batch_end_;  ///< The furthest that a frame's events have reached,
+  Tick batch_confirmed_;   ///< and what that frame confirmed.
   Instant apart_at_ = kLongAgo;
   Bytes encoded_;
 };

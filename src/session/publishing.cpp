@@ -313,8 +313,10 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
     if (now >= saved_at_ + kEventsOwedAfterEnd) session.events.give_up();
     if (!session.streaming || now - session.heard >= kPlayerTimeout) continue;
     const bool sends_events = frameless && referee_.knows_the_events();
-    if (sends_events && session.events.stream() != nullptr)
+    if (sends_events && session.events.stream() != nullptr) {
       session.events.send_stream(events_for(player), sender_beside(session.path), now);
+      downlink_.finish(match_);
+    }
     if (now < session.told_end_at + down::Closed::kPeriod ||
         session.heard < session.told_end_at + kEndTakesEffect)
       continue;

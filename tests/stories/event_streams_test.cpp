@@ -1,4 +1,5 @@
 // Events on hard lines, for clients that send receipts and for those of releases 0.5 and 0.6, which do not.
+#include "control/admission/entries.h"
 #include "protocol/spectating.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
@@ -89,6 +90,33 @@ TEST(EventStreams, F912BringAllOverAPathWhoseLimitLiesBetweenTwoSizes) {
   }
 }
 
+/// How many frames a player gets in 20 s, who joins 2 s late.
+std::uint32_t frames_of_late_joiner(std::uint32_t events_per_tick, std::uint8_t event_bytes) {
+  const QuirkyGame game({.events_per_tick = events_per_tick, .event_bytes = event_bytes});
+  Stage stage(region());
+  const Ticket ticket = stage.create(stage.lobby(1)).tickets[0];
+  stage.run_for(2s);
+  Guest guest(stage, ticket, {.access = {.delay = 25ms, .mtu = 928}});
+  std::uint32_t newest = 0;
+  guest.on_event = [&](const tw_event& event) {
+    EXPECT_NE(event.kind, TW_EVENT_GAP);
+    if (event.kind == TW_EVENT_MATCH) newest = event.match.tick;
+  };
+  stage.run_for(20s);
+  EXPECT_GT(newest, 20U * 60);
+  return guest.frames;
+}
+
+TEST(EventStreams, F1142BeginSoonForALateJoinerWhosePathDropsTheUsualBatch) {
+  EXPECT_GT(frames_of_late_joiner(2, 28), 1100U);
+}
+
+TEST(EventStreams, F1144LeaveTheFramesSmallEnoughForANarrowPath) {
+  const std::uint32_t frames = frames_of_late_joiner(3, TW_EVENT_BYTES_MAX);
+  EXPECT_GT(frames, 500U);
+  KNOWN_BUG("F1144") EXPECT_GT(frames, 1100U);
+}
+
 /// The player's line is dark from 2 s before the end.
 void expect_the_whole_end(std::uint32_t events_per_tick, Duration outage, bool others_restart) {
   const QuirkyGame game({.events_per_tick = events_per_tick, .event_bytes = TW_EVENT_BYTES_MAX});
@@ -109,6 +137,42 @@ void expect_the_whole_end(std::uint32_t events_per_tick, Duration outage, bool o
 
 TEST(EventStreams, F912BringTheEndThoughTheOtherRelaysRestart) {
   for (const Duration outage : {3000ms, 4800ms}) expect_the_whole_end(TW_EVENTS_PER_TICK_MAX, outage, true);
+}
+
+TEST(EventStreams, F1141BringTheEndsOfSeveralMatchesThroughEntryRelaysThoughTheOthersRestart) {
+  constexpr Node kAuthority = 0;
+  const QuirkyGame game({.events_per_tick = 6, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  layout.sites.resize(3);
+  for (const std::size_t site : {0, 1}) {
+    layout.sites[site].relays = 2;
+    layout.sites[site].entries = 1;
+  }
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  std::vector<MatchId> matches;
+  while (matches.size() < 6) {
+    reply::Created created = stage.create(lobby);
+    matches.push_back(created.match);
+    control::lead_through_entries(created.tickets[0], {{"a"}}, MeshView(stage.mesh, {}));
+    const Visitor::Line line{.access = {.delay = 20ms, .down_kbit_s = 450, .buffer_kb = 20}};
+    stage.guests.emplace_back(stage, created.tickets[0], line).on_event = [](const tw_event& event) {
+      EXPECT_NE(event.kind, TW_EVENT_GAP);
+    };
+  }
+  stage.run_for(2s);
+  for (const Guest& guest : stage.guests) fault::isolate(stage, guest.node(), 4s);
+  stage.run_for(3s);
+  for (const MatchId& match : matches) ASSERT_TRUE(stage.saves(kAuthority, match));
+  for (const auto& machine : stage.machines) {
+    if (machine->node() != kAuthority) fault::crash_aloud(stage, machine->node(), 100ms);
+  }
+  stage.run_for(6s);
+  for (const Guest& guest : stage.guests) {
+    EXPECT_EQ(guest.closed, TW_CLOSE_SAVED);
+    EXPECT_TRUE(guest.saw_final);
+  }
 }
 
 TEST(EventStreams, F1000BringTheEndToAPlayerWhoTimedOutAcrossIt) {

@@ -1,5 +1,6 @@
 // A match that cannot commit stands still, and goes on where it stopped.
-#include "tests/stories/story.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
@@ -61,6 +62,21 @@ TEST(Standstill, ASuccessorDoesNotUndoASlip) {
   EXPECT_EQ(after.on_tick, after.verdicts);
   EXPECT_LE(after.rewound, 3);
   story.conclude();
+}
+
+TEST(Standstill, F1143AVeryFarPlayerSoonPlaysAgain) {
+  const auto applied_after_standstill = [](Duration delay) {
+    Stage stage(first_sites(3));
+    stage.open(stage.lobby(1), {.access = {.delay = delay}});
+    stage.run_for(4s);
+    for (const auto& machine : stage.machines) fault::pause(stage, machine->node(), 3s);
+    stage.run_for(7s);
+    const std::uint32_t before = stage.guests[0].applied;
+    stage.run_for(2s);
+    return stage.guests[0].applied - before;
+  };
+  EXPECT_GT(applied_after_standstill(125ms), 110U);
+  KNOWN_BUG("F1143") EXPECT_GT(applied_after_standstill(450ms), 110U);
 }
 
 }  // namespace
