@@ -48,6 +48,10 @@ bool Egress::admits(Peer to, Traffic traffic, std::size_t /*bytes*/) {
   return budgets.admits(traffic) && trunks.admits(couriers.next_hop(to), traffic);
 }
 
+bool Egress::admits_window(Peer to) {
+  return budgets.admits_window() && trunks.admits(couriers.next_hop(to), Traffic::kBulk);
+}
+
 void Egress::send(Peer to, Traffic traffic, const between::Message& message) {
   send_by(couriers.next_hop(to), to, traffic, message);
 }

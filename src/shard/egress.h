@@ -37,6 +37,8 @@ class Egress final : public Downlink {
     return admits(peer_for(to, match), traffic, bytes);
   }
 
+  [[nodiscard]] bool admits_window(Peer to);
+
   /// Whether a match's frames may go, which have been due for so long.
   [[nodiscard]] bool admits_frames(Duration waited) const {
     return budgets.admits_frames(bytes_sent(), waited);

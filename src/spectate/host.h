@@ -27,6 +27,8 @@ class Host {
   virtual void send(Peer to, ByteView letter) = 0;
   /// Whether the trunk and the link have room for so much that can wait.
   [[nodiscard]] virtual bool admits(Peer to, std::size_t bytes) = 0;
+  /// The same, for one of the chunks that a fetch names.
+  [[nodiscard]] virtual bool admits_chunk(Peer to) = 0;
   virtual GameHost& game_host() = 0;
   /// Asks the homes where a match is, or how it ended.
   virtual void seek(const MatchId& match) = 0;

@@ -30,6 +30,10 @@ class Mail {
     return to == host_.self() ? bytes_ < kBytesMax / 2 : host_.admits(to, bytes);
   }
 
+  [[nodiscard]] bool admits_chunk(Peer to) {
+    return to == host_.self() ? admits(to, kChunkBytes) : host_.admits_chunk(to);
+  }
+
   /// False if there is no room.
   [[nodiscard]] bool put(Peer from, ByteView letter) {
     if (waiting_.size() == kLettersMax || bytes_ + letter.size() > kBytesMax) return false;

@@ -63,7 +63,7 @@ void Supplier::hear(Peer from, const Showing& showing, const Fetch& fetch, Insta
   const Spool::Item* const key = deck->second.spool.fetch_key(fetch.key, now - showing.delay(), now);
   if (key == nullptr) return;
   for (const std::uint16_t number : fetch.chunks) {
-    if (number * kChunkBytes >= key->bytes.size() || !mail_.admits(from, kChunkBytes)) return;
+    if (number * kChunkBytes >= key->bytes.size() || !mail_.admits_chunk(from)) return;
     const ByteView rest = ByteView{key->bytes}.subspan(number * kChunkBytes);
     mail_.send(from, {showing, Chunk{fetch.key, number, rest.first(std::min(rest.size(), kChunkBytes))}});
   }

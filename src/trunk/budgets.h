@@ -26,10 +26,12 @@ class Budgets {
     double spectators = 0;  ///< Their scenes cross no trunk, so they keep their own account.
     double spare = 0;
     double repair = 0;
-    double all = 0;  ///< Frames wait while more than this is sent. 0 if they need not.
+    double all = 0;     ///< Frames wait while more than this is sent. 0 if they need not.
+    double window = 0;  ///< What `bulk` would be, if it did not grow by degrees.
   };
   void set_rates(const Rates& rates) {
     bulk_.rate = rates.bulk;
+    window_debt_ = std::max(0.0, rates.window - rates.bulk) * to_seconds(kBulkSaved);
     spectators_ = rates.spectators;
     spare_.rate = rates.spare;
     repair_.rate = rates.repair;
@@ -61,6 +63,9 @@ class Budgets {
     if (traffic == Traffic::kRepair) return repair_.credit > 0;
     return traffic < Traffic::kBulk || (traffic == Traffic::kBulk ? bulk_ : spare_).credit > 0;
   }
+
+  /// Bulk that was asked for as one window, whose rest would be dropped. It may run into debt.
+  [[nodiscard]] bool admits_window() const { return bulk_.credit + window_debt_ > 0; }
 
   void charge(Traffic traffic, std::size_t bytes) {
     if (traffic == Traffic::kRepair) repair_.credit -= static_cast<double>(bytes);
@@ -99,6 +104,7 @@ class Budgets {
   Account spare_{kSpareMin, kSavedBytesMin};
   Account repair_{kUnlimited, kSavedBytesMin};
   Account all_;
+  double window_debt_ = 0;
   double spectators_ = kUnlimited;
   Instant refilled_ = kLongAgo;
   std::uint64_t spent_ = 0;

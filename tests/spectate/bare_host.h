@@ -15,6 +15,7 @@ class BareHost : public Host {
   void flush() override {}
   void send(Peer /*to*/, ByteView /*letter*/) override {}
   bool admits(Peer /*to*/, std::size_t /*bytes*/) override { return true; }
+  bool admits_chunk(Peer /*to*/) override { return true; }
   GameHost& game_host() override { return DirectHost::of_this_thread(); }
   void seek(const MatchId& /*match*/) override {}
   [[nodiscard]] Peer self() const override { return {kSelf}; }

@@ -65,6 +65,18 @@ TEST(Bursts, F423SnapshotsForAllMatchesOverflowNoLink) {
   for (Node relay = 1; relay < 4; ++relay) EXPECT_EQ(region.network.datagrams(relay).dropped, 0U);
 }
 
+TEST(Bursts, F1208ABusyThreadStillSendsASpectatorsStateAtOnce) {
+  BusyRegion region({.state_bytes = 100 << 10}, {}, 100, 100ms);
+  const MatchId match = region.matches[0];
+  std::set<Node> unseated{0, 1, 2, 3};
+  for (std::size_t rank = 0; rank < 3; ++rank) unseated.erase(region.seat(match, rank));
+  region.run_for(6s);
+  Viewer viewer(region, match, {region.place_of(*unseated.begin())});
+  region.run_for(2s);
+  EXPECT_EQ(viewer.relay(), *unseated.begin());
+  EXPECT_LT(to_ms(viewer.longest_wait()), 1500);
+}
+
 /// About every second seed fails, and any change of traffic draws them again.
 TEST(Bursts, F423NorDoTheyHoldUpPlayAsTheyReachItsRate) {
   std::int64_t wait_ms = 0;

@@ -324,7 +324,8 @@ void LinkGovernor::set_budgets(const Frames& frames) {
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, kPaceMin) : Budgets::kUnlimited,
        .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
        .repair = tight ? std::max(kRepairShare * link, kPaceMin) : Budgets::kUnlimited,
-       .all = demand(frames) > limit_.allowed() && known ? beside_frames_ + for_frames : 0});
+       .all = demand(frames) > limit_.allowed() && known ? beside_frames_ + for_frames : 0,
+       .window = std::min(room, Budgets::kBulkMax)});
 }
 
 void LinkGovernor::describe(const Frames& frames, report::Load& load) const {

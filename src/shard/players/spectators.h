@@ -53,6 +53,7 @@ class ShardSpectators final : spectate::Host {
   bool admits(Peer to, std::size_t bytes) override {
     return context_.egress.admits(to, Traffic::kBulk, bytes);
   }
+  bool admits_chunk(Peer to) override { return context_.egress.admits_window(to); }
   GameHost& game_host() override { return context_.host.game_host(); }
   void seek(const MatchId& match) override { context_.host.report(report::Seeking{match}); }
 
