@@ -345,6 +345,17 @@ void Sessions::tell_result(PlayerIndex player, Instant now) {
        down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
 }
 
+/// As any relay would that has no seat.
+void Sessions::tell_latecomer(const Origin& origin) {
+  Instant& told_at = sessions_[origin.player].told_end_at;
+  if (origin.arrival < told_at + down::Closed::kPeriod) return;
+  told_at = origin.arrival;
+  const Ledger& ledger = referee_.ledger();
+  tell(origin.path, down::Reckoning::of(ledger.settlement(), origin.player));
+  tell(origin.path,
+       down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
+}
+
 [[gnu::noinline]] void Sessions::take_last_acks(PlayerIndex player, EventNumber next_event, Instant arrival) {
   Session& session = sessions_[player];
   if (session.may_close) return;

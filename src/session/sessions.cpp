@@ -128,6 +128,9 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   if (fresh && (origin.connection == session.withdrawn ||
                 referee_.ledger().has_fenced(origin.player, origin.connection)))
     return tell_gone(origin);
+  if (is_last_seat_ &&
+      (fresh || player.presence == Presence::kTimedOut || !referee_.is_settled(origin.player)))
+    return tell_latecomer(origin);
   if (fresh && join.replaces != player.generation)
     return void(send_standing(origin.player, origin.path, origin.arrival));
 

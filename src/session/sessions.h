@@ -52,6 +52,8 @@ class Sessions {
   void tell_all(const down::Message& message, Instant now);
   /// The result is saved.
   void tell_end(Instant now, const std::function<bool()>& has_time);
+  /// The result is saved, and the standbys are gone. So no join will commit.
+  void note_last_seat() { is_last_seat_ = true; }
   /// A player who is still in the match is not known to have its last frame, verdict or event.
   [[nodiscard]] bool owes_the_end(Instant now) const;
   void hold_all(Instant now);
@@ -158,6 +160,7 @@ class Sessions {
   void join(const Origin& origin, const up::Join& join);
   /// To a client that is not the player's present one, and never will be.
   void tell_gone(const Origin& origin);
+  void tell_latecomer(const Origin& origin);
   void turn_away(const Origin& origin);
   void leave(const Origin& origin);
   void take_command(const Origin& origin, const up::Command& command);
@@ -250,6 +253,7 @@ class Sessions {
   Instant began_at_;
   Instant published_at_ = kLongAgo;
   Instant saved_at_ = kNever;  ///< When the end was first told.
+  bool is_last_seat_ = false;
   std::optional<FrameNumber> first_final_frame_;
   FrameBodies bodies_;
   FrameStreams streams_;

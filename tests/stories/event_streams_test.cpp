@@ -139,6 +139,30 @@ TEST(EventStreams, F912BringTheEndThoughTheOtherRelaysRestart) {
   for (const Duration outage : {3000ms, 4800ms}) expect_the_whole_end(TW_EVENTS_PER_TICK_MAX, outage, true);
 }
 
+TEST(EventStreams, F1209AnAuthorityThatStaysForThemTellsAPlayerWhoReturnsOfTheResult) {
+  constexpr Node kAuthority = 0;
+  Layout layout = region();
+  layout.sites.resize(3);
+  for (const std::size_t site : {0, 1}) {
+    layout.sites[site].relays = 2;
+    layout.sites[site].entries = 1;
+  }
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  reply::Created created = stage.create(lobby);
+  control::lead_through_entries(created.tickets[0], {{"a"}}, MeshView(stage.mesh, {}));
+  const Guest& first = stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{});
+  stage.run_for(2s);
+  fault::isolate(stage, first.node(), kForGood);
+  ASSERT_TRUE(stage.saves(kAuthority, created.match));
+  for (const std::size_t rank : {1, 2}) fault::crash(stage, stage.seat(created.match, rank), kForGood);
+  stage.run_for(3500ms);
+  const Guest& second = stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{});
+  stage.run_for(3s);
+  EXPECT_EQ(second.closed, TW_CLOSE_SAVED);
+}
+
 TEST(EventStreams, F1141BringTheEndsOfSeveralMatchesThroughEntryRelaysThoughTheOthersRestart) {
   constexpr Node kAuthority = 0;
   const QuirkyGame game({.events_per_tick = 6, .event_bytes = TW_EVENT_BYTES_MAX});

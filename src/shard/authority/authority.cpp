@@ -120,7 +120,10 @@ std::optional<StepDown> Authority::tick(const Moment& moment) {
   const Tick due = keep_time(moment);
   if (due <= last_due_) return std::nullopt;
   // A saved match has no successor, and telling its end needs no lease.
-  if (!leader_.review(moment) && !duties_.is_saved()) return StepDown{};
+  if (!leader_.review(moment)) {
+    if (!duties_.is_saved()) return StepDown{};
+    sessions_.note_last_seat();
+  }
   // By the tick that has waited longest. The newest shows only a part of each slow turn.
   const Duration behind = moment.now - clock().due(last_due_ + 1);
   if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags()) make_frame(moment);
