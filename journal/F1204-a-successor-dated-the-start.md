@@ -11,4 +11,7 @@
 **Test.** `RefereeTest.F1204*` failed before the fix.
 
 **What the fix broke.** A tester set a lone relay's calendar right during a match (`set-clock-starts-after-end`), and the start was then an hour after the end. 0.6.0 gave both rightly, unless its clock had slipped.
-So whoever leads when the agreed date steps by over 2 s moves the start with it. `RefereeTest.F1204TheStartFollows*` failed without that. A step during an election is missed.
+So whoever leads when the agreed date steps by over 30 s moves the start with it. `RefereeTest.F1204TheStartFollows*` failed without that. A step during an election is missed.
+
+It was 2 s at first. But the agreed date dips by the trunks' delay, and the next tester made them 3.5 s slower (`slow-way-in`): the dip fell in an election, the way back was added, and 12 of 12 starts were late.
+`RefereeTest.F1204ButNot*` failed then. After a smaller step the start keeps the date that was agreed at the time.

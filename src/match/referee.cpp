@@ -5,8 +5,8 @@
 namespace tw {
 namespace {
 
-/// An agreed date that moves by less has only drifted.
-constexpr Duration kCalendarStep = 2s;
+/// An agreed date can move by less with no calendar being set, since it lags by the trunks' delay.
+constexpr Duration kCalendarStep = 30s;
 
 constexpr Tick kLastTick{~0U};
 /// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no

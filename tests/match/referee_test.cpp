@@ -270,6 +270,19 @@ TEST_F(RefereeTest, F1204TheStartFollowsACalendarThatIsSetRight) {
   }
 }
 
+TEST_F(RefereeTest, F1204ButNotADateThatSlowTrunksHeldBack) {
+  const MatchDate start = calendar.date_at(clock.origin);
+  referee->date_by(calendar);
+  frames_through(20);
+  calendar.offset_ms = calendar.offset_ms.value() - 4000;
+  succeed(Referee::Succession::kOrderly, clock.due(Tick{20}));
+  referee->date_by(calendar);
+  frames_through(40);
+  calendar.offset_ms = calendar.offset_ms.value() + 4000;
+  frames_through(60);
+  EXPECT_EQ(standby.ledger.begun(), start);
+}
+
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
   send(0, 1, -1ms);
   frame(1);
