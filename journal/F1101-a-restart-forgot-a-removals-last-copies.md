@@ -22,3 +22,6 @@ and 10 of 80 recordings were lost with the dead one.
 So a relay that is drained while it is still making second copies is awaited until it is back or removed. `AfterARemoval.F1101NorIfThatHomeDiesInADrain` failed without that.
 
 **A restore by the manual** (`restore-drops-recordings-note`) kept only `recordings.db*`, and so deleted `recordings.commits`. It now keeps `recordings*`.
+
+**An entry relay that had kept its folder** (`removed-entry-awaited-for-good`) said that it was rehoming for 2 s after a start. If it was stopped then and removed, it was awaited until every relay had restarted, since its removal changes no homes.
+An entry's word is now ignored. `AfterARemoval.NobodyAwaits...` failed without that.

@@ -24,3 +24,6 @@
 Dropping every note whose relay is at an allowed site would undo [F1122](F1122-an-excluded-site-took-an-allowed-name.md).
 
 **Tests.** The first two `RenamingByPrints.F1121Likewise...` failed without the fix. The third is expected to fail.
+
+**Open, and worse than 0.6.0.** A tester renamed an allowed site to an excluded one's name, and that one to a third, in one edit (`allowed-site-takes-excluded-name`). All 18 matches kept two seats, where 0.6.0 keeps three.
+By reading, `heir_of` refuses it through `was_another`, and could use `has_left_name` there too. That was not tried: each earlier change here let an excluded site in, and no time was left to test one. It has no test of its own.

@@ -15,3 +15,5 @@ So whoever leads when the agreed date steps by over 30 s moves the start with it
 
 It was 2 s at first. But the agreed date dips by the trunks' delay, and the next tester made them 3.5 s slower (`slow-way-in`): the dip fell in an election, the way back was added, and 12 of 12 starts were late.
 `RefereeTest.F1204ButNot*` failed then. After a smaller step the start keeps the date that was agreed at the time.
+
+A match that ended in the very tick of a step still began after its end (`end-at-a-step`, 7 of 320), so the conclusion looks too. `RefereeTest.F1204EvenInTheLastTick` failed before.

@@ -38,6 +38,7 @@ void Referee::follow_calendar() {
 }
 
 void Referee::conclude(entry::Ending ending, std::string outcome) {
+  if (has_another_date()) follow_calendar();
   date_the_start();
   log_hidden_data();
   const entry::Settled settled{knows_the_events_ ? std::optional(ledger_.next_event()) : std::nullopt};

@@ -5,9 +5,6 @@
 namespace tw {
 namespace {
 
-/// An agreed date can move by less with no calendar being set, since it lags by the trunks' delay.
-constexpr Duration kCalendarStep = 30s;
-
 constexpr Tick kLastTick{~0U};
 /// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no
 /// successor.
@@ -262,8 +259,7 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
   if (slipped_) date_the_start();
-  if (wall_clock_ != nullptr && wall_clock_->agreed &&
-      std::abs(wall_clock_->offset_ms.value_or(0) - followed_offset_ms_) > to_ms(kCalendarStep)) [[unlikely]]
+  if (has_another_date()) [[unlikely]]
     follow_calendar();
   log_hidden_data();
   if (draft_.sealed_ticks > 1) ledger_.write(0, draft_.passed, draft_.entries);

@@ -244,6 +244,12 @@ class Referee {
   void compare_outcome(const std::string& outcome);
   void date_the_start();
   /// The sites have just agreed on a date, or on another.
+  [[nodiscard]] bool has_another_date() const {
+    // It can move by less with no calendar being set, since it lags by the trunks' delay.
+    constexpr Duration kStep = 30s;
+    return wall_clock_ != nullptr && wall_clock_->agreed &&
+           std::abs(wall_clock_->offset_ms.value_or(0) - followed_offset_ms_) > to_ms(kStep);
+  }
   void follow_calendar();
   /// No later than the record that seals a tick in which the game hid something.
   void log_hidden_data() {

@@ -35,7 +35,9 @@ void Mender::homes_changed() {
 }
 
 void Mender::hear(RelayId from, bool rehoming) {
-  if (rehoming) {
+  // An entry relay may have kept the folder that it had as a home, and its removal changes no homes.
+  const Relay* const relay = host_.mesh().find(from);
+  if (rehoming && relay != nullptr && !relay->entry) {
     others_rehoming_.insert(from);
   } else {
     others_rehoming_.erase(from);

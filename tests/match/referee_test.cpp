@@ -270,6 +270,18 @@ TEST_F(RefereeTest, F1204TheStartFollowsACalendarThatIsSetRight) {
   }
 }
 
+TEST_F(RefereeTest, F1204EvenInTheLastTick) {
+  referee->date_by(calendar);
+  frames_through(20);
+  referee->end(EndReason::kEndedByBackend);
+  for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) {
+    calendar.offset_ms = calendar.offset_ms.value() - 600'000;
+    frame(tick);
+  }
+  ASSERT_TRUE(standby.ledger.outcome());
+  EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
+}
+
 TEST_F(RefereeTest, F1204ButNotADateThatSlowTrunksHeldBack) {
   const MatchDate start = calendar.date_at(clock.origin);
   referee->date_by(calendar);

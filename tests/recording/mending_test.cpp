@@ -228,6 +228,27 @@ TEST_F(AfterARemoval, F1101NorIfThatHomeDiesInADrain) {
   for (const Node relay : {Node{0}, Node{2}, Node{3}}) EXPECT_FALSE(status(relay).caught_up);
 }
 
+TEST_F(AfterARemoval, NobodyAwaitsAnEntryRelayThatHadKeptItsRecordings) {
+  story.plant(kRecording, 20, {1, 4});
+  story.let_disks_report();
+  story.run_for(5s);
+  ASSERT_EQ(story.drain(4, 10s), 0);
+  const auto with_entry = std::make_shared<Mesh>(*story.mesh);
+  with_entry->relays[4].entry = true;
+  for (const auto& machine : story.machines) machine->reload(with_entry);
+  story.run_for(5s);
+  story.machines[4]->start();
+  story.run_for(200ms);
+  story.let_disks_report();
+  story.run_for(1200ms);
+  fault::crash(story, 4, kForGood);
+  const auto smaller = std::make_shared<Mesh>(*with_entry);
+  smaller->relays.pop_back();
+  smaller->sites.pop_back();
+  for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->reload(smaller);
+  catch_up();
+}
+
 TEST_F(AfterARemoval, NorIfItDiesAgainBeforeItsRecordingsHaveOpened) {
   const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
   remove();
