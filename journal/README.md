@@ -90,7 +90,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
-| [density-beside-0.5.0.md](density-beside-0.5.0.md) | Every run behind the manual's densities |
+| [density-beside-0.5.0.md](density-beside-0.5.0.md) | Every run behind 0.6.0's densities |
+| [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every run of 0.7.0 beside 0.6.0 |
 | [the-gap-to-0.5.0.md](the-gap-to-0.5.0.md) | Both builds profiled side by side |
 | [full-house-on-xdp.md](full-house-on-xdp.md) | Why a full mesh on AF_XDP was late |
 | [io-auto.md](io-auto.md) | A fast path that has to prove itself |
