@@ -18,3 +18,5 @@
 **Tests.** `Spectators.F1205...` was seen to fail without the fix. `Spectators.StillLeave...` guards the shedding, and is not meant to fail without it. Keeping more than 16 was shown only on real relays: the simulated game's scenes grow to 400 bytes when they are slow, so 20 at each relay are already too many, and wait 2.5 s.
 
 What is left is F1210.
+
+**A further cost,** by a tester on real relays: where one relay has only 300 kbit/s, 3 to 13 of 12 to 16 spectators were still there after 30 s, with waits of up to 7.2 s. 0.6.0 had moved nearly all. Players were unharmed. The fix stays, since the bug froze them for up to 33 s at every relay.

@@ -25,4 +25,4 @@ So the failure only moved. A scripted test of such losses also still set a rate,
 
 **Left to try.** End a clean trial, and grow, without waiting for a round's end. Give back the former rate if the base has fallen far. Trace seed 5.
 
-**Seed 12** has shown it since F1160's fix was undone: a mean of 44.3 in that half second, and 59.0 in the next. That one look is expected to fail. Its limit, and every other seed and look, are as they were.
+**Seed 12** has shown it since F1160's fix was undone: a mean of 44.3 in that half second, and 59.0 in the next. That one look is expected to fail, but must still reach 43, with no player frozen. Its limit, and every other seed and look, are as they were.

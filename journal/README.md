@@ -129,6 +129,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [audit.md](audit.md) | A second checker that knows only the promises |
 | [independent-check.md](independent-check.md) | Checking 0.3 from outside |
 | [last-check-of-0.6.0.md](last-check-of-0.6.0.md) | Checking 0.6.0 from outside |
+| [last-check-of-0.7.0.md](last-check-of-0.7.0.md) | Checking 0.7.0 from outside, and the seeds that fail |
 | [reading-the-docs.md](reading-the-docs.md) | What a newcomer got wrong from the docs alone |
 | [rules-behind-the-manual.md](rules-behind-the-manual.md) | The finer rules of failover, placement and results, which the manual leaves out |
 | [measuring-trials.md](measuring-trials.md) | Measuring a trial without blaming the relays for the lab |

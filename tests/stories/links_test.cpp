@@ -405,8 +405,9 @@ TEST(Links, FramesDoNotFallAgainInTenOtherRuns) {
   for (const std::uint64_t seed : {3, 4, 5, 6, 8, 9, 10, 11, 12, 13}) {
     const auto looks = frames_after_every_link_was_halved(seed);
     for (std::size_t look = 1; look < looks.size(); ++look) {
-      if (std::ranges::min(looks[look]) <= 0 || mean(looks[look]) <= least_mean_after(looks[look - 1]))
-        missed.emplace(seed, look);
+      EXPECT_GT(std::ranges::min(looks[look]), 0) << "seed " << seed << ", look " << look;
+      EXPECT_GT(mean(looks[look]), 43) << "seed " << seed << ", look " << look;
+      if (mean(looks[look]) <= least_mean_after(looks[look - 1])) missed.emplace(seed, look);
     }
   }
   KNOWN_BUG("F830") EXPECT_EQ(missed.erase({12, 1}), 0U);
