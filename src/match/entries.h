@@ -218,7 +218,7 @@ struct Dated {
 };
 
 /// When tick 0 was due. It is logged once the sites agree on the date, or else before the match's clock
-/// slips, or at the end.
+/// slips, or at the end. It is logged again if the calendar has been set since.
 struct Begun {
   MatchDate date;
 

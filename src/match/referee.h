@@ -251,6 +251,7 @@ class Referee {
            std::abs(wall_clock_->offset_ms.value_or(0) - followed_offset_ms_) > to_ms(kStep);
   }
   void follow_calendar();
+  void date_the_start_as_the_end();
   /// No later than the record that seals a tick in which the game hid something.
   void log_hidden_data() {
     if (rollback_.hidden_data() > ledger_.hidden_data() && !ledger_.outcome())
@@ -309,6 +310,7 @@ class Referee {
   std::vector<Offer> uncommitted_;
   std::vector<Offer> backlog_;
   Instant began_at_;  ///< Unless the clock had slipped before it came to us.
+  bool led_from_the_start_ = ledger_.head() == Tick{};
   Duration unattended_max_ = std::chrono::seconds(MatchSpec::kUsualEmptyTimeoutS);
   std::array<InputSeq, TW_PLAYERS_MAX> inherited_seq_{};  ///< first_unstepped() before our first record.
 };

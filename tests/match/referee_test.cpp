@@ -6,6 +6,7 @@
 #include <random>
 
 #include "lab/sim/fallible_host.h"
+#include "tests/base/known_bug.h"
 #include "tests/match/summing_game.h"
 
 namespace tw {
@@ -293,6 +294,56 @@ TEST_F(RefereeTest, F1204ButNotADateThatSlowTrunksHeldBack) {
   calendar.offset_ms = calendar.offset_ms.value() + 4000;
   frames_through(60);
   EXPECT_EQ(standby.ledger.begun(), start);
+}
+
+TEST_F(RefereeTest, F1223TheFounderFollowsASmallStepAtTheEnd) {
+  referee->date_by(calendar);
+  frames_through(20);
+  calendar.offset_ms = calendar.offset_ms.value() + 20'000;
+  referee->end(EndReason::kEndedByBackend);
+  for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
+  ASSERT_TRUE(standby.ledger.outcome());
+  EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
+}
+
+TEST_F(RefereeTest, F1223AStepBackInAnElectionLeavesNoStartAfterTheEnd) {
+  referee->date_by(calendar);
+  frames_through(20);
+  calendar.offset_ms = calendar.offset_ms.value() - 600'000;
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{21}));
+  referee->date_by(calendar);
+  referee->end(EndReason::kEndedByBackend);
+  for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
+  ASSERT_TRUE(standby.ledger.outcome());
+  EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
+}
+
+TEST_F(RefereeTest, F1223AStepBackThatTheSuccessorHearsOfLaterIsFollowedOnce) {
+  const WallClock fast = calendar;
+  const WallClock right{fast.offset_ms.value() - 600'000, true};
+  referee->date_by(calendar);
+  frames_through(20);
+  calendar = right;
+  frames_through(40);
+  calendar = fast;
+  succeed(Referee::Succession::kOrderly, clock.due(Tick{40}));
+  referee->date_by(calendar);
+  frames_through(60);
+  calendar = right;
+  frames_through(80);
+  EXPECT_EQ(standby.ledger.begun(), right.date_at(clock.origin));
+}
+
+TEST_F(RefereeTest, F1223NorDoesAStepForwardLeaveItEarly) {
+  referee->date_by(calendar);
+  frames_through(20);
+  calendar.offset_ms = calendar.offset_ms.value() + 600'000;
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{21}));
+  referee->date_by(calendar);
+  referee->end(EndReason::kEndedByBackend);
+  for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
+  ASSERT_TRUE(standby.ledger.outcome());
+  KNOWN_BUG("F1223") EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
