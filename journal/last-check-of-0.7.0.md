@@ -86,8 +86,8 @@ A run on a86f02eb found [F1200](F1200-a-deferred-input-was-stepped.md).
 
 ## Seeds
 
-Each is `tidewater-lab sim --seed N`, with its option, at the commit that [the manual](../docs/verification.md#what-still-fails) gives. In 720005392 and 723002909 the heir had just restarted (F641). The rest were not traced to a cause.
-In 721007617 a thread was stopped as it sent, and its frame left 7 ms after three newer ones.
+Each is `tidewater-lab sim --seed N`, with its option, at the commit that [the manual](../docs/verification.md#what-still-fails) gives. In all four that lost a tick the heir had restarted (F641), and 721007617 and 721014060 were
+the auditor's mistakes: see [F1211](F1211-timely-inputs-that-nobody-had-traced.md). The rest were not traced to a cause.
 
 ```
 720005392: window: player 1's seq 74 reached the authority of epoch 3 125301 us late, and lost tick 86, though the inherited log had closed only 83 (at 5.4674 s)

@@ -65,6 +65,12 @@ void Auditor::keeps_time(const TrueClocks::Reading& reading, bool steady) {
     failures_.add(Promise::kWindow, "epoch {} moved the match's clock {} us forward", epoch, to_us(gain));
 }
 
+void Auditor::turned() {
+  for (const auto& [player, seq, epoch] : told_in_turn_)
+    check_not_antedated(player, seq, players_[player].verdicts[seq.value], epoch);
+  told_in_turn_.clear();
+}
+
 void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq, const Input& input) {
   Player& player = players_[index];
   if (seq.value < player.verdicts.size() || seq.value > player.inputs.size()) {
@@ -162,7 +168,7 @@ const Auditor::Published* Auditor::decode_head(const Hello& link, const down::Fr
 
   const Published& baseline = ring[(body.number - body.baseline_age).value % ring.size()];
   if (body.baseline_age != 0 && baseline.number != body.number - body.baseline_age) return nullptr;
-  slot = {body.number, body.baseline_age != 0 ? baseline.view : Bytes(padded_view_bytes_)};
+  slot = {body.number, body.baseline_age != 0 ? baseline.view : Bytes(padded_view_bytes_), timeline_.now()};
   const Witness& head = witness_in(slot.view);
   if (!apply_delta(body.head_delta, slot.view) || head.tick != body.head.value ||
       head.audience != players_[link.player].audience) {
@@ -223,13 +229,23 @@ void Auditor::settle(const Witness& state, Tick through, bool confirmed) {
   }
 }
 
+Instant Auditor::made_by(PlayerIndex viewer, Position position) const {
+  Instant latest = timeline_.now();
+  for (const Published& other : reigns_.at(std::get<Epoch>(position)).frames.at(viewer)) {
+    if (other.number > std::get<FrameNumber>(position)) latest = std::min(latest, other.first_seen);
+  }
+  return latest;
+}
+
 void Auditor::check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position,
                                        bool direct, bool in_lease) {
   const auto is_owed = [&](const Acknowledged& input, std::size_t owner) {
     // Each player's numbers are its own. Frames that leave the authority itself are seen in order.
     Position with = input.with;
     if (owner != viewer) std::get<FrameNumber>(with) = direct ? FrameNumber{} : FrameNumber{0xffffffff};
-    const bool earlier = with <= position || (in_lease && input.at < timeline_.now());
+    const bool same_epoch = std::get<Epoch>(with) == std::get<Epoch>(position);
+    const bool earlier = with <= position ||
+                         (in_lease && input.at < (same_epoch ? made_by(viewer, position) : timeline_.now()));
     return earlier && input.tick.value <= head.tick;
   };
   for (std::size_t index = 0; index < players_.size(); ++index) {
@@ -280,7 +296,7 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   const Reign& reign = reigns_[epoch];
   const Tick stamp = submission.input.stamp;
   const std::optional<Successions::Loss> loss = successions_.find_loss(index, seq, stamp, verdict, epoch);
-  if (submission.at > reign.first_frame) check_not_antedated(index, seq, verdict, epoch);
+  if (steady_ && submission.at > reign.first_frame) told_in_turn_.push_back({index, seq, epoch});
   if (verdict.fate == Fate::kTooFarAhead) {
     if (loss) check_pause_was_played(index, seq, loss->epoch);
     return;
@@ -314,7 +330,7 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
 
 void Auditor::check_not_antedated(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch) {
   const Submission& submission = players_[index].inputs[seq.value];
-  if (!steady_ || submission.under != epoch || !submission.clock) return;
+  if (submission.under != epoch || !submission.clock) return;
   const Instant left{clocks_.least_time(epoch, *submission.clock)};
   const MatchClock clock{{}, tick_rate_};
   const Tick stamp = submission.input.stamp;

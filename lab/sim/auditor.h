@@ -43,6 +43,8 @@ class Auditor {
   void kept_time(TrueClocks clocks) { clocks_ = std::move(clocks); }
   /// `steady` if no machine's clock has ever jumped or stood still.
   void keeps_time(const TrueClocks::Reading& reading, bool steady);
+  /// A shard has ended a turn, and keeps_time() has had its clock.
+  void turned();
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void asked_for_fewer_confirmed(ConnectionId connection) { want_fewer_confirmed_.insert(connection); }
@@ -71,6 +73,7 @@ class Auditor {
   struct Published {
     FrameNumber number;
     Bytes view;
+    Instant first_seen;
   };
 
   struct Reign {
@@ -131,6 +134,13 @@ class Auditor {
     Successions::Loss loss;
   };
 
+  /// A verdict that waits for the end of its turn, in which the clock may have slipped.
+  struct Told {
+    PlayerIndex player = 0;
+    InputSeq seq;
+    Epoch epoch;
+  };
+
   /// What a tick's chain must be in every state from now on.
   struct Settled {
     std::uint32_t chain = 0;
@@ -143,6 +153,8 @@ class Auditor {
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
   void check_joins(const Witness& confirmed);
   void settle(const Witness& state, Tick through, bool confirmed);
+  /// A frame may wait for its trunk while a newer one takes another way. It was made before that one.
+  [[nodiscard]] Instant made_by(PlayerIndex viewer, Position position) const;
   void check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position, bool direct,
                                 bool in_lease);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
@@ -172,6 +184,7 @@ class Auditor {
   Successions successions_;
   TrueClocks clocks_;
   std::vector<Appeal> appeals_;
+  std::vector<Told> told_in_turn_;
   Bytes scratch_;
   bool steady_ = true;  ///< See keeps_time().
   bool saw_the_end_ = false;

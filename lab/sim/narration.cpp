@@ -154,6 +154,10 @@ void narrate(const Timeline& timeline, std::string_view relay, const Report& rep
   if (!words.empty()) timeline.note("{} {}", relay, words);
 }
 
+void narrate(const Timeline& timeline, std::string_view relay, const Hello& new_link) {
+  timeline.note("| {} > {:02x}/{} welcome to a new link", relay, new_link.match.bytes[0], new_link.player);
+}
+
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
              const down::Message& message) {
   if (!timeline.tracing()) return;

@@ -10,6 +10,7 @@ namespace tw::sim {
 
 void narrate(const Timeline& timeline, std::string_view relay, const Report& report);
 /// These lines start with a bar, so that they are easy to filter out.
+void narrate(const Timeline& timeline, std::string_view relay, const Hello& new_link);
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
              const down::Message& message);
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link, const up::Message& message);

@@ -267,8 +267,10 @@ void World::turned(const Machine& machine, const Shard& shard, Instant began, In
     if (const auto kept = shard.timekeeping(match)) clocks.note({*kept, &machine.clock, finished, began});
   }
   for (const auto& fixture : fixtures) {
-    if (const auto kept = fixture->is_created() ? shard.timekeeping(fixture->id()) : std::nullopt)
+    if (!fixture->is_created()) continue;
+    if (const auto kept = shard.timekeeping(fixture->id()))
       fixture->auditor().keeps_time({*kept, &machine.clock, finished, began}, lease_trusted_from_.empty());
+    fixture->auditor().turned();
   }
 }
 
@@ -296,6 +298,7 @@ void World::drained(const Machine& machine) {
 }
 
 void World::welcomed(Node relay, const Hello& link) {
+  narrate(timeline, mesh->relays[relay].name, link);
   known_links.welcomed(relay, link, machines[relay]->now());
 }
 

@@ -98,6 +98,17 @@ TEST(TimelyInputs, F769AreJudgedByTheSlipThatIsMade) {
   }
 }
 
+/// A lone seat commits at once, so it tells these verdicts in the very turn in which its clock slips.
+TEST(TimelyInputs, F1231ThoseThatLeaveWhileTheClockStandsAreNoLaterForThat) {
+  Story story({.sites = {{{0, 0}}}});
+  MatchPlan plan = wired(1);
+  plan.entrants[0].habits.late_by = 130ms;
+  const Fixture& match = story.play(plan);
+  fault::pause(story, match.authority(), 2s);
+  story.run_for(3s);
+  EXPECT_THAT(story.failures.lines(), testing::IsEmpty());
+}
+
 TEST(TimelyInputs, F770OutliveTheRelayThatPassedThemOn) {
   Layout layout = triangle();
   layout.sites.push_back({{-2, -2}});
