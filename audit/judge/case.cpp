@@ -101,7 +101,9 @@ Case::Case(const Record& of_record, const Match& of_match, Report& report)
       result(first_result(match)),
       report_(report) {
   for (const Span& stall : record.stalls) {
-    episodes.push_back({.began = stall.began, .ended = stall.ended, .stall = true});
+    constexpr Time kStarving = 50ms;  // Relays must ride out shorter ones.
+    if (stall.ended - stall.began > kStarving)
+      episodes.push_back({.began = stall.began, .ended = stall.ended, .stall = true});
   }
   std::ranges::sort(episodes, {}, &Episode::began);
 

@@ -127,6 +127,11 @@ void check_within_epoch(Case& c, const Fate& fate, uint32_t epoch, const Reign& 
   }
   const auto latest = reign.latest_due(input.stamp);
   if (latest && input.at > *latest + kWindow + kClockSlack) {
+    const auto slipped_the_clock = [&](Span stall) {
+      return stall.began < input.at && *latest < stall.ended;
+    };
+    if (kept_its_tick && std::ranges::any_of(c.record.stalls, slipped_the_clock))
+      return c.count("late inputs that kept their tick across a stall");
     c.require("past-window-loses-its-tick", !kept_its_tick, [&] {
       return fmt::format("{} left {} ms after its tick was shown in epoch {}", fate.describe(),
                          (input.at - *latest) / 1ms, epoch);

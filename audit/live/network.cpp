@@ -14,7 +14,8 @@
 namespace audit {
 namespace {
 
-constexpr Time kStall = 100ms;  // Most of a lease.
+// With the usual gap between datagrams, it leaves a relay the 50 ms of silence over which its clocks slip.
+constexpr Time kStall = 30ms;
 
 // The words of each line but the first.
 std::vector<std::vector<std::string>> rows_of(const char* path) {

@@ -40,6 +40,10 @@ struct InputFact {
   history::ViewHash next_view = 0;
 
   [[nodiscard]] bool accepted() const { return verdict && is_accepted(verdict->fate); }
+  /// Going by the newest frame that its client had.
+  [[nodiscard]] bool may_be_far_ahead(std::uint32_t tick_rate) const {
+    return input.stamp > submitted_after.head + ahead_ticks_max(tick_rate);
+  }
   /// An accepted input had reached the authority by the time that this tick was due.
   [[nodiscard]] Tick arrival() const { return input.stamp + verdict->late_ticks; }
   /// The tick that an accepted input is applied at.

@@ -36,10 +36,15 @@ bool was_watched(const Facts& facts, Instant from, Instant until) {
   return false;
 }
 
-/// When a wait must be over. A lapse of the lab's is a fault too, so the second begins again at its end.
+/// When a wait must be over. A lapse of the lab or its machine is a fault too, so the second begins again at
+/// its end.
 Instant deadline(const Facts& facts, Instant since) {
-  for (const history::Trouble& trouble : facts.history.troubles) {
-    if (trouble.lapse && trouble.from <= since + kResumeMax) since = std::max(since, trouble.until);
+  std::vector<history::Trouble> lapses;
+  for (const auto* list : {&facts.history.troubles, &facts.history.setbacks})
+    std::ranges::copy_if(*list, std::back_inserter(lapses), &history::Trouble::lapse);
+  std::ranges::sort(lapses, {}, &history::Trouble::from);
+  for (const history::Trouble& lapse : lapses) {
+    if (lapse.from <= since + kResumeMax) since = std::max(since, lapse.until);
   }
   return since + kResumeMax;
 }

@@ -64,8 +64,12 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     }
     const Tick stamp = input.input.stamp;
     const Fate fate = input.verdict->fate;
-    const bool lost = fate == Fate::kTooLate || fate == Fate::kMoved ||
-                      (fate == Fate::kTooFarAhead && is_in_the_pause(facts, clocks, succession, stamp));
+    // A successor also delivers the verdicts that it finds in its log.
+    const bool was_far_ahead =
+        input.submitted_at < succession.log_ended_by && input.may_be_far_ahead(facts.tick_rate());
+    const bool lost =
+        fate == Fate::kTooLate || fate == Fate::kMoved ||
+        (fate == Fate::kTooFarAhead && !was_far_ahead && is_in_the_pause(facts, clocks, succession, stamp));
     const std::optional<Instant> arrival =
         lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
     const std::optional<Instant> was_due =

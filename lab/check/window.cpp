@@ -82,7 +82,7 @@ class WindowCheck {
       case Fate::kApplied:
         return true;
       case Fate::kTooFarAhead:
-        return stamp > input.submitted_after.head + ahead_ticks_max(facts_.tick_rate());
+        return input.may_be_far_ahead(facts_.tick_rate());
       case Fate::kOutOfOrder:
         return stamp <= passed_ || joins_after(stamp);
       case Fate::kMatchOver:

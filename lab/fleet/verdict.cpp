@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "lab/mesh/stall_meter.h"
+
 namespace tw::lab::fleet {
 namespace {
 
 constexpr double kOwnLatePctMax = 0.1;
 constexpr double kLiveShareMin = 0.95;
-/// Play must ride out a host's shorter stalls, however many.
-constexpr Duration kExcusingStallMin = 50ms;
 
 Duration stalls_in(const HostRecord& host, const Interval& interval, Duration shortest = {}) {
   Duration sum{};
@@ -36,7 +36,7 @@ Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally
   Duration longest{};
   for (const auto& [part, host] : all.hosts) {
     if (part != players_part && std::ranges::count(stall.first_seats, host.name) == 0) continue;
-    longest = std::max(longest, stalls_in(host, wait, kExcusingStallMin));
+    longest = std::max(longest, stalls_in(host, wait, kLongStallMin));
   }
   return longest;
 }

@@ -51,7 +51,8 @@ struct Trouble {
   /// It stopped the authority or cut it off, while a majority of the group and the players could still
   /// talk. Play must then resume within a second of `from`.
   bool must_resume = false;
-  /// The lab itself held packets up for exactly this time. Such troubles are listed in order.
+  /// The lab itself held packets up for exactly this time. Among setbacks, one of the machine's cores stood
+  /// still.
   bool lapse = false;
 
   void fields(auto& io) {

@@ -42,6 +42,7 @@ void StallMeter::watch(const std::stop_token& stop, int core) {
       shadows_.note({asleep - kSleep, awake + std::min(late, kCatchUpMax)});
       stalls_.note({awake - late, awake});
     }
+    if (late >= kLongStallMin) long_stalls_.note({awake - late, awake});
     asleep = awake;
   }
 }

@@ -45,8 +45,9 @@ struct Circumstances {
   Interval timed;
   std::vector<Strike> strikes;
   std::vector<Overflow> overflows;
-  Intervals lapses;  ///< See Weather::note_lapse.
-  Intervals stalls;  ///< See StallMeter::shadows.
+  Intervals lapses;       ///< See Weather::note_lapse.
+  Intervals stalls;       ///< See StallMeter::shadows.
+  Intervals long_stalls;  ///< See StallMeter::long_stalls.
   /// By relay: when its line dropped datagrams or kept them waiting, either way.
   std::map<RelayNumber, std::vector<Interval>> full_lines;
   std::uint32_t tick_rate = 60;

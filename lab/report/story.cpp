@@ -259,6 +259,10 @@ std::vector<history::Trouble> Story::setbacks() const {
         setbacks.push_back({both.from, both.until});
     }
   }
+  for (const Interval& stall : around_.long_stalls) {
+    if (record_.live.within(stall).length() > 0s)
+      setbacks.push_back({.from = stall.from, .until = stall.until, .lapse = true});
+  }
   return setbacks;
 }
 

@@ -21,6 +21,7 @@ Monitor::Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals, bo
 void Monitor::poll(Instant now) {
   rig_.mail.throw_any_error();
   around_.lapses = rig_.weather.lapses();
+  if (stall_meter_) around_.long_stalls = stall_meter_->long_stalls();
   for (RelayStatus& status : rig_.mail.statuses.take()) note(std::move(status));
   std::ranges::move(rig_.mesh.tend(), std::back_inserter(totals_.mishaps));
   if (now < next_weighing_) return;

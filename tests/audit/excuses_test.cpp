@@ -65,6 +65,15 @@ class Excuses : public testing::Test {
   Match match_{.id = "5f0c"};
 };
 
+TEST_F(Excuses, F1222OnlyAStallSinceItsTickWasShownLetsALateInputKeepIt) {
+  constexpr const char* kCheck = "past-window-loses-its-tick";
+  match_.connections.front().inputs.back().at = due(kTicks) + 200ms;
+  record_.stalls = {{due(kTicks) - 200ms, due(kTicks) - 100ms}, {due(kTicks) + 210ms, due(kTicks) + 300ms}};
+  EXPECT_TRUE(breaks(kCheck));
+  record_.stalls.front() = {due(kTicks) + 10ms, due(kTicks) + 70ms};
+  EXPECT_FALSE(breaks(kCheck));
+}
+
 TEST_F(Excuses, AnOverflowExcusesOnlyItsOwnRelay) {
   EXPECT_FALSE(breaks(kWindowCheck));
   refuse(200);

@@ -437,6 +437,17 @@ TEST_F(TakenOver, F749WindowCatchesATimelyInputThatIsCalledTooFarAhead) {
   EXPECT_EQ(losses_if_handed(RelayId{3}, 95ms), 0);
 }
 
+TEST_F(TakenOver, F1221WindowForgivesAnInputThatThePredecessorCanHaveFoundTooFarAhead) {
+  entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
+  std::erase_if(lines_[0], [](const Line& line) {
+    const auto* frame = std::get_if<Provisional>(&line.second);
+    return frame != nullptr && frame->head >= Tick{80} && frame->head <= Tick{100};
+  });
+  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 0);
+  match_.successions[0].log_ended_by = due(90);
+  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1) << "the log ended before it was submitted";
+}
+
 TEST_F(TakenOver, WindowCountsOnlyTheInputsThatADatagramHeld) {
   lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false, 9});
   EXPECT_EQ(check().checked.window_losses, 0);
@@ -562,6 +573,25 @@ TEST_F(Checker, ALapseExcusesOnlyTheGapThatItExplainsAndThatIsCounted) {
     }
   };
   lengthen_gap(1s);
+  EXPECT_TRUE(check().violations.empty());
+  EXPECT_EQ(check().unchecked.resumptions, 1);
+  lengthen_gap(300ms);
+  expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1316 ms");
+}
+
+TEST_F(Checker, F1220TheSecondBeginsAgainAfterAStallOfTheMachineAndThatIsCounted) {
+  const auto lengthen_gap = [&](Duration by) {
+    for (std::vector<Line>& lines : lines_) {
+      for (Line& line : lines) line.first += line.first > due(102) ? by : 0s;
+    }
+  };
+  match_.troubles = {{due(100), due(300), true}};
+  lengthen_gap(1s);
+  // Neither a stall that is over before the wait nor a fault of another seat explains it.
+  match_.setbacks = {{.from = due(90), .until = due(99), .lapse = true}, {due(105), due(130)}};
+  expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1016 ms");
+
+  match_.setbacks.push_back({.from = due(110), .until = due(114), .lapse = true});
   EXPECT_TRUE(check().violations.empty());
   EXPECT_EQ(check().unchecked.resumptions, 1);
   lengthen_gap(300ms);

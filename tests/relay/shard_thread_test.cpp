@@ -59,10 +59,16 @@ TEST(ShardThread, ReadsItsPortBetweenSlowBirths) {
   order::Found found;
   found.spec.game = game->version();
   found.spec.setup.players.resize(1);
-  for (int birth = 0; birth < kBirths; ++birth) shard.order(found);
-  for (const Instant give_up = net::now() + 30s; births < kBirths && net::now() < give_up;)
-    net::sleep_until(net::now() + 10ms);
-  EXPECT_EQ(births_after_a_reading, kBirths);
+  const auto give_birth = [&](int count) {
+    const int in_all = births + count;
+    for (int birth = 0; birth < count; ++birth) shard.order(found);
+    for (const Instant give_up = net::now() + 30s; births < in_all && net::now() < give_up;)
+      net::sleep_until(net::now() + 10ms);
+  };
+  give_birth(
+      1);  // The shard does not wait for a process that is slow to start, and births then run beside it.
+  give_birth(kBirths);
+  EXPECT_EQ(births_after_a_reading, 1 + kBirths);
 }
 
 /// Hears nothing, whatever its descriptor says.

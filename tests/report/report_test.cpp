@@ -272,6 +272,17 @@ TEST_F(ReportTest, TheCheckerIsToldOfALapseAndStillJudgesTheFailoverThatMetIt) {
   EXPECT_EQ(lapse->until, kStart + 6s);
 }
 
+TEST_F(ReportTest, F1220AStallOfTheMachineIsASetbackAndExcusesNoLostInput) {
+  around.long_stalls = {{kStart + 5100ms, kStart + 5160ms}};
+  const Story story(record, around);
+  EXPECT_THAT(story.troubles(), testing::IsEmpty());
+  const std::vector<history::Trouble> setbacks = story.setbacks();
+  ASSERT_EQ(setbacks.size(), 1U);
+  EXPECT_TRUE(setbacks[0].lapse);
+  EXPECT_EQ(setbacks[0].from, kStart + 5100ms);
+  EXPECT_EQ(setbacks[0].until, kStart + 5160ms);
+}
+
 TEST_F(ReportTest, TheCheckerIsToldOfASkippedEpochOnlyIfItsAuthoritySteppedDown) {
   strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
   record.activity = {
