@@ -80,7 +80,6 @@ A run on a86f02eb found [F1200](F1200-a-deferred-input-was-stepped.md).
 ## Leads that nobody followed
 
 - Relays died of `SIGBUS` on a full ext4 with blocks of 1 kB, but not of 4 kB.
-- `SIGHUP` in a relay's first 20 ms ends it.
 - On two sites, a pair's site-mate is seated only 4 s after its standby's crash.
 - `Allowance.OneThatWasFoundIsForgotten*` fails on 5 of 16 other seeds, and `BadLines.FullMatchesTakeTurns*` on 1 of 24.
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <future>
 
 #include "cli/backend_commands.h"
@@ -303,6 +304,16 @@ void occupy_standard_descriptors() {
       fail_with_errno("/dev/null");
   }
 }
+
+/// A reload may be asked for while the libraries set themselves up, before main(). It waits for the relay.
+void hold_reloads(int argc, char** argv, char** /*environment*/) {
+  if (argc < 2 || std::string_view(argv[1]) != "relay") return;
+  sigset_t hangup;
+  sigemptyset(&hangup);
+  sigaddset(&hangup, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &hangup, nullptr);
+}
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kHoldReloads = &hold_reloads;
 
 int run(int argc, char** argv) {
   occupy_standard_descriptors();
