@@ -12,4 +12,6 @@ On real relays, 3 of 4 lost events before. After, none of 8 did at 900 bytes, an
 
 **Cost.** Two small datagrams, at most twice a second, from a client whose batches are cut short.
 
-**Left.** The fix is in the client library, so those of 0.6 and earlier still lose such events. Frames can still be too large: see [F1144](F1144-events-outgrow-a-narrow-path.md).
+**Left.** The fix is in the client library, so those of 0.6 and earlier still lose such events.
+`EventStreams.F1142Likewise*` is expected to fail: it drops the client's requests for a stream, and passes if they get through. That is a released client at its worst, since one may escape by itself.
+Frames can still be too large: see [F1144](F1144-events-outgrow-a-narrow-path.md).

@@ -8,7 +8,7 @@ namespace tw::sim {
 namespace {
 
 /// As a Visitor's filter, it leaves the relays with what a released client would send.
-template <class Message>
+template <class Message, class Receipt = up::Receipt>
 struct WithoutReceipts {
   bool operator()(ByteView datagram) {
     if (const std::optional<Hello> hello = peek_hello(datagram)) hellos[hello->tag] = *hello;
@@ -19,7 +19,7 @@ struct WithoutReceipts {
     const std::optional<UpHeader> header = UpHeader::peek(datagram);
     if (!header) return true;
     Bytes copy(datagram.begin(), datagram.end());
-    return !holds<up::Receipt, Message>(
+    return !holds<Receipt, Message>(
         Opener(up_keys.at(header->link)).open(header->number, copy, UpHeader::kBytes).value());
   }
 
@@ -109,6 +109,21 @@ std::uint32_t frames_of_late_joiner(std::uint32_t events_per_tick, std::uint8_t 
 
 TEST(EventStreams, F1142BeginSoonForALateJoinerWhosePathDropsTheUsualBatch) {
   EXPECT_GT(frames_of_late_joiner(2, 28), 1100U);
+}
+
+/// A released client asks for no stream until a batch of the usual size, or a piece of one, gets through.
+TEST(EventStreams, F1142LikewiseIfItsClientNeverAsks) {
+  const QuirkyGame game({.events_per_tick = 2, .event_bytes = 28});
+  Stage stage(region());
+  const Ticket ticket = stage.create(stage.lobby(1)).tickets[0];
+  stage.run_for(2s);
+  Guest guest(stage, ticket, {.access = {.delay = 25ms, .mtu = 928}});
+  guest.filter = [first = WithoutReceipts<up::Message>{ticket.key},
+                  second = WithoutReceipts<up::Message, up::EventsApart>{ticket.key}](
+                     ByteView datagram) mutable { return first(datagram) && second(datagram); };
+  stage.run_for(5s);
+  ASSERT_GT(guest.frames, 0U);
+  KNOWN_BUG("F1142") EXPECT_GT(guest.frames, 150U);
 }
 
 TEST(EventStreams, F1144LeaveTheFramesSmallEnoughForANarrowPath) {
