@@ -16,4 +16,4 @@ Telling them apart needs the ids of the last relays in the snapshot. `RenamingBy
 By reading alone: if a match is created after such an edit in reverse, a seat that has yet to reload takes the site's former name, and may then lack that seat.
 
 **Tests.** The four `RenamingByPrints.F1123Follows...` failed without the fix. The tester's script passes for an exchange and for a new site.
-Its chain of three names stops at the second drain, with or without the fix, since no running relay has the new file. It passes if the relay that keeps its site is reloaded first.
+Its chain of three names stops at the second drain ([F1242](F1242-names-in-use-hold-a-drain.md)), with or without the fix, since no running relay has the new file. It passes if the relay that keeps its site is reloaded first.

@@ -41,27 +41,6 @@ bool was_another(const Site& site, const Mesh& before, const Mesh& mesh) {
   });
 }
 
-void follow(std::string& name, const SitePrints& prints, FormerMeshes former, const Mesh& mesh) {
-  if (mesh.lists_site(name)) return;
-  const auto last = std::find_if(former.rbegin(), former.rend(),
-                                 [&](const auto& before) { return before->lists_site(name); });
-  if (last == former.rend()) return;
-  const auto heir =
-      std::ranges::find_if(mesh.relays, [&](const Relay& relay) { return was_at(name, **last, relay); });
-  if (heir == mesh.relays.end()) return;
-  const Site& site = mesh.sites[heir->site];
-  const auto had_all_its_relays = [&](const auto& before) {
-    return !before->find_site(site.name) && std::ranges::all_of(mesh.relays, [&](const Relay& relay) {
-      return relay.site != heir->site || was_at(name, *before, relay);
-    });
-  };
-  const auto since = std::find_if(former.rbegin(), former.rend(), had_all_its_relays);
-  const auto knew_another = [&](const auto& before) { return was_another(site, *before, mesh); };
-  if (since != former.rend() && std::none_of(former.rbegin(), since, knew_another) &&
-      !was_another(site, prints, mesh))
-    name = site.name;
-}
-
 std::uint64_t print_with(std::uint64_t print, const Relay& relay) {
   print = scatter(scatter(print, static_cast<std::uint64_t>(relay.id)), relay.address.port);
   for (const std::uint8_t byte : relay.address.ip) print = scatter(print, byte);
@@ -80,11 +59,44 @@ std::uint64_t print_of(const std::string& name, const Mesh& mesh) {
   return print;
 }
 
+/// The match may have its names from a newer file than this seat's, and `before` may use them otherwise.
+bool knew(const Mesh& before, const std::string& name, const SitePrints& prints) {
+  const std::uint64_t print = print_of(name, before);
+  return before.lists_site(name) && (print == prints.last || print == prints.first);
+}
+
+void follow(std::string& name, const SitePrints* prints, const MatchSpec& spec, FormerMeshes former,
+            const Mesh& mesh) {
+  if (mesh.lists_site(name)) return;
+  const auto last = std::find_if(former.rbegin(), former.rend(),
+                                 [&](const auto& before) { return before->lists_site(name); });
+  if (last == former.rend()) return;
+  const auto heir =
+      std::ranges::find_if(mesh.relays, [&](const Relay& relay) { return was_at(name, **last, relay); });
+  if (heir == mesh.relays.end()) return;
+  const Site& site = mesh.sites[heir->site];
+  const auto had_all_its_relays = [&](const auto& before) {
+    return !before->find_site(site.name) && std::ranges::all_of(mesh.relays, [&](const Relay& relay) {
+      return relay.site != heir->site || was_at(name, *before, relay);
+    });
+  };
+  const auto since = std::find_if(former.rbegin(), former.rend(), had_all_its_relays);
+  const auto knew_another = [&](const auto& before) { return was_another(site, *before, mesh); };
+  if (since == former.rend() || std::any_of(former.rbegin(), since, knew_another)) return;
+  if (prints != nullptr) {
+    const auto knew_the_heir = [&](const auto& before) {
+      return knew(*before, name, *prints) && was_at(name, *before, *heir);
+    };
+    if (std::ranges::none_of(former, knew_the_heir) || was_another(site, *prints, mesh)) return;
+    // Another allowed site may be giving that name up, and follow_prints() changes both at once.
+    if (spec.allows(site.name) && print_of(site.name, mesh) == prints->last) return;
+  }
+  name = site.name;
+}
+
 /// Its name is then free. But a file that lacks its relay too may be from before it was added.
-bool is_renamed(const SitePrints::Other& other, const MatchSpec& spec, const Mesh& mesh) {
-  const Relay* const relay = mesh.find(other.relay);
-  return relay != nullptr && !spec.allows(mesh.sites[relay->site].name) &&
-         std::ranges::count(mesh.sites, other.name, digest_of) == 0;
+bool is_renamed(const SitePrints::Other& other, const Mesh& mesh) {
+  return mesh.find(other.relay) != nullptr && std::ranges::count(mesh.sites, other.name, digest_of) == 0;
 }
 
 void note_others(const MatchSpec& spec, std::vector<SitePrints::Other>& others, const Mesh& mesh) {
@@ -101,16 +113,16 @@ void note_others(const MatchSpec& spec, std::vector<SitePrints::Other>& others, 
   }
 }
 
-/// Whether `site`, which has just the last relays of the allowed site `name`, is that site though others now
-/// have its name.
+/// Whether `site`, which has just the last relays of the allowed site `name`, is that site.
 bool has_left_name(const std::string& name, const Site& site, const SitePrints& prints, const Mesh& mesh) {
   const auto namesake = std::ranges::find(prints.others, digest_of(site), &SitePrints::Other::name);
   if (namesake == prints.others.end()) return true;
   // The excluded site that had the new name must live on under another.
   if (!is_at(namesake->relay, site, mesh)) return mesh.find(namesake->relay) != nullptr;
+  if (namesake->has_lost_one) return false;
   // The file may be from before that relay came to the allowed site.
   const auto has_come = [&](const SitePrints::Other& other) { return is_at(other.relay, {name}, mesh); };
-  return !namesake->has_lost_one && std::ranges::any_of(prints.others, has_come);
+  return !mesh.lists_site(name) || std::ranges::any_of(prints.others, has_come);
 }
 
 /// As it has when a renaming that goes a relay at a time has ended.
@@ -120,19 +132,40 @@ bool has_its_last_relay(const Site& site, const SitePrints& prints, const Mesh& 
   });
 }
 
+const Site* site_with(std::uint64_t print, const Mesh& mesh) {
+  const auto site =
+      std::ranges::find(mesh.sites, print, [&](const Site& each) { return print_of(each.name, mesh); });
+  return print != 0 && site != mesh.sites.end() ? &*site : nullptr;
+}
+
 const Site* heir_of(const std::string& name, const SitePrints& prints, const MatchSpec& spec,
                     const Mesh& mesh) {
   const bool has_gone = !mesh.lists_site(name);
   if (!has_gone && print_of(name, mesh) == prints.last) return nullptr;
-  const auto heir = std::ranges::find_if(mesh.sites, [&](const Site& site) {
-    const std::uint64_t print = print_of(site.name, mesh);
-    if (print == 0) return false;
-    if (print == prints.last)
-      return has_gone ? !was_another(site, prints, mesh) : has_left_name(name, site, prints, mesh);
-    return print == prints.first && (has_gone || has_its_last_relay(site, prints, mesh)) &&
-           !spec.allows(site.name) && !was_another(site, prints, mesh);
-  });
-  return heir != mesh.sites.end() ? &*heir : nullptr;
+  if (const Site* const same = site_with(prints.last, mesh))
+    return has_left_name(name, *same, prints, mesh) ? same : nullptr;
+  const Site* const whole = site_with(prints.first, mesh);
+  const bool is_heir = whole != nullptr && (has_gone || has_its_last_relay(*whole, prints, mesh)) &&
+                       !spec.allows(whole->name) && !was_another(*whole, prints, mesh);
+  return is_heir ? whole : nullptr;
+}
+
+/// Former meshes tell more than the prints.
+bool was_a_move(const std::string& name, const Site& heir, const SitePrints& prints, FormerMeshes former,
+                const Mesh& mesh) {
+  if (std::ranges::none_of(former, [&](const auto& before) { return before->lists_site(name); }))
+    return false;
+  const Mesh& last = *former.back();
+  // A renaming in parts is left to follow(), unless this relay started after the first.
+  if (print_of(heir.name, mesh) != prints.last) {
+    return !knew(last, name, prints) || std::ranges::any_of(former, [&](const auto& before) {
+      return !before->lists_site(heir.name) || was_another(heir, *before, mesh);
+    });
+  }
+  // Its relays must have been a site before this edit too, and any site that had its name must live on.
+  const auto had_the_name = [&](const Relay& relay) { return is_at(relay.id, heir, last); };
+  return site_with(prints.last, last) == nullptr ||
+         (last.lists_site(heir.name) && std::ranges::none_of(mesh.listed(), had_the_name));
 }
 
 /// New names by old ones.
@@ -158,11 +191,10 @@ void rename_sites(MatchSpec& spec, NewNames names) {
 
 void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh,
                      std::span<const SitePrints> prints) {
-  const SitePrints none;
   const auto follow_name = [&](std::string& name) {
     const auto index =
         static_cast<std::size_t>(std::ranges::find(spec.allowed_sites, name) - spec.allowed_sites.begin());
-    follow(name, index < prints.size() ? prints[index] : none, former, mesh);
+    follow(name, index < prints.size() ? &prints[index] : nullptr, spec, former, mesh);
   };
   for (SiteLag& lag : spec.sites) follow_name(lag.site);
   follow_name(spec.pinned_site);
@@ -175,15 +207,10 @@ void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshe
   for (std::size_t index = 0; index < prints.size(); ++index) {
     const std::string& name = spec.allowed_sites[index];
     SitePrints& own = prints[index];
-    const auto lists_it = [&](const auto& before) { return before->lists_site(name); };
-    // Former meshes tell more, such as that the new name was another site's.
-    if (!mesh.lists_site(name) && std::ranges::any_of(former, lists_it)) {
-      own.first = own.last = 0;
-      continue;
-    }
-    std::erase_if(own.others, [&](const SitePrints::Other& other) { return is_renamed(other, spec, mesh); });
     const Site* const heir = heir_of(name, own, spec, mesh);
-    if (heir != nullptr && std::ranges::count(names, heir->name, &NewNames::value_type::second) == 0)
+    if (!mesh.lists_site(name) && (heir == nullptr || was_a_move(name, *heir, own, former, mesh)))
+      own.first = own.last = 0;  // No later edit makes a renaming of it, here or at a seat that we invite.
+    else if (heir != nullptr && std::ranges::count(names, heir->name, &NewNames::value_type::second) == 0)
       names.emplace(name, heir->name);
   }
   rename_sites(spec, std::move(names));
@@ -193,6 +220,7 @@ void follow_prints(MatchSpec& spec, std::vector<SitePrints>& prints, FormerMeshe
     SitePrints& own = prints[index];
     own.last = print_of(name, mesh);
     if (own.first == 0) own.first = own.last;
+    std::erase_if(own.others, [&](const SitePrints::Other& other) { return is_renamed(other, mesh); });
     note_others(spec, own.others, mesh);
   }
 }

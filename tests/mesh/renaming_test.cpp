@@ -1,4 +1,4 @@
-// What a relay that knows no former mesh file makes of a match's sites.
+// What a relay that knows no former mesh file, or only some, makes of a match's sites.
 #include "mesh/renaming.h"
 
 #include <gmock/gmock.h>
@@ -116,7 +116,35 @@ TEST_F(RenamingByPrints, F1121LikewiseIfItsFileWasOneEditBehindTheMatch) {
   mesh.sites[0] = {"unused", false, false};
   follow();
   mesh.sites[1].name = "a";
-  KNOWN_BUG("F1121") EXPECT_THAT(follow(), ElementsAre("z", "a"));
+  EXPECT_THAT(follow(), ElementsAre("z", "a"));
+}
+
+TEST_F(RenamingByPrints, F1121LikewiseInTheEditInWhichThatOneGivesItUp) {
+  mesh.sites = {{"a"}, {"c"}, {"g"}};
+  EXPECT_THAT(follow(), ElementsAre("a", "c"));
+}
+
+TEST_F(RenamingByPrints, StaysAwayFromASiteThatTookAnAllowedOneInAndThenLostItsOwnRelay) {
+  mesh.relays[2].site = 2;
+  mesh.sites[1].in_file = false;
+  follow();
+  mesh.sites.push_back({"g"});
+  mesh.relays[3].site = 3;
+  EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+TEST_F(RenamingByPrints, F1240StaysAwayFromAnExcludedSiteThatIsLeftWithJustTheFirstRelays) {
+  mesh.relays.push_back({.id = RelayId{9}, .site = 1});
+  follow();
+  mesh.relays[2].site = 2;
+  follow();
+  mesh.relays.erase(mesh.relays.begin() + 3);
+  follow();
+  mesh.sites[2].name = "g";
+  ASSERT_THAT(follow(), ElementsAre("a", "b"));
+  mesh.relays.pop_back();
+  mesh.sites[1].in_file = false;
+  KNOWN_BUG("F1240") EXPECT_THAT(follow(), ElementsAre("a", "b"));
 }
 
 TEST_F(RenamingByPrints, F1122FollowsASiteWhoseNameAnExcludedOneTakesAtOnce) {
@@ -209,6 +237,52 @@ TEST_F(RenamingByPrints, ForgetsNoExcludedSiteForAFileThatMayBeFromBeforeIt) {
   follow();
   mesh.sites[1].name = "c";
   EXPECT_THAT(follow(), ElementsAre("a", "b"));
+}
+
+class RenamingByReload : public RenamingByPrints {
+ protected:
+  const std::vector<std::string>& reload(const auto& edit) {
+    former.push_back(std::make_shared<const Mesh>(mesh));
+    edit();
+    return follow_with_former();
+  }
+
+  const std::vector<std::string>& follow_with_former() {
+    follow_renaming(spec, former, mesh, prints);
+    follow_prints(spec, prints, former, mesh);
+    return spec.allowed_sites;
+  }
+
+  std::vector<std::shared_ptr<const Mesh>> former;
+};
+
+TEST_F(RenamingByReload, F1121FollowsASiteToANameThatIsGivenUpInTheSameEdit) {
+  EXPECT_THAT(reload([&] { mesh.sites = {{"a"}, {"c"}, {"g"}}; }), ElementsAre("a", "c"));
+  EXPECT_THAT(reload([&] { mesh.sites = {{"c"}, {"h"}, {"g"}}; }), ElementsAre("c", "h"));
+  EXPECT_EQ(spec.pinned_site, "c");
+}
+
+TEST_F(RenamingByReload, F1121FollowsARenamingInPartsAtARelayThatStartedAfterTheFirst) {
+  mesh.sites.push_back({"z"});
+  mesh.relays[0].site = 3;
+  follow();
+  const auto rename_the_rest = [&] {
+    mesh.relays[1].site = 3;
+    mesh.sites[0].in_file = false;
+  };
+  EXPECT_THAT(reload(rename_the_rest), ElementsAre("z", "b"));
+}
+
+TEST_F(RenamingByReload, F1241TakesNoNewSiteOfANewerFileForOneThatHadItsName) {
+  reload([&] { mesh.sites[2].name = "g"; });
+  Mesh newer = mesh;
+  newer.sites.push_back({"c"});
+  newer.relays.push_back({.id = RelayId{9}, .site = 3});
+  spec.allowed_sites = {"a", "c"};
+  prints.clear();
+  follow_prints(spec, prints, {}, newer);
+  EXPECT_THAT(follow_with_former(), ElementsAre("a", "c"));
+  EXPECT_THAT(follow_with_former(), ElementsAre("a", "c"));
 }
 
 /// Site "d" was added after a mesh that is still remembered. Then the relay of "b" took the place of its own.

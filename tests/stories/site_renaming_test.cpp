@@ -1,4 +1,5 @@
 // A match that is limited to sites, one of which is renamed a relay at a time.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -134,6 +135,36 @@ TEST(ARenamedSite, F920HoldsUpNoDrainThoughItsOldNameIsAnothersNow) {
   stage.machines[0]->drain();
   stage.run_for(8s);
   EXPECT_THAT(stage.roll(match).newest().seats, testing::Not(testing::Contains(file.relays[0].id)));
+}
+
+TEST(ARenamedSite, F1121KeepsItsSeatUnderANameThatAnExcludedOneGivesUp) {
+  Stage stage(prop_region({}, 4));
+  const MatchId match = open_limited(stage);
+  Mesh file = *stage.mesh;
+  file.sites[2].name = std::exchange(file.sites[3].name, "g");
+  for (const Node relay : {kFirst, kSecond}) restart_with(stage, relay, file);
+  EXPECT_THAT(stage.roll(match).newest().seats,
+              testing::UnorderedElementsAre(file.relays[0].id, file.relays[1].id, file.relays[2].id));
+}
+
+TEST(ARenamedSite, F1242ThatTookANameInUseHoldsUpNoDrainUntilTheOthersReload) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = open_limited(stage);
+  Mesh file = *stage.mesh;
+  std::swap(file.sites[1].name, file.sites[2].name);
+  const auto drain = [&](Machine& machine) {
+    machine.drain();
+    return stage.run_until([&] { return !machine.is_running(); }, 15s);
+  };
+  ASSERT_TRUE(drain(*stage.machines[2]));
+  stage.machines[2]->reload(std::make_shared<const Mesh>(file));
+  stage.machines[2]->start();
+  stage.run_for(2s);
+  const bool has_drained = drain(*stage.machines[1]);
+  KNOWN_BUG("F1242") EXPECT_TRUE(has_drained);
+  stage.machines[0]->reload(std::make_shared<const Mesh>(file));
+  EXPECT_TRUE(stage.run_until([&] { return !stage.machines[1]->is_running(); }, 15s));
+  EXPECT_THAT(stage.roll(match).newest().seats, testing::Contains(file.relays[2].id));
 }
 
 TEST(ASiteLeftWithAnEntryRelay, F851DoesNotShrinkAMatchThatIsLimitedToIt) {
