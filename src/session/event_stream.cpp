@@ -76,7 +76,8 @@ void EventStream::take(const up::Receipt& receipt, Instant arrival) {
   const auto newest = std::ranges::find(in_flight_, receipt.newest, &Sent::serial);
   if (newest == in_flight_.end() || !receipt.has(receipt.newest)) return;
   // What an outage took says nothing of the path's width, or of the size that it carries.
-  const bool ends_outage = arrival - std::exchange(heard_at_, arrival) > EventFloor::kOutage;
+  const bool ends_outage = may_end_outage(receipt, *newest, arrival);
+  heard_at_ = arrival;
   std::size_t largest = 0;
   for (const Sent& sent : in_flight_)
     largest = std::max(largest, receipt.has(sent.serial) ? sent.datagram_bytes : 0);
@@ -97,6 +98,16 @@ void EventStream::take(const up::Receipt& receipt, Instant arrival) {
   }
   in_flight_.erase(waiting, end);
   controller_.confirmed(mark, receipt.held_ms * 1ms, arrival);
+}
+
+bool EventStream::may_end_outage(const up::Receipt& receipt, const Sent& newest, Instant now) const {
+  if (now - heard_at_ <= EventFloor::kOutage) return false;
+  // A near client's second receipt soon follows its first. A far one cannot afford to wait for that.
+  if (heard_at_ == kLongAgo && now - newest.mark.sent < kReceiptWithin) return true;
+  // A path that passes only probes is also silent, for two round trips at a time. An outage takes them too.
+  return !newest.is_probe() || std::ranges::any_of(in_flight_, [&](const Sent& sent) {
+    return sent.is_probe() && sent.mark.sent < newest.mark.sent && !receipt.has(sent.serial);
+  });
 }
 
 void EventStream::note_arrival(const Sent& sent, Instant now) {

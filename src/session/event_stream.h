@@ -58,8 +58,11 @@ class EventStream {
     std::size_t datagram_bytes = 0;
     Kept kept;
     bool fits_path = false;  ///< One as large has arrived since it left.
+
+    [[nodiscard]] bool is_probe() const { return kept.bytes == 0; }
   };
 
+  [[nodiscard]] bool may_end_outage(const up::Receipt& receipt, const Sent& newest, Instant now) const;
   void note_arrival(const Sent& sent, Instant now);
   /// What the loss says of the path.
   void judge_loss(Sent& sent, Instant now);

@@ -1,0 +1,42 @@
+// Events for clients that are far away, on paths that drop large datagrams.
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+/// The client misses 2 s across the end. So every batch is a full one, and only the stream's probes arrive.
+void expect_the_end_from_afar(bool watches, const lab::Link& line) {
+  SCOPED_TRACE(testing::Message() << to_ms(line.delay) << " ms each way, " << line.mtu << " bytes");
+  const QuirkyGame game({.events_per_tick = 2, .event_bytes = TW_EVENT_BYTES_MAX});
+  Stage stage(region());
+  const reply::Created created = stage.create(stage.lobby(1));
+  Guest guest(stage, created.tickets[0], watches ? Visitor::Line{} : Visitor::Line{.access = line});
+  std::optional<Viewer> viewer;
+  if (watches) viewer.emplace(stage, created.match, Visitor::Line{.access = line});
+  Visitor& visitor = viewer ? static_cast<Visitor&>(*viewer) : guest;
+  bool has_events = false;
+  visitor.on_event = [&](const tw_event& event) {
+    EXPECT_FALSE(has_events && event.kind == TW_EVENT_GAP);
+    has_events = has_events || event.kind == TW_EVENT_MATCH;
+  };
+  stage.run_for(5s);
+  fault::isolate(stage, visitor.node(), 2s);
+  stage.run_for(1500ms);
+  ASSERT_TRUE(stage.saves(0, created.match));
+  EXPECT_TRUE(stage.run_until([&] { return visitor.closed == TW_CLOSE_SAVED; }, 12s));
+  EXPECT_TRUE(has_events);
+}
+
+TEST(FarEvents, F1260ReachASpectatorWhosePathDropsFullBatches) {
+  for (const Duration delay : {200ms, 300ms, 500ms}) {
+    expect_the_end_from_afar(true, {.delay = delay, .mtu = 588});
+    expect_the_end_from_afar(true, {.delay = delay, .mtu = 928});
+  }
+}
+
+TEST(FarEvents, F1260ReachAPlayerWhosePathDropsFullBatches) {
+  expect_the_end_from_afar(false, {.delay = 500ms, .mtu = 928});
+}
+
+}  // namespace
+}  // namespace tw::sim
