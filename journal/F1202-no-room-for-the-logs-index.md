@@ -8,7 +8,7 @@
 
 Keeping the index's file would not be enough. SQLite truncates it at the first opening, so another program could still take the room.
 
-**Not covered.** A log that is not empty is never opened so, since closing it would destroy a tail that a salvage may need. After a crash the index's room is still there.
+**Not covered.** At first a log that was not empty was never opened so. [F1251](F1251-root-filled-disk.md) covers it.
 
 **Cost.** In that state a backup can find the file locked. Each start opens it once more.
 

@@ -6,7 +6,7 @@
 
 **Cause.** SQLite maps the index of its log, and an I/O error on a mapping is a signal.
 
-**Fix.** A disk thread that meets that signal stays in its handler for good. The disk then counts as hung, which the relay already outlives.
+**Fix.** A disk thread that meets that signal stays in its handler, and since [F1250](F1250-index-on-a-full-disk.md) tries the access again. The disk then counts as hung, which the relay already outlives.
 
 **Considered, and dropped.** An exclusive lock keeps the index in memory, but shuts out the documented backup. Mapping a blank page over the fault would let the thread go on,
 but SQLite could then take the log for empty and write over it.

@@ -1,7 +1,8 @@
 #include "relay/failed_mappings.h"
 
-#include <unistd.h>
+#include <poll.h>
 
+#include <cerrno>
 #include <csignal>
 #include <mutex>
 
@@ -10,13 +11,19 @@
 namespace tw {
 namespace {
 
+constexpr int kRetryMs = 100;
+
 thread_local bool stops_here = false;
 struct sigaction earlier {};
 
 void on_bus_error(int signal, siginfo_t* info, void* context) {
   const bool is_fault = info->si_code > 0;
   if (stops_here && is_fault) {
-    for (;;) pause();
+    // On return, the access is tried again.
+    const int interrupted_errno = errno;
+    poll(nullptr, 0, kRetryMs);
+    errno = interrupted_errno;
+    return;
   }
   if ((earlier.sa_flags & SA_SIGINFO) != 0) return earlier.sa_sigaction(signal, info, context);
   sigaction(signal, &earlier, nullptr);

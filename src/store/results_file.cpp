@@ -36,7 +36,9 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_c
   bring_up_to_date(database_);
   database_.keep_log_files();
   if (takes_writes && database_.in_transaction()) database_.run("COMMIT");
-  only_reads_ = is_alone || database_.in_transaction();
+  // It is never committed, so not even the deletion of a rotten row gets into the log.
+  if (is_alone && !database_.in_transaction()) database_.run("BEGIN");
+  only_reads_ = database_.in_transaction();
   read_tallies();
   if (sqlite::Rows row = database_.query("SELECT commits, noise FROM file"); row.next()) {
     commits_ = std::max(row.integer(0), noted_commits);
@@ -47,6 +49,12 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, std::int64_t noted_c
   database_.watch_log();
   // A crash can leave a commit in the log, readable but never synced.
   sync_log();
+}
+
+bool ResultsFile::gives_up_index() {
+  if (database_.can_write_index()) return false;
+  database_.leave_log_at_close();
+  return true;
 }
 
 void ResultsFile::read_tallies() {

@@ -25,6 +25,9 @@ class ResultsFile : public Refuge {
   /// Then nothing can be written, until the file is opened again.
   [[nodiscard]] bool only_reads() const { return only_reads_; }
 
+  /// If its log's index can no longer be written, it must be closed, and that then leaves the log as it is.
+  [[nodiscard]] bool gives_up_index();
+
   /// For filling it in bulk, out of order.
   void enlarge_cache() { database_.run("PRAGMA cache_size = -3000000"); }
 

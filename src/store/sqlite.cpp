@@ -1,13 +1,47 @@
 #include "store/sqlite.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 namespace tw::sqlite {
 namespace {
 
 /// For an operator's own reader, such as a backup.
 constexpr int kBusyTimeoutMs = 1000;
+/// By SQLite's file format.
+constexpr int kIndexRegionBytes = 32768;
+
+/// Faults them in for writing, but with an error in place of SIGBUS. Linux before 5.14 cannot tell.
+bool can_write_pages(void* pages, std::size_t bytes) {
+  return ::madvise(pages, bytes, MADV_POPULATE_WRITE) == 0 || errno != EFAULT;
+}
+
+/// Btrfs finds room for one page by writing out the others, each of which then needs room again.
+bool would_take_pages_back(int descriptor) {
+  constexpr std::uint64_t kRoomBytesMin = 1U << 20;
+  struct statfs disk {};
+  return ::fstatfs(descriptor, &disk) == 0 && disk.f_type == BTRFS_SUPER_MAGIC &&
+         disk.f_bavail * static_cast<std::uint64_t>(disk.f_bsize) < kRoomBytesMin;
+}
+
+/// SQLite claims room for its index by writing a byte in every 4 kB, which does not claim smaller blocks.
+void* map_with_room(void* address, std::size_t bytes, int protection, int flags, int descriptor,
+                    off_t offset) {
+  void* const pages = ::mmap(address, bytes, protection, flags, descriptor, offset);
+  if (pages == MAP_FAILED || (protection & PROT_WRITE) == 0) return pages;
+  if (!would_take_pages_back(descriptor) && can_write_pages(pages, bytes)) return pages;
+  ::munmap(pages, bytes);
+  errno = ENOSPC;
+  return MAP_FAILED;
+}
+
+int map_only_with_room() {
+  sqlite3_vfs* const files = sqlite3_vfs_find(nullptr);
+  return files->xSetSystemCall(files, "mmap", reinterpret_cast<sqlite3_syscall_ptr>(&map_with_room));
+}
 
 /// Whether a system call has failed on the file or its log. It stays so until the database is closed.
 bool has_disk_failed(sqlite3* handle) {
@@ -87,6 +121,7 @@ void Rows::bind(int index, ByteView value) {
 }
 
 Database::Database(const std::filesystem::path& file, int open_flags) {
+  [[maybe_unused]] static const int once = map_only_with_room();
   if ((open_flags & SQLITE_OPEN_CREATE) != 0) make_private(file);
   sqlite3* handle = nullptr;
   const int code = sqlite3_open_v2(file.c_str(), &handle, open_flags | SQLITE_OPEN_NOMUTEX, nullptr);
@@ -134,8 +169,24 @@ void Database::drop_caches() {
 }
 
 void Database::keep_index_in_memory() {
-  keep_log_files();
+  leave_log_at_close();
   run("PRAGMA locking_mode = EXCLUSIVE");
+}
+
+void Database::leave_log_at_close() {
+  check(handle_.get(), sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
+}
+
+bool Database::can_write_index() {
+  sqlite3_file* file = nullptr;
+  check(handle_.get(),
+        sqlite3_file_control(handle_.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)));
+  for (int region = 0;; ++region) {
+    volatile void* pages = nullptr;
+    if (file->pMethods->xShmMap(file, region, kIndexRegionBytes, 0, &pages) != SQLITE_OK) return false;
+    if (pages == nullptr) return true;
+    if (!can_write_pages(const_cast<void*>(pages), kIndexRegionBytes)) return false;
+  }
 }
 
 void Database::keep_log_files() {
@@ -158,8 +209,6 @@ Database::Inodes Database::inodes_of_log() const {
 }
 
 bool lacks_room_for_index(const std::filesystem::path& file) {
-  struct stat log {};
-  if (::stat((file.string() + "-wal").c_str(), &log) == 0 ? log.st_size != 0 : errno != ENOENT) return false;
   try {
     Database(file, SQLITE_OPEN_READONLY).run("PRAGMA user_version");
     return false;

@@ -25,8 +25,10 @@ class Error : public std::runtime_error {
   /// The file itself is damaged, so trying again is of no use.
   [[nodiscard]] bool is_corruption() const { return code() == SQLITE_CORRUPT || code() == SQLITE_NOTADB; }
   [[nodiscard]] bool is_failed_write() const { return code() == SQLITE_FULL || code_ == SQLITE_IOERR_WRITE; }
-  /// The index of the log, which connections share, could not be given its size.
-  [[nodiscard]] bool lacks_room_for_index() const { return code_ == SQLITE_IOERR_SHMSIZE; }
+  /// The index of the log, which connections share, could not be emptied, or given its size or its pages.
+  [[nodiscard]] bool lacks_room_for_index() const {
+    return code_ == SQLITE_IOERR_SHMOPEN || code_ == SQLITE_IOERR_SHMSIZE || code_ == SQLITE_IOERR_SHMMAP;
+  }
   /// The disk would not give some of the file, which may well be sound. Close it before trying again.
   [[nodiscard]] bool is_failed_read() const {
     return code_ == SQLITE_IOERR_READ || code_ == SQLITE_IOERR_CORRUPTFS;
@@ -99,7 +101,13 @@ class Database {
   void drop_caches();
 
   /// Before the first statement. That keeps every other connection out, until this one is closed.
+  /// It implies leave_log_at_close(), since the log may have a tail that a salvage needs.
   void keep_index_in_memory();
+  /// Closing touches neither the log nor its index, as in a crash.
+  void leave_log_at_close();
+  /// A full disk that copies on write takes no change to the shared index, once it has written that out.
+  /// The next statement could then raise SIGBUS. Not for an index in memory.
+  [[nodiscard]] bool can_write_index();
   /// Closing leaves the log's files, since a full disk may make no new ones. It empties the log only if there
   /// is a `journal_size_limit`.
   void keep_log_files();
@@ -129,7 +137,6 @@ class Database {
   std::optional<Inodes> log_inodes_;
 };
 
-/// Only if the file's log is empty, as an orderly stop leaves it. Any other may have a tail to salvage.
 bool lacks_room_for_index(const std::filesystem::path& file);
 
 }  // namespace tw::sqlite

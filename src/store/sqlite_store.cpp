@@ -22,6 +22,10 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kLowBytesMax = 1U << 30;
 constexpr std::uint64_t kLowShareOfSmallDisk = 8;
 
+bool is_low(std::uint64_t free_bytes, const fs::space_info& disk) {
+  return free_bytes < std::min<std::uint64_t>(kLowBytesMax, disk.capacity / kLowShareOfSmallDisk);
+}
+
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
  public:
@@ -89,6 +93,11 @@ void SqliteStore::open(bool takes_writes) {
     damaged_ = true;
   }
   if (salvager_.wants_a_look() || (file_ && file_->only_reads())) file_.reset();
+  if (file_) {
+    // Asking dirties the index, so a disk with room is spared it.
+    const fs::space_info disk = measure_(path_.parent_path());
+    if (is_low(disk.available, disk) && file_->gives_up_index()) file_.reset();
+  }
   if (!file_) {
     create_private_directory(path_.parent_path());
     if (const std::optional<std::string> why = folder_.claim()) throw std::runtime_error(*why);
@@ -103,7 +112,7 @@ store::Space SqliteStore::space() {
   store::Space space = file_->space();
   const std::int64_t free = static_cast<std::int64_t>(space.free_bytes) + reserve_.replenish(disk);
   space.free_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(free, 0));
-  space.low = space.free_bytes < std::min<std::uint64_t>(kLowBytesMax, disk.capacity / kLowShareOfSmallDisk);
+  space.low = is_low(space.free_bytes, disk);
   return space;
 }
 

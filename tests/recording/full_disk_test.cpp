@@ -5,6 +5,7 @@
 #include "recording/format.h"
 #include "store/recording_store.h"
 #include "store/wrecks.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/recording/studio.h"
 
@@ -90,6 +91,18 @@ TEST_F(SmallDisk, F765ThatStaysFullKeepsADamagedFileUntilItIsSalvaged) {
   for (int tries = 0; tries < 5; ++tries) ASSERT_FALSE(holds(1));
   room = kDiskBytes;
   for (std::uint8_t match = 1; match <= kCount; ++match) EXPECT_TRUE(holds(match)) << +match;
+}
+
+TEST_F(SmallDisk, F1253ThatHasNoRoomAtAStartStillAnswersForItsRecordings) {
+  {
+    RecordingStore stopped(folder, kDiskBytes, measure);
+    const Task offer = Offer{0, {recorded_id(1), {0, 2}, true}, Bytes(100, 1)};
+    ASSERT_EQ(std::get<Offered>(stopped.execute({&offer, 1}, time).answers.at(0)).state,
+              Offered::State::kHeld);
+  }
+  room = 0;
+  const auto holdings = std::get<Holdings>(ask(Seek{0, recorded_id(1)}));
+  KNOWN_BUG("F1253") EXPECT_TRUE(holdings.evicted || !holdings.spans.empty());
 }
 
 }  // namespace

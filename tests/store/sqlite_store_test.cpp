@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <random>
@@ -54,6 +56,30 @@ Bytes flatten(const store::Answer& answer) {
                  [](const store::Tidied& tidied) { return encode(7, tidied.more); }},
       answer);
 }
+
+/// Since Linux 5.14.
+bool can_populate_pages() {
+  return madvise(nullptr, 0, MADV_POPULATE_WRITE) == 0;
+}
+
+/// While it lives, SQLite thinks that it has claimed its index's pages, a byte of each, but cannot have them.
+class HollowIndex {
+ public:
+  HollowIndex() { set(reinterpret_cast<sqlite3_syscall_ptr>(&write_all_but_single_bytes)); }
+  HollowIndex(const HollowIndex&) = delete;
+  HollowIndex& operator=(const HollowIndex&) = delete;
+  ~HollowIndex() { set(nullptr); }
+
+ private:
+  static ssize_t write_all_but_single_bytes(int descriptor, const void* data, size_t size, off_t offset) {
+    return size == 1 ? 1 : pwrite(descriptor, data, size, offset);
+  }
+
+  static void set(sqlite3_syscall_ptr call) {
+    sqlite3_vfs* const files = sqlite3_vfs_find(nullptr);
+    EXPECT_EQ(files->xSetSystemCall(files, "pwrite64", call), SQLITE_OK);
+  }
+};
 
 class SqliteStore : public testing::Test {
  protected:
@@ -112,6 +138,14 @@ class SqliteStore : public testing::Test {
         copies.push_back({decode<MatchId>(rows.blob(0)).value(), {rows.blob(1).begin(), rows.blob(1).end()}});
     }
     return copies;
+  }
+
+  /// Leaves the files as a kill would.
+  void crash() {
+    const ScratchFolder kept;
+    fs::copy(directory, kept.path);
+    store.reset();
+    fs::copy(kept.path, directory, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   }
 
   void alter(const char* sql) {
@@ -896,6 +930,83 @@ TEST_F(SqliteStore, F1202SoIsOneThatHasNoRoomToTakeItsLogIn) {
   reopen();
   EXPECT_EQ(readable(10), 10);
   EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1250AnIndexWhosePagesTheDiskRefusesIsKeptInMemory) {
+  if (!can_populate_pages()) GTEST_SKIP() << "The kernel is too old";
+  fill(10);
+  store.reset();
+  {
+    const HollowIndex hollow;
+    reopen();
+    EXPECT_TRUE(std::holds_alternative<store::Failed>(run(store::Put{copy_number(50)})));
+    EXPECT_EQ(readable(10), 10);
+  }
+  fill(20);
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1250SoIsOneThatLosesThemWhileItIsOpen) {
+  if (!can_populate_pages()) GTEST_SKIP() << "The kernel is too old";
+  fill(10);
+  disk_bytes = others_bytes = 1U << 30;
+  {
+    const HollowIndex hollow;
+    fs::resize_file(log_index_of(file), 0);
+    EXPECT_EQ(readable(10), 10);
+  }
+  others_bytes = 0;
+  fill(20);
+  reopen();
+  EXPECT_EQ(readable(20), 20);
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1251ResultsInALogThatHasNoRoomForAnIndexAreReadAndKept) {
+  fill(10);
+  crash();
+  const std::string log = contents(log_of(file));
+  ASSERT_FALSE(log.empty());
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    const FileSizeLimit limit(4096);
+    reopen();
+    EXPECT_TRUE(std::holds_alternative<store::Failed>(run(store::Put{copy_number(50)})));
+    EXPECT_EQ(readable(10), 10);
+  }
+  EXPECT_TRUE(contents(log_of(file)) == log);
+  run(store::Put{copy_number(10)});
+  reopen();
+  EXPECT_EQ(readable(51), 11);
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1251SuchALogKeepsADamagedEndForTheSalvage) {
+  if (!can_populate_pages()) GTEST_SKIP() << "The kernel is too old";
+  fill(10);
+  reopen();
+  run(store::Put{copy_number(10)});
+  crash();
+  std::string log = contents(log_of(file));
+  log.at(log.size() - 2048) ^= 1;
+  std::ofstream(log_of(file), std::ios::binary) << log;
+  {
+    // The file itself takes writes, so a checkpoint would succeed.
+    const HollowIndex hollow;
+    reopen();
+    run(store::Get{{copy_number(10).match}});
+  }
+  EXPECT_EQ(readable(11), 11);
+  EXPECT_TRUE(damaged);
+}
+
+TEST_F(SqliteStore, F1252TheDocumentedBackupOfAStoppedRelayLeavesTheLogsFiles) {
+  fill(10);
+  store.reset();
+  const bool only_reads = contents(OPERATIONS_DOC).find("sqlite3 -readonly /") != std::string::npos;
+  sqlite::Database(file, only_reads ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE)
+      .run_script(fmt::format("VACUUM INTO '{}'", (directory / "backup").string()));
+  EXPECT_TRUE(fs::exists(log_of(file)));
+  EXPECT_TRUE(fs::exists(log_index_of(file)));
 }
 
 TEST_F(SqliteStore, F1203TheUpgradeIsNoAbsenceOfAKeeper) {
