@@ -110,7 +110,9 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
       now - in_frame_at_ < source.path.base_round_trip() / kBatchesPerRoundTrip)
     return std::nullopt;
   in_frame_at_ = now;
-  const bool stalled = now > unanswered_since_ + patience(source) + kStalledAfter;
+  offered_since_ = std::min(offered_since_, now);
+  // The frames between the batches may be arriving.
+  const bool stalled = now > std::min(unanswered_since_, offered_since_) + patience(source) + kStalledAfter;
   // A large body goes by repeats, seldom and with the same tail, so that had better be full.
   if (large == 0 && stalled && body_bytes <= 2 * Piece::kBytesMax)
     return batch_of(source, next_, source.confirmed, kStalledBatch);

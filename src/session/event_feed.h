@@ -33,7 +33,11 @@ class EventFeed {
 
   /// The client has every event before this.
   [[nodiscard]] EventNumber next() const { return next_; }
-  void acknowledge(EventNumber next) { next_ = std::max(next_, next); }
+  void acknowledge(EventNumber next) {
+    if (next <= next_) return;
+    next_ = next;
+    offered_since_ = kNever;
+  }
   void allow_apart() { apart_ = true; }
   void take_receipt(const up::Receipt& receipt, Instant arrival);
   /// The match is over, and there is no time for the rest. Frames then say that it is forgotten, which is the
@@ -84,6 +88,7 @@ class EventFeed {
   Instant in_frame_at_ = kLongAgo;
   Instant held_until_ = kLongAgo;
   Instant unanswered_since_ = kNever;  ///< When the first frame went, after that was acknowledged.
+  Instant offered_since_ = kNever;     ///< When a frame first carried events, after `next_` rose.
   bool apart_ = false;
   bool given_up_ = false;
   LargeBatches large_;
