@@ -1,4 +1,4 @@
-// Events for clients that are far away, on paths that drop large datagrams.
+// Events for clients that are far away, on paths that drop large datagrams or reorder many.
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -36,6 +36,19 @@ TEST(FarEvents, F1260ReachASpectatorWhosePathDropsFullBatches) {
 
 TEST(FarEvents, F1260ReachAPlayerWhosePathDropsFullBatches) {
   expect_the_end_from_afar(false, {.delay = 500ms, .mtu = 928});
+}
+
+TEST(FarEvents, F1262LeaveASpectatorItsStatesOnAWideLineWithJitterAndLoss) {
+  for (const double loss_pct : {0.0, 20.0}) {
+    const QuirkyGame game({.events_per_tick = 4, .event_bytes = 12});
+    Layout layout = region();
+    layout.rules.ballast_bytes = 1500;
+    Stage stage(layout);
+    Viewer viewer(stage, stage.open(stage.lobby(1)),
+                  {.access = {.delay = 100ms, .jitter = 150ms, .loss_pct = loss_pct}});
+    stage.run_for(30s);
+    EXPECT_GT(viewer.states, 10U * 30) << loss_pct;
+  }
 }
 
 }  // namespace
