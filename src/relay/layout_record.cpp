@@ -24,6 +24,7 @@
 #include <functional>
 #include <iomanip>
 
+#include "net/descriptor.h"
 #include "store/commit_count.h"
 #include "store/directory.h"
 #include "store/sqlite_store.h"
@@ -112,6 +113,13 @@ std::string text_of(const Roster& roster) {
   return text;
 }
 
+/// In the blocks that the file has, as far as those go. Returns whether the text is durable.
+bool overwrite(const fs::path& path, std::string_view text) {
+  const net::Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  return ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+         ::ftruncate(file.get(), std::ssize(text)) == 0 && ::fsync(file.get()) == 0;
+}
+
 }  // namespace
 
 std::optional<Lineage> LayoutRecord::parse(const Mesh& mesh) const {
@@ -151,12 +159,14 @@ bool LayoutRecord::write(const Lineage& lineage) const {
 
   if (folder_.claim()) return false;
   const fs::path draft = file_.string() + ".new";
-  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (descriptor < 0) return false;
-  const bool synced =
-      ::write(descriptor, text.data(), text.size()) == std::ssize(text) && ::fsync(descriptor) == 0;
-  ::close(descriptor);
-  if (!synced || std::rename(draft.c_str(), file_.c_str()) != 0) return false;
+  const fs::path spare = file_.string() + ".spare";
+  if (overwrite(draft, text) && std::rename(draft.c_str(), file_.c_str()) == 0) {
+    std::error_code missing;
+    if (fs::file_size(spare, missing) < text.size() || missing) overwrite(spare, text);
+  } else if (!overwrite(spare, text) ||
+             ::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, file_.c_str(), RENAME_EXCHANGE) != 0) {
+    return false;
+  }
   leave_trace();
   Directory(file_.parent_path()).sync();
   return true;

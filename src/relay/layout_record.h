@@ -1,6 +1,7 @@
 // The file `layout` beside a relay's results, which keeps its Lineage from one run to the next. An operator
 // who deletes it gives up the results that a new mesh file would leave behind. The empty file
 // `layout-written` tells that from a record that was never written, or that went with its folder.
+// `layout.spare` only holds room: on a full disk the record is written there, and the two change places.
 #pragma once
 
 #include <filesystem>

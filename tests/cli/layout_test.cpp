@@ -1,5 +1,6 @@
 // The file `layout` speaks for the operator and for the results beside it only when it can.
 #include "store/sqlite_store.h"
+#include "tests/base/known_bug.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -13,6 +14,24 @@ TEST_F(Program, ALayoutThatCouldNotBeWrittenGivesNoResultUp) {
   smaller.sites = {"paris"};
   write_mesh_file(smaller, path_, IfExists::kReplace);
   EXPECT_THAT(reload("paris-1"), HasSubstr("every relay that holds some results"));
+}
+
+TEST_F(Program, F1224AReloadThatCannotBeRecordedIsRefused) {
+  start_relays();
+  const fs::path data = file_.find("paris-1")->data;
+  ASSERT_TRUE(eventually([&] { return contents(data / "layout").starts_with("layout 2 known whole"); }));
+  for (const char* const draft : {"layout.new", "layout.spare"}) {
+    ASSERT_TRUE(eventually([&] {
+      std::error_code error;
+      fs::remove(data / draft, error);
+      return fs::create_directory(data / draft, error);
+    }));
+  }
+  file_.relays.pop_back();
+  file_.sites = {"paris", "london"};
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  const std::string answer = reload("paris-1");
+  KNOWN_BUG("F1224") EXPECT_THAT(answer, HasSubstr("cannot be written"));
 }
 
 TEST_F(Program, ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom) {

@@ -101,6 +101,16 @@ TEST_F(LayoutFile, F705ThatWasDeletedIsWrittenAgainAfterAnyReload) {
   EXPECT_TRUE(eventually([&] { return !record_.is_deleted(); }));
 }
 
+TEST_F(LayoutFile, F1224IsWrittenAgainAndAgainThoughNoFileCanBeMade) {
+  ASSERT_TRUE(record_.write({Roster::of(sites_from(6))}));
+  std::filesystem::create_directory(scratch_.path / "layout.new");
+  for (const int first : {2, 7, 8, 4}) {
+    const Lineage lineage{Roster::of(sites_from(first))};
+    EXPECT_TRUE(record_.write(lineage));
+    EXPECT_EQ(record_.read(sites_from(first)), lineage);
+  }
+}
+
 TEST_F(LayoutFile, RemembersWhichRelaysAreAway) {
   Lineage lineage{Roster::of(sites_from(6))};
   lineage.absences.counts = {{RelayId{2}, 4}, {RelayId{3}, 2}};
