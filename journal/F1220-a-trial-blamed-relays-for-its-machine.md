@@ -10,10 +10,14 @@ To repeat it, a thread of the highest priority on each of eight cores spun in bu
 The relays did as documented. After stalls they allow each other a longer silence, and [the second](../docs/promises.md) is promised only while none is starved of CPU. The checker did not know that they were.
 It knew only of lapses of 100 ms in the lab's own threads, though the trial already measured every core's stalls, and a fleet's verdict already allowed for those of 50 ms.
 
-**Fix.** The test was wrong, so the check was replaced. A core that stands still for 50 ms, which is what relays call a starved turn, is filed as a setback. The second begins again at its end, and what that excuses is counted under `unchecked`.
-It excuses no lost input. On a machine with no such stall the check is as before. The audit's rule had the same gap, and its 100 ms is now 50.
+**Fix.** The test was wrong, so the check was replaced. A core that stands still for 50 ms, which is what relays call a starved turn, is filed as a setback. It adds its length to the second. If it follows another within 250 ms, relays are starved, and the second begins again at its end. What that excuses is counted under `unchecked`.
+It excuses no lost input, though like any setback it lets a verdict wait while the match stands still. On a machine with no such stall the check is as before.
+The audit's rule had the same gap, and its 100 ms is now 50. That also moves what its checks of leases, creations, `match_over` and heirless matches allow for.
 
-**Not chosen.** Running the test alone: the machine was nearly idle. Taking the stalls' length off the wait, as fleets do: starved relays allow each other up to 1.2 s, which is more than the stalls that cause it.
+**What the review found.** At first every such stall began the second again. A reviewer stalled one core of eight for 56 ms in every 700, and a relay that was patched to fail over in 1.3 s then passed. The rule above is the reviewer's.
+Its prototype convicted that relay, and none of 40 unpatched runs with 45 to 60% of stalls.
+
+**Not chosen.** Running the test alone: the machine was nearly idle. Only taking the stalls' length off the wait, as fleets do: starved relays allow each other up to 1.2 s, which is more than the stalls that cause it.
 Shortening that allowance: [K26](K26-starved-relays-stall.md) shows what needless takeovers then cost.
 
 **The whole kind.** Every test that uses the real clock then ran under such bursts.

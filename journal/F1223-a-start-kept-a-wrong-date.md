@@ -19,6 +19,7 @@ Short matches then ended before they started. 0.6.0 had none wrong.
 **After.** The three cases gave 0 of 90, 0 of 10 and 0 of 120. F1204's four scripts held after the first try.
 
 **Open.** A successor cannot tell a step forward from a slip. So the start stays early if calendars are set forward by up to 30 s in a match that changes its authority, or by more just as it does: 14 of 40 with `by=-600 within=0.3 kill`.
+After a step back it stays late by what the clock had slipped: a tester of this fix got 7 s in 29 of 40, with a 10 s outage and then a change of authority (`step-back-after-outage`). About 2,080 other results were right.
 Logging every slip would settle it, but changes the log and the recordings. That was not tried.
 
 **Cost.** Nothing in a tick. If slow trunks hold the agreed date back as a match ends, its start is as early as its end, as in 0.6.0.

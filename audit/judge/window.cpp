@@ -111,6 +111,15 @@ std::optional<Time> told_lateness(const Fate& fate) {
   return lead == fate.connection->leads.end() ? std::nullopt : std::optional(-lead->second);
 }
 
+// A match's clock slips by the silence around a stall, and until its relay's next turn.
+Time slip_at_most(const Case& c, Span span) {
+  Time slip{};
+  for (const Span& stall : c.record.stalls) {
+    if (stall.began < span.ended && span.began < stall.ended) slip += stall.ended - stall.began + 50ms;
+  }
+  return slip;
+}
+
 void check_within_epoch(Case& c, const Fate& fate, uint32_t epoch, const Reign& reign) {
   const Input& input = *fate.input;
   const bool kept_its_tick = fate.verdict->fate == TW_FATE_APPLIED;
@@ -127,10 +136,7 @@ void check_within_epoch(Case& c, const Fate& fate, uint32_t epoch, const Reign& 
   }
   const auto latest = reign.latest_due(input.stamp);
   if (latest && input.at > *latest + kWindow + kClockSlack) {
-    const auto slipped_the_clock = [&](Span stall) {
-      return stall.began < input.at && *latest < stall.ended;
-    };
-    if (kept_its_tick && std::ranges::any_of(c.record.stalls, slipped_the_clock))
+    if (kept_its_tick && input.at <= *latest + kWindow + kClockSlack + slip_at_most(c, {*latest, input.at}))
       return c.count("late inputs that kept their tick across a stall");
     c.require("past-window-loses-its-tick", !kept_its_tick, [&] {
       return fmt::format("{} left {} ms after its tick was shown in epoch {}", fate.describe(),

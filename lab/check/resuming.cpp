@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "lab/check/rules.h"
 
@@ -6,6 +7,8 @@ namespace tw::check {
 namespace {
 
 constexpr Duration kResumeMax = 1s;
+/// A relay that has run smoothly for this long owes the second again.
+constexpr Duration kStarvationOverAfter = 250ms;
 
 /// The times at which some player learned of a confirmed tick newer than any before.
 std::vector<Instant> progress_times(const Facts& facts) {
@@ -36,17 +39,23 @@ bool was_watched(const Facts& facts, Instant from, Instant until) {
   return false;
 }
 
-/// When a wait must be over. A lapse of the lab or its machine is a fault too, so the second begins again at
-/// its end.
+/// When a wait must be over. A lapse of the lab's is a fault too, so the second begins again at its end. So
+/// it does after stalls of the machine that follow each other closely enough to starve a relay. A lone one
+/// adds its length.
 Instant deadline(const Facts& facts, Instant since) {
-  std::vector<history::Trouble> lapses;
-  for (const auto* list : {&facts.history.troubles, &facts.history.setbacks})
-    std::ranges::copy_if(*list, std::back_inserter(lapses), &history::Trouble::lapse);
-  std::ranges::sort(lapses, {}, &history::Trouble::from);
-  for (const history::Trouble& lapse : lapses) {
-    if (lapse.from <= since + kResumeMax) since = std::max(since, lapse.until);
+  for (const history::Trouble& trouble : facts.history.troubles) {
+    if (trouble.lapse && trouble.from <= since + kResumeMax) since = std::max(since, trouble.until);
   }
-  return since + kResumeMax;
+  Instant due = since + kResumeMax;
+  Instant last_ended = kLongAgo;
+  for (const history::Trouble& stall : facts.history.setbacks) {
+    if (!stall.lapse || stall.from > due) continue;
+    const bool starves = stall.from < std::exchange(last_ended, stall.until) + kStarvationOverAfter;
+    if (stall.until <= since) continue;
+    due =
+        starves ? std::max(due, stall.until + kResumeMax) : due + (stall.until - std::max(stall.from, since));
+  }
+  return due;
 }
 
 struct Wait {

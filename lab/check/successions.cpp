@@ -54,6 +54,18 @@ bool is_in_the_pause(const Facts& facts, const MatchClocks& clocks, const histor
          tick + facts.window() < clocks.newest_head(succession.previous_epoch) + kOutageTicksMax;
 }
 
+/// Whether a predecessor can rightly have found it too far ahead. A successor delivers the verdicts in its
+/// log too.
+bool may_have_inherited_refusal(const Facts& facts, const history::Succession& succession, std::size_t player,
+                                InputSeq seq) {
+  const InputFact& input = facts.inputs[player][seq.value];
+  return input.may_be_far_ahead(facts.tick_rate()) &&
+         std::ranges::any_of(facts.deliveries[player], [&](const Delivery& delivery) {
+           return delivery.relay != succession.relay && delivery.diary == input.diary &&
+                  delivery.first <= seq && seq <= delivery.last && delivery.at < succession.log_ended_by;
+         });
+}
+
 void check_player(const Facts& facts, const MatchClocks& clocks, const history::Succession& succession,
                   std::size_t player, Notebook& notebook) {
   for (InputSeq seq; seq.value < facts.inputs[player].size(); ++seq) {
@@ -64,12 +76,9 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     }
     const Tick stamp = input.input.stamp;
     const Fate fate = input.verdict->fate;
-    // A successor also delivers the verdicts that it finds in its log.
-    const bool was_far_ahead =
-        input.submitted_at < succession.log_ended_by && input.may_be_far_ahead(facts.tick_rate());
-    const bool lost =
-        fate == Fate::kTooLate || fate == Fate::kMoved ||
-        (fate == Fate::kTooFarAhead && !was_far_ahead && is_in_the_pause(facts, clocks, succession, stamp));
+    const bool lost = fate == Fate::kTooLate || fate == Fate::kMoved ||
+                      (fate == Fate::kTooFarAhead && is_in_the_pause(facts, clocks, succession, stamp) &&
+                       !may_have_inherited_refusal(facts, succession, player, seq));
     const std::optional<Instant> arrival =
         lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
     const std::optional<Instant> was_due =

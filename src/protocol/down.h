@@ -306,7 +306,7 @@ struct Scene {
 
   void fields(auto& io) {
     io(tick, final, baseline_age, delta, events);
-    io.require(baseline_age < kFramesRemembered);
+    io.require(baseline_age < kFramesRemembered && tick.value != UINT32_MAX);  // That would have no number.
   }
 };
 

@@ -40,7 +40,7 @@ constexpr std::uint32_t scene_stride(std::uint32_t tick_rate) {
 
 /// Confirmed states are the same everywhere, so a scene has the same number at every relay.
 constexpr FrameNumber scene_number(Tick tick, std::uint32_t stride) {
-  return {(tick.value + stride - 1) / stride + 1};
+  return {tick.value / stride + (tick.value % stride != 0 ? 2 : 1)};
 }
 
 inline constexpr Duration kWatchPeriod = 200ms;

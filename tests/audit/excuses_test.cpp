@@ -72,6 +72,8 @@ TEST_F(Excuses, F1222OnlyAStallSinceItsTickWasShownLetsALateInputKeepIt) {
   EXPECT_TRUE(breaks(kCheck));
   record_.stalls.front() = {due(kTicks) + 10ms, due(kTicks) + 70ms};
   EXPECT_FALSE(breaks(kCheck));
+  match_.connections.front().inputs.back().at = due(kTicks) + 500ms;
+  EXPECT_TRUE(breaks(kCheck)) << "two stalls explain only 250 ms";
 }
 
 TEST_F(Excuses, AnOverflowExcusesOnlyItsOwnRelay) {

@@ -445,7 +445,7 @@ TEST_F(TakenOver, F1221WindowForgivesAnInputThatThePredecessorCanHaveFoundTooFar
   });
   EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 0);
   match_.successions[0].log_ended_by = due(90);
-  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1) << "the log ended before it was submitted";
+  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1) << "the log ended before it was delivered";
 }
 
 TEST_F(TakenOver, WindowCountsOnlyTheInputsThatADatagramHeld) {
@@ -579,7 +579,7 @@ TEST_F(Checker, ALapseExcusesOnlyTheGapThatItExplainsAndThatIsCounted) {
   expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1316 ms");
 }
 
-TEST_F(Checker, F1220TheSecondBeginsAgainAfterAStallOfTheMachineAndThatIsCounted) {
+TEST_F(Checker, F1220AStallAddsItsLengthAndARunOfThemBeginsTheSecondAgain) {
   const auto lengthen_gap = [&](Duration by) {
     for (std::vector<Line>& lines : lines_) {
       for (Line& line : lines) line.first += line.first > due(102) ? by : 0s;
@@ -588,14 +588,19 @@ TEST_F(Checker, F1220TheSecondBeginsAgainAfterAStallOfTheMachineAndThatIsCounted
   match_.troubles = {{due(100), due(300), true}};
   lengthen_gap(1s);
   // Neither a stall that is over before the wait nor a fault of another seat explains it.
-  match_.setbacks = {{.from = due(90), .until = due(99), .lapse = true}, {due(105), due(130)}};
+  match_.setbacks = {{.from = due(70), .until = due(79), .lapse = true}, {due(105), due(130)}};
   expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1016 ms");
 
-  match_.setbacks.push_back({.from = due(110), .until = due(114), .lapse = true});
+  match_.setbacks.push_back({.from = due(130), .until = due(134), .lapse = true});
   EXPECT_TRUE(check().violations.empty());
   EXPECT_EQ(check().unchecked.resumptions, 1);
   lengthen_gap(300ms);
   expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1316 ms");
+
+  match_.setbacks.push_back({.from = due(140), .until = due(144), .lapse = true});
+  EXPECT_TRUE(check().violations.empty());
+  lengthen_gap(500ms);
+  expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1816 ms");
 }
 
 TEST_F(Checker, BlamesAStateOnlyOnceTheEventsOfItsTickHaveHadTimeToCome) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/down.h"
+#include "protocol/spectating.h"
 #include "protocol/up.h"
 #include "tests/base/dice.h"
 
@@ -108,6 +109,14 @@ TEST(Verdicts, AreOnTimeButForTheExceptions) {
   EXPECT_FALSE(down::read_verdicts({.verdict_count = 1, .exceptions = exceptions}, verdicts));
   EXPECT_FALSE(
       down::read_verdicts({.verdict_count = 3, .exceptions = ByteView{exceptions}.first(2)}, verdicts));
+}
+
+TEST(Scenes, F1225NumbersRiseWithEveryTickThatCanBeRead) {
+  constexpr Tick kLast{UINT32_MAX - 1};
+  EXPECT_TRUE(decodes(down::Scene{.tick = kLast}));
+  EXPECT_FALSE(decodes(down::Scene{.tick = kLast + 1}));
+  for (const std::uint32_t stride : {1, 2, 5})
+    EXPECT_GT(watch::scene_number(kLast, stride), watch::scene_number(kLast - stride, stride)) << stride;
 }
 
 }  // namespace
