@@ -122,6 +122,8 @@ void Paths::arrange_links(Instant now) {
     for (const down::SeatAddress& seat : route_.seats) ensure_path(seat.relay, seat.address, via, true);
   }
   for (const TicketRelay& other : others) {
+    // A joined relay that has restarted has a new id. It keeps few links, so more could close one in use.
+    if (std::ranges::count(route_.seats, other.address, &down::SeatAddress::address) != 0) continue;
     for (std::uint32_t via = 0; via < interface_count; ++via) {
       if (searching_ || via == primary_->link.via()) ensure_path(other.relay, other.address, via, false);
     }

@@ -44,6 +44,7 @@ std::string FakeMesh::ticket(PlayerIndex player) const {
     ticket.relays.push_back(
         {address_of(relay).relay, "site" + std::to_string(relay), address_of(relay).address});
   }
+  if (setup.renamed) ticket.relays[*setup.renamed].relay = address_of(relays.size()).relay;
   return ticket_to_text(ticket);
 }
 

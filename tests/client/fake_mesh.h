@@ -24,6 +24,8 @@ struct Conditions {
   InputSeq first_seq;
   Instant start{1000s};
   std::uint64_t seed = 1;
+  /// The ticket has an earlier id for this relay, as for a joined one that has since restarted.
+  std::optional<std::size_t> renamed{};
 };
 
 /// Where a player's datagrams come from, and what takes those sent there.

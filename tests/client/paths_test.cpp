@@ -94,6 +94,22 @@ TEST(Failover, FindsTheMatchWhenAllItsFirstSeatsAreGone) {
   EXPECT_EQ(player.stats().via_relay, 4U);
 }
 
+/// A relay keeps only a few of a player's links, so each needless one can close one that is in use.
+TEST(Failover, F1232ASearchMakesNoSecondLinkToASeatThatHasANewId) {
+  FakeMesh mesh({.renamed = 1});
+  Player player(mesh);
+  player.run(2s);
+  const std::size_t links = mesh.relays[1].sessions.size();
+  ASSERT_TRUE(mesh.relays[4].sessions.empty());
+  mesh.relays[0].up = false;
+  player.run(1s);
+  EXPECT_EQ(mesh.relays[4].sessions.size(), 1U);
+  EXPECT_EQ(mesh.relays[1].sessions.size(), links);
+  mesh.promote(1, {1, 2});
+  player.run(1s);
+  EXPECT_EQ(player.stats().via_relay, 2U);
+}
+
 TEST(Failover, DropsFramesOfAnOlderEpoch) {
   FakeMesh mesh({});
   Player player(mesh);
