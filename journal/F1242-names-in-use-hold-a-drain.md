@@ -7,3 +7,5 @@
 **Not fixed.** The authority would need the other's file to tell a renaming from a move, and guessing would admit an excluded site. No code was tried.
 
 **Test.** `ARenamedSite.F1242*` is expected to fail. It also checks that a reload ends the wait.
+
+**Wider.** A tester's `all-renamed-drain-never-ends` shows that one name in use is enough. If all of a match's sites are renamed, none of its seats' relays accepts a reload, so the drain waits for the match to end. 0.6.0 does the same. Killing the waiting relays lost 9 of 9 matches when three names went round.

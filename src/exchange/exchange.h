@@ -15,6 +15,7 @@
 #include "base/outlet.h"
 #include "game/game_host.h"
 #include "mesh/mesh.h"
+#include "mesh/renaming.h"
 #include "protocol/down.h"
 #include "recording/terms.h"
 #include "spec/match_spec.h"
@@ -52,6 +53,7 @@ struct UseGames {
 struct Found {
   MatchId match;
   MatchSpec spec;
+  std::vector<SitePrints> site_prints{};
 };
 
 /// Ignored unless the shard leads the match. Repeat it until the Whereabouts say `ending`.

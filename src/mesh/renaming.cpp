@@ -189,6 +189,20 @@ void rename_sites(MatchSpec& spec, NewNames names) {
 
 }  // namespace
 
+SitesMeant SitesMeant::by(const Mesh& mesh, const MatchSpec& spec) {
+  SitesMeant meant;
+  for (const std::string& name : spec.allowed_sites) meant.digests.push_back(print_of(name, mesh));
+  note_others(spec, meant.others, mesh);
+  return meant;
+}
+
+std::vector<SitePrints> SitesMeant::prints() const {
+  std::vector<SitePrints> all;
+  all.reserve(digests.size());
+  for (const std::uint64_t digest : digests) all.push_back({digest, digest, others});
+  return all;
+}
+
 void follow_renaming(MatchSpec& spec, FormerMeshes former, const Mesh& mesh,
                      std::span<const SitePrints> prints) {
   const auto follow_name = [&](std::string& name) {

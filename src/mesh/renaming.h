@@ -27,6 +27,18 @@ struct SitePrints {
   void fields(auto& io) { io(first, last, others); }
 };
 
+/// What a request's allowed sites mean to the relay that read it. The founder may have another mesh file.
+struct SitesMeant {
+  std::vector<std::uint64_t> digests{};
+  std::vector<SitePrints::Other> others{};
+
+  static SitesMeant by(const Mesh& mesh, const MatchSpec& spec);
+  /// Those that a seat with that relay's file would have taken.
+  [[nodiscard]] std::vector<SitePrints> prints() const;
+
+  void fields(auto& io) { io(digests, others); }
+};
+
 /// Puts new names in the spec. A site has been renamed if its name has gone, and its last relays are at a new
 /// site that has only relays which it had, at the numeric addresses that they had, and has never had any
 /// other. Anything else may be a move, which a limit must not follow. `prints` are those of follow_prints().

@@ -239,7 +239,8 @@ void Shard::Parts::finish(Birth& birth) {
 
   const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
   matches_.add_seat(*local, context_, std::move(game), random_, moment_.now)
-      .found(std::move(order.spec), {std::move(birth.first.state), birth.first.primer}, clock, moment_);
+      .found(std::move(order.spec), std::move(order.site_prints),
+             {std::move(birth.first.state), birth.first.primer}, clock, moment_);
   scheduler_.tend(*local);
 }
 

@@ -147,6 +147,59 @@ TEST(ARenamedSite, F1121KeepsItsSeatUnderANameThatAnExcludedOneGivesUp) {
               testing::UnorderedElementsAre(file.relays[0].id, file.relays[1].id, file.relays[2].id));
 }
 
+/// Site "c" takes the name of "d", which gets the parameter.
+class ANameThatChangesHands : public testing::TestWithParam<const char*> {
+ protected:
+  static Mesh edit(Mesh file) {
+    file.sites[2].name = std::exchange(file.sites[3].name, GetParam());
+    return file;
+  }
+
+  static void expect_seats_at_the_first_three(Stage& stage, const MatchId& match) {
+    const std::vector<Relay>& relays = stage.mesh->relays;
+    EXPECT_THAT(stage.roll(match).newest().seats,
+                testing::UnorderedElementsAre(relays[0].id, relays[1].id, relays[2].id));
+  }
+};
+
+TEST_P(ANameThatChangesHands, F1245MeansWhatItDidToTheRelayThatWasAsked) {
+  Stage stage(prop_region({}, 4));
+  const auto file = std::make_shared<const Mesh>(edit(*stage.mesh));
+  for (const Node relay : {kFirst, kSecond}) {
+    fault::crash(stage, relay, 1s);
+    stage.machines[relay]->reload(file);
+    stage.run_for(3s);
+  }
+  request::Create lobby = stage.lobby(1);
+  lobby.sites = {"a", "b", "d"};
+  lobby.pin = "a";
+  const MatchId match = std::get<reply::Created>(stage.ask(kFirst, lobby)).match;
+  for (const int relay : {0, 1}) stage.machines[relay]->reload(file);
+  stage.run_for(5s);
+  expect_seats_at_the_first_three(stage, match);
+}
+
+INSTANTIATE_TEST_SUITE_P(InAChainOrAnExchange, ANameThatChangesHands, testing::Values("g", "c"),
+                         [](const auto& each) { return std::string(each.param); });
+
+TEST(ARenamedSite, F1245IsFollowedByAFounderThatNeverKnewItsOldName) {
+  Stage stage(prop_region({}, 3));
+  const auto file = std::make_shared<Mesh>(*stage.mesh);
+  file->sites[2].name = "z";
+  for (const Node relay : {kFirst, Node{0}}) {
+    fault::crash(stage, relay, 1s);
+    stage.machines[relay]->reload(file);
+    stage.run_for(3s);
+  }
+  request::Create lobby = stage.lobby(1);
+  lobby.sites = {"a", "b", "c"};
+  lobby.pin = "a";
+  const MatchId match = std::get<reply::Created>(stage.ask(1, lobby)).match;
+  stage.machines[1]->reload(file);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.roll(match).newest().seats.size(), 3);
+}
+
 TEST(ARenamedSite, F1242ThatTookANameInUseHoldsUpNoDrainUntilTheOthersReload) {
   Stage stage(prop_region({}, 3));
   const MatchId match = open_limited(stage);

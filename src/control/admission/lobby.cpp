@@ -133,6 +133,7 @@ Lobby lobby_of(const request::Create& request, const MeshView& view) {
   Lobby lobby{.preferred_relay = request.prefer, .record = request.record};
   MatchSpec& spec = lobby.spec;
   spec.allowed_sites = request.sites;
+  lobby.sites_meant = SitesMeant::by(*view.mesh, spec);
   if (!request.sites.empty()) spec.seats_when_born = static_cast<std::uint8_t>(group_size(*view.mesh, spec));
   spec.empty_timeout_s = request.empty_timeout_s;
   spec.reference = request.reference;

@@ -34,9 +34,11 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
       links_(links),
       charter_{.id = match, .game = std::move(game)} {}
 
-void Seat::found(MatchSpec spec, HostedStates state, MatchClock clock, const Moment& moment) {
+void Seat::found(MatchSpec spec, std::vector<SitePrints> prints, HostedStates state, MatchClock clock,
+                 const Moment& moment) {
   now_ = moment.now;
   charter_.spec = std::move(spec);
+  charter_.site_prints = std::move(prints);
   state_.found(std::move(state));
   group_.found();
   note_condition();

@@ -23,7 +23,8 @@ class Seat {
        std::shared_ptr<const Game> game, SeatToken token, Instant now);
 
   /// Makes this the first authority of a new match.
-  void found(MatchSpec spec, HostedStates state, MatchClock clock, const Moment& moment);
+  void found(MatchSpec spec, std::vector<SitePrints> prints, HostedStates state, MatchClock clock,
+             const Moment& moment);
 
   void receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment);
   [[nodiscard]] SliceStore& slices() { return slices_; }
