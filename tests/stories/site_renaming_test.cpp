@@ -1,4 +1,5 @@
 // A match that is limited to sites, one of which is renamed a relay at a time.
+#include "control/joining/messages.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
@@ -161,6 +162,28 @@ class ANameThatChangesHands : public testing::TestWithParam<const char*> {
                 testing::UnorderedElementsAre(relays[0].id, relays[1].id, relays[2].id));
   }
 };
+
+TEST_P(ANameThatChangesHands, F1244DoesNotTakeItsJoinedRelaysAlong) {
+  Layout layout = prop_region({}, 4);
+  layout.sites[3].joined = 1;
+  Stage stage(layout);
+  Machine& joined = *stage.machines[4];
+  joined.start();
+  stage.run_for(1s);
+  const MatchId match = open_limited(stage);
+  const auto file = std::make_shared<const Mesh>(edit(joining::listed_part_of(*stage.mesh)));
+  for (const Node relay : {kSecond, kFirst}) {
+    Machine& machine = *stage.machines[relay];
+    machine.drain();
+    ASSERT_TRUE(stage.run_until([&] { return !machine.is_running(); }, 30s));
+    machine.reload(file);
+  }
+  stage.machines[kSecond]->start();
+  for (const int relay : {0, 1}) stage.machines[relay]->reload(file);
+  const auto is_seated = [&] { return std::ranges::any_of(stage.roll(match).newest().seats, is_joined); };
+  const bool was_seated = stage.run_until(is_seated, 5s);
+  KNOWN_BUG("F1244") EXPECT_FALSE(was_seated);
+}
 
 TEST_P(ANameThatChangesHands, F1245MeansWhatItDidToTheRelayThatWasAsked) {
   Stage stage(prop_region({}, 4));
