@@ -12,10 +12,12 @@ It knew only of lapses of 100 ms in the lab's own threads, though the trial alre
 
 **Fix.** The test was wrong, so the check was replaced. A core that stands still for 50 ms, which is what relays call a starved turn, is filed as a setback. It adds its length to the second. If it follows another within 250 ms, relays are starved, and the second begins again at its end. What that excuses is counted under `unchecked`.
 It excuses no lost input, though like any setback it lets a verdict wait while the match stands still. On a machine with no such stall the check is as before.
-The audit's rule had the same gap, and its 100 ms is now 50. That also moves what its checks of leases, creations, `match_over` and heirless matches allow for.
+The audit's rule had the same gap, so there a stall of 50 to 100 ms now adds its length. That also moves what its checks of leases, creations, `match_over` and heirless matches allow for.
 
 **What the review found.** At first every such stall began the second again. A reviewer stalled one core of eight for 56 ms in every 700, and a relay that was patched to fail over in 1.3 s then passed. The rule above is the reviewer's.
 Its prototype convicted that relay, and none of 40 unpatched runs with 45 to 60% of stalls.
+
+A second reviewer showed that two stalls in 250 ms are still fewer than starve a relay, which needs three in a row. That is left, under W12: shorter stalls can add up to a relay's long turn unseen, so a closer rule could convict wrongly again.
 
 **Not chosen.** Running the test alone: the machine was nearly idle. Only taking the stalls' length off the wait, as fleets do: starved relays allow each other up to 1.2 s, which is more than the stalls that cause it.
 Shortening that allowance: [K26](K26-starved-relays-stall.md) shows what needless takeovers then cost.
@@ -29,5 +31,7 @@ Shortening that allowance: [K26](K26-starved-relays-stall.md) shows what needles
 | 50%, after | 1,819 others, without the stories and the simulator's | None |
 
 That test took all 20 births to run in the shard's turns. If the game's process is slow to start, the first runs beside them. It now starts the process with one birth more, and passed 130 of 130 times under the bursts. It still fails if a turn's orders have no limit of time.
+
+`Churn.LosesNoResult*` runs in simulated time, but takes 225 to 340 s under the address sanitizer on a quiet machine. On a crowded one it reached CTest's limit for a hung test, 600 s. That limit is now 1,500 s, and the test is unchanged.
 
 **Tests.** `Checker.F1220*` and `ReportTest.F1220*` failed without the fix.

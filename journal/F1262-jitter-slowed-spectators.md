@@ -1,15 +1,14 @@
-# F1262: jitter or loss on a wide line left a spectator a few states a second
+# F1262: jitter or loss on a wide line leaves a spectator a few states a second
 
 **Found by** a tester, on real relays. Spectators of a busy game with scenes of 1.5 kB, 200 ms away with 150 ms of jitter, got 6.5 states a second, and 3.5 at 20% loss. 0.6.0 gave 21 and 19. No event was lost.
 
-**Cause.** [The stream of events](event-streams.md) takes reordering of over 40 ms, or heavy loss, for a full path. Large scenes then made room for the events, though those were keeping up.
+**Cause.** [The stream of events](event-streams.md) takes reordering of over 40 ms, or heavy loss, for a full path. Large scenes then make room for the events, though those are keeping up.
 
-**Fix.** Scenes make room only while the oldest unsent event is also over 300 ms old.
+**Tried, and undone** (12581be0). Scenes made room only while the oldest unsent event was also over 300 ms old. That gave 24 states a second with the jitter, and 19 at 20% loss. Forty simulated thin lines had the same gaps as before.
 
-**Test.** `FarEvents.F1262*`. Its two cases were run before the fix, with 201 and 87 states in 30 s, where it asks for over 300. They now have 569 and 399.
-On real relays the median is 24 states a second with the jitter, 19 at 20% loss, and 14 with both.
+But the next tester used thin lines with buffers of 4 to 16 kB (`scenes-crowd-out-events`). At 180 kbit/s, 4 of 32 spectators lost 1,873 to 4,170 events, where none had before, and states fell from 4.1 a second to 1.5.
+By reading, events that were sent and lost counted as keeping up, so scenes overflowed the buffer. The old bug loses nothing, so it is back.
 
-**Cost.** On thin lines events come later, mostly by under half a second. Of 40 simulated lines of 200 to 1,000 kbit/s, the same three have gaps as before, and as many.
-Most get about as many states or more. The worst, at 200 kbit/s, gets half as many.
+**Not tried.** Going by the oldest event that is not acknowledged.
 
-**Left.** The stream still takes such a path for a full one. With jitter and loss together a spectator gets fewer states than from 0.6.0.
+**Test.** `FarEvents.F1262*` is expected to fail.

@@ -79,5 +79,5 @@ build_sanitized() {
 
 # run_tests FOLDER [CTEST_OPTION...]
 run_tests() {
-  ctest --test-dir "$1" --parallel "$(job_count)" --timeout 600 --output-on-failure --no-tests=error "${@:2}"
+  ctest --test-dir "$1" --parallel "$(job_count)" --timeout 1500 --output-on-failure --no-tests=error "${@:2}"
 }

@@ -13,15 +13,23 @@ constexpr Time kPatience = 5s;
 // More of it for a spectator whom each relay sends on, because it cannot replay the match.
 constexpr Time kWanderingMax = 10s;
 
-// A stall is a fault too, so the second begins again at its end, and at a fault that follows it in the wait.
+// A long stall is a fault too, so the second begins again at its end, and at a fault that follows it in the
+// wait. A shorter one adds only its length.
 Time deadline(const Case& c, Time began) {
+  constexpr Time kLong = 100ms;  // Most of a lease.
   Time since = began;
+  Time due = since + kResumeTimeMax;
   for (const Episode& episode : c.episodes) {
-    if (episode.began > since + kResumeTimeMax) break;
+    if (episode.began > due) break;
+    if (episode.stall && episode.ended - episode.began <= kLong) {
+      due += std::max(episode.ended - std::max(episode.began, since), Time{});
+      continue;
+    }
     if (episode.stall) since = std::max(since, episode.ended);
     if (since > began) since = std::max(since, episode.began);
+    due = std::max(due, since + kResumeTimeMax);
   }
-  return since + kResumeTimeMax;
+  return due;
 }
 
 // Nobody can resume a match without an heir until its authority is back, so the second begins then.

@@ -193,7 +193,12 @@ std::vector<Span> Network::shut_down() {
   bystander_ = {};
   stalls_.insert(stalls_.end(), players_stalls_.begin(), players_stalls_.end());
   std::ranges::sort(stalls_, {}, &Span::began);
-  return stalls_;
+  std::vector<Span> apart;
+  for (const Span& stall : stalls_) {
+    if (apart.empty() || apart.back().ended < stall.began) apart.push_back(stall);
+    apart.back().ended = std::max(apart.back().ended, stall.ended);
+  }
+  return apart;
 }
 
 std::map<uint64_t, Network::Drops> Network::drops() const {

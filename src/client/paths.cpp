@@ -260,10 +260,9 @@ void Paths::learn_entries(const Path& from, std::span<const down::SeatAddress> o
   const bool is_short =
       entries_.size() < 2 || !names(offered, from.relay) || std::ranges::any_of(entries_, is_dead);
   for (const down::SeatAddress& entry : offered) {
-    const auto is_same = [&](const down::SeatAddress& known) {
-      return known.relay == entry.relay && known.address == entry.address;
-    };
-    if (std::ranges::any_of(entries_, is_same) || (!is_short && !names(entries_, entry.relay))) continue;
+    // Whatever its id: a joined relay gets a new one at each start, and keeps only a few of our links.
+    const bool is_known = std::ranges::count(entries_, entry.address, &down::SeatAddress::address) != 0;
+    if (is_known || (!is_short && !names(entries_, entry.relay))) continue;
     if (entries_.size() >= kEntriesMax) {
       const auto dead = std::ranges::find_if(entries_, is_dead);
       if (dead == entries_.end()) return;

@@ -20,8 +20,6 @@ constexpr unsigned kVainLossesMax = 12;
 /// A full buffer also drops large datagrams first. The least size is nearly half headers, and needs more
 /// proof.
 constexpr Duration kVainFor = 1s;
-/// Events that wait longer than this to leave are not just being paced or batched.
-constexpr Duration kBehindAfter = 300ms;
 /// While events are this late in leaving, states get a third of a full path.
 constexpr Duration kLateAfter = 1s;
 constexpr std::size_t kEventBytesPerStateByte = 2;
@@ -173,7 +171,6 @@ std::size_t EventStream::send(const Source& source, const Send& send, Instant no
                                                                : kUsualGain;
   floor_.begin_turn(span, unsent(), lag, gain, now);
   is_late_ = lag > kLateAfter;
-  is_behind_ = lag > kBehindAfter;
 
   std::size_t bytes = 0;
   for (const auto budget = static_cast<std::size_t>(kStreamRateMax * span / 1s); bytes <= budget;) {

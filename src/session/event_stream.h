@@ -39,8 +39,6 @@ class EventStream {
   std::size_t send(const Source& source, const Send& send, Instant now);
   [[nodiscard]] bool is_path_full(Instant now) const { return now < full_at_ + kFullFor; }
   [[nodiscard]] bool was_path_full() const { return is_path_full(turn_at_); }
-  /// Jitter and loss can make a wide path seem full, but there the events keep up.
-  [[nodiscard]] bool needs_room(Instant now) const { return is_behind_ && is_path_full(now); }
   /// A frame or a scene has gone down the same path. If events are late, the next must wait for a while.
   void sent_state(std::size_t bytes, Duration wait_max, Instant now);
   void note_state_arrived(Instant at) { state_arrived_at_ = at; }
@@ -88,7 +86,6 @@ class EventStream {
   Instant full_at_ = kLongAgo - kFullFor;
   Instant batched_at_ = kLongAgo;
   bool is_late_ = false;
-  bool is_behind_ = false;
   Instant states_at_ = kLongAgo;
   Instant state_arrived_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;

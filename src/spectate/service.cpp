@@ -347,7 +347,7 @@ void Service::send_scene(Link& link, SceneEncoder& channel, Spectator& spectator
   const bool repeats = alone && spectator.owes_large && scene > spectator.held;
   EventStream* const stream = streams ? spectator.stream.get() : nullptr;
   if (stream != nullptr && now < stream->states_at()) return;
-  const bool yields = stream != nullptr && spectator.was_sent_large && stream->needs_room(now);
+  const bool yields = stream != nullptr && spectator.was_sent_large && stream->is_path_full(now);
   const bool eager = !repeats && !yields && scene > spectator.sent && now - spectator.progressed < kSlowAfter;
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
   const ByteView message = repeats ? channel.repeat_for(spectator.held, next_event, now, figures_)

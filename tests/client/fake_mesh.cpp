@@ -45,6 +45,11 @@ std::string FakeMesh::ticket(PlayerIndex player) const {
         {address_of(relay).relay, "site" + std::to_string(relay), address_of(relay).address});
   }
   if (setup.renamed) ticket.relays[*setup.renamed].relay = address_of(relays.size()).relay;
+  if (setup.by_entries) {
+    ticket.relays.resize(3);
+    ticket.detour_count = 0;
+    for (TicketRelay& way : ticket.relays) way.site = TicketRelay::kEntry;
+  }
   return ticket_to_text(ticket);
 }
 

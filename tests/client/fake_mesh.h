@@ -26,6 +26,7 @@ struct Conditions {
   std::uint64_t seed = 1;
   /// The ticket has an earlier id for this relay, as for a joined one that has since restarted.
   std::optional<std::size_t> renamed{};
+  bool by_entries = false;  ///< The ticket names only the first three relays, as entry relays.
 };
 
 /// Where a player's datagrams come from, and what takes those sent there.

@@ -110,6 +110,24 @@ TEST(Failover, F1232ASearchMakesNoSecondLinkToASeatThatHasANewId) {
   EXPECT_EQ(player.stats().via_relay, 2U);
 }
 
+TEST(Failover, F1233AnEntryRelayThatIsOfferedUnderANewIdGetsNoSecondLink) {
+  FakeMesh mesh({.by_entries = true});
+  Player player(mesh);
+  player.run(2s);
+  const std::size_t links = mesh.relays[0].sessions.size();
+  const std::vector<TicketRelay> ways = std::get<Ticket>(ticket_from_text(FakeMesh({}).ticket())).relays;
+  down::Route offer{.authority = kNoRelay};
+  offer.seats = {{RelayId{7}, ways[0].address}, {ways[3].relay, ways[3].address}};
+  mesh.garble = [&](Bytes& message) {
+    if (std::holds_alternative<down::Route>(decode<down::Message>(message).value()))
+      message = encode(down::Message{offer});
+  };
+  mesh.reseat({0, 1, 2});
+  player.run(2s);
+  EXPECT_EQ(mesh.relays[3].sessions.size(), 1U) << "the offer was taken";
+  EXPECT_EQ(mesh.relays[0].sessions.size(), links);
+}
+
 TEST(Failover, DropsFramesOfAnOlderEpoch) {
   FakeMesh mesh({});
   Player player(mesh);
