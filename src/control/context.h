@@ -87,7 +87,7 @@ class Context {
   std::deque<Message> to_self;
 
  private:
-  joining::Member as_member_{me(), mesh->sites[me().site].name};
+  joining::Member as_member_ = joining::Member::of(me(), *mesh);
   struct Waiting {
     std::uint64_t number = 0;
     bool writes = false;

@@ -181,8 +181,11 @@ TEST_P(ANameThatChangesHands, F1244DoesNotTakeItsJoinedRelaysAlong) {
   stage.machines[kSecond]->start();
   for (const int relay : {0, 1}) stage.machines[relay]->reload(file);
   const auto is_seated = [&] { return std::ranges::any_of(stage.roll(match).newest().seats, is_joined); };
-  const bool was_seated = stage.run_until(is_seated, 5s);
-  KNOWN_BUG("F1244") EXPECT_FALSE(was_seated);
+  EXPECT_FALSE(stage.run_until(is_seated, 5s));
+  stage.machines[kFirst]->start();
+  stage.run_for(5s);
+  expect_seats_at_the_first_three(stage, match);
+  EXPECT_FALSE(joined.is_running());
 }
 
 TEST_P(ANameThatChangesHands, F1245MeansWhatItDidToTheRelayThatWasAsked) {

@@ -7,6 +7,26 @@
 
 namespace tw::joining {
 
+Member Member::of(const Relay& relay, const Mesh& mesh) {
+  Member member{relay, mesh.sites[relay.site].name};
+  for (const Relay& listed : mesh.listed()) {
+    if (listed.site == relay.site && member.neighbours.size() < kNeighboursMax)
+      member.neighbours.push_back(listed.id);
+  }
+  return member;
+}
+
+bool Member::has_lost_its_name_in(const Mesh& mesh) const {
+  bool one_is_elsewhere = false;
+  for (const RelayId id : neighbours) {
+    const Relay* const neighbour = mesh.find(id);
+    if (neighbour == nullptr) continue;
+    if (mesh.sites[neighbour->site].name == site) return false;
+    one_is_elsewhere = true;
+  }
+  return one_is_elsewhere && mesh.lists_site(site);
+}
+
 std::optional<std::string> Member::objection_in(const Mesh& mesh) const {
   const std::optional<SiteIndex> index = mesh.find_site(site);
   if (!index) {
@@ -14,6 +34,8 @@ std::optional<std::string> Member::objection_in(const Mesh& mesh) const {
     std::ranges::transform(mesh.sites, names.begin(), &Site::name);
     return fmt::format("the mesh has no site \"{}\"; its sites are {}", site, fmt::join(names, ", "));
   }
+  if (has_lost_its_name_in(mesh))
+    return fmt::format("the relays that site \"{}\" had are now at another, and others have its name", site);
   if (!relay.entry && !mesh.sites[*index].holds_seats)
     return fmt::format("the mesh file lists only entry relays at site \"{}\", so only those can join there",
                        site);

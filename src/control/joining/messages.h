@@ -11,17 +11,23 @@ namespace tw::joining {
 
 /// A joined relay. None of this changes while it runs.
 struct Member {
-  Relay relay;
-  std::string site;  ///< In place of `relay.site`, which depends on the mesh file.
+  static constexpr std::size_t kNeighboursMax = 4;
 
+  Relay relay;
+  std::string site;                   ///< In place of `relay.site`, which depends on the mesh file.
+  std::vector<RelayId> neighbours{};  ///< The first listed relays that its site had when it joined.
+
+  static Member of(const Relay& relay, const Mesh& mesh);
+  /// Whether this mesh file gives its site's name to another site.
+  [[nodiscard]] bool has_lost_its_name_in(const Mesh& mesh) const;
   /// Why this mesh file admits no such relay, if it does not. One that runs already is kept while it drains.
   [[nodiscard]] std::optional<std::string> objection_in(const Mesh& mesh) const;
   /// The mesh must have its site.
   [[nodiscard]] Relay relay_in(const Mesh& mesh) const;
 
   void fields(auto& io) {
-    io(relay, site, relay.started_ms);
-    io.require(is_joined(relay.id));
+    io(relay, site, relay.started_ms, neighbours);
+    io.require(is_joined(relay.id) && neighbours.size() <= kNeighboursMax);
   }
 };
 
