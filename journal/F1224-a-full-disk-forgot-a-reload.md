@@ -13,9 +13,11 @@
 **Fix.** Each ordinary write also keeps `layout.spare` at least as large. If the draft fails, the record is written over the spare's blocks, synced, and exchanged with `layout` in one rename. The old record is then the spare.
 The spare is never read, so the format is the same. All three scripts hold, and the first on XFS too.
 
+A tester of that deleted `layout` on the full disk, to overrule a refusal (`deleted-layout-stays-deleted`). An exchange needs both files, so it was never written again. The spare now takes its place, which uses the spare up. 283 kills during such reloads tore no record.
+
 **Not chosen.** Always writing so. A copy of the folder that is made by hard links would then be overwritten.
 
-**Open.** A disk that overwrites nothing still forgets: a full Btrfs, a read-only or failing disk, or a full one whose record outgrows its last block or that has no spare yet. The cure is to refuse a reload until it is recorded.
+**Open.** A disk that overwrites nothing still forgets: a full Btrfs, a read-only or failing disk, or a full one whose record outgrows its last block or that has no spare. The cure is to refuse a reload until it is recorded.
 That was not tried. Reloads are applied at once and recorded by another thread, and a refusal would also keep a relay with a dead disk from learning of new peers and secrets.
 
 **Cost.** One more small file.

@@ -11,7 +11,7 @@ Every relay with that file, even one that has just started, then puts it at a si
 **Not chosen.** Undoing the fix of F1121 would have left the exchange. Refusing to follow a name that has joined relays fails at a relay that has yet to hear of them.
 
 **Cost.** Up to four ids more in each message about a joined relay. Moving those listed relays to another site now dismisses it too, though its site lives on.
-The bytes shift seed 73 of `--joined`, which has no renaming: an authority whose line is cut to 133 kbit/s then holds play up for 5.3 s, where it did for 4 s. That stall was not traced.
+The bytes shift seed 73 of `--joined`, which has no renaming: an authority whose line is cut to 133 kbit/s then holds play up for 5.3 s, where it did for 4 s. That is [F1246](F1246-a-cut-line-held-play-up.md).
 
 **Left, by reading.** If all of those relays have left the file since it joined, it goes by the name alone.
 

@@ -113,3 +113,28 @@ the auditor's mistakes: see [F1211](F1211-timely-inputs-that-nobody-had-traced.m
 ```
 
 Of the seeds that failed on 0.6.0, 661010252 (`--entries`) still did when it was last run. So did 681000835 (`--entries`), 700002170 and 700014365, of later sweeps.
+
+## A second check, at 5d2bc9aa
+
+Three new testers ran for an hour, after CI had [refused that commit](F1220-a-trial-blamed-relays-for-its-machine.md). Five more tried the fixes that followed.
+
+The record had 20 runs (seeds 6001 to 6019), 2,835 matches and 313 faults. None lost a saved result or showed two histories. Seven runs failed on other counts, by the tester's reading:
+
+| Seed | Failure | Reading |
+|---|---|---|
+| 6002 | A match was lost | F201 |
+| 6004 | 20 creations got `no_room` | Busy cores. A run with no stalls held. |
+| 6005, 6018 | 5 verdicts came before their frame | The final confirmed state came first |
+| 6013 | One late input, and 46 clients closed as unreachable | Probably the checker's estimate. The closings followed losses that are allowed. |
+| 6017 | A gap in events, after a kill at the save | Probably allowed, but not confirmed |
+| 6018, 6019 | Nine waits of over a second, and a spectator's of 6.9 s | The load itself was stalling. Not run again. |
+
+The clients' tester ran 87 trials with 1,840 clients, and found F1260 to F1262. The operator's tester ran 35 upgrades from 0.6.0, which held, and found F1224 and F1250 to F1252.
+The testers of the fixes found F1226, F1233, F1244 and F1245, and the reason to undo the fix of F1262. Nobody but their authors tried the fixes of F1225, F1226, F1233, F1244 and F1245.
+
+Leads that nobody followed:
+
+- A player on a path of 300 bytes that missed 4.5 s across the end once lost its last 33 events, and closed 30 s late.
+- On a path of 400 bytes that is 700 ms long, a late spectator waits over 9 s for its first event.
+- Disks that filled during upkeep often evicted recordings, once 435 of 484.
+- Seed 730009425 had 2 frames a second after its faults, where it had 36 before them.

@@ -163,9 +163,10 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   if (overwrite(draft, text) && std::rename(draft.c_str(), file_.c_str()) == 0) {
     std::error_code missing;
     if (fs::file_size(spare, missing) < text.size() || missing) overwrite(spare, text);
-  } else if (!overwrite(spare, text) ||
-             ::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, file_.c_str(), RENAME_EXCHANGE) != 0) {
-    return false;
+  } else {
+    const unsigned flags = is_absent() ? 0 : RENAME_EXCHANGE;
+    if (!overwrite(spare, text) || ::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, file_.c_str(), flags) != 0)
+      return false;
   }
   leave_trace();
   Directory(file_.parent_path()).sync();

@@ -43,6 +43,15 @@ int map_only_with_room() {
   return files->xSetSystemCall(files, "mmap", reinterpret_cast<sqlite3_syscall_ptr>(&map_with_room));
 }
 
+/// Into the file, as the connection closes. It is true of a file that has no log.
+bool moves_whole_log(sqlite3* handle) {
+  if (sqlite3_get_autocommit(handle) == 0) sqlite3_exec(handle, "ROLLBACK", nullptr, nullptr, nullptr);
+  int frames = 0;
+  int moved = 0;
+  return sqlite3_wal_checkpoint_v2(handle, "main", SQLITE_CHECKPOINT_PASSIVE, &frames, &moved) == SQLITE_OK &&
+         moved == frames;
+}
+
 /// Whether a system call has failed on the file or its log. It stays so until the database is closed.
 bool has_disk_failed(sqlite3* handle) {
   int of_file = 0;
@@ -134,6 +143,11 @@ Database::~Database() {
   // SQLite would leave a moved file's log behind, to be replayed into whatever file has taken its place.
   if (has_moved() || has_lost_log())
     sqlite3_wal_checkpoint_v2(handle_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+  // Its own checkpoint at closing takes a lock that fails for a reader, and then drops the log all the same.
+  int leaves_log = 0;
+  sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, -1, &leaves_log);
+  if (leaves_log == 0 && !moves_whole_log(handle_.get()))
+    sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
 }
 
 sqlite3_stmt* Database::prepare(std::string_view sql) {

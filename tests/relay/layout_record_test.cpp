@@ -109,6 +109,9 @@ TEST_F(LayoutFile, F1224IsWrittenAgainAndAgainThoughNoFileCanBeMade) {
     EXPECT_TRUE(record_.write(lineage));
     EXPECT_EQ(record_.read(sites_from(first)), lineage);
   }
+  std::filesystem::remove(scratch_.path / "layout");
+  EXPECT_TRUE(record_.write({Roster::of(sites_from(5))}));
+  EXPECT_FALSE(record_.is_deleted());
 }
 
 TEST_F(LayoutFile, RemembersWhichRelaysAreAway) {

@@ -81,6 +81,45 @@ class HollowIndex {
   }
 };
 
+/// The log's index turns immutable just after it has been opened.
+class FreezingIndex {
+ public:
+  explicit FreezingIndex(int good_openings) {
+    openings_left = good_openings;
+    set("ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(&freeze));
+    set("open", reinterpret_cast<sqlite3_syscall_ptr>(&open_unless_frozen));
+  }
+  FreezingIndex(const FreezingIndex&) = delete;
+  FreezingIndex& operator=(const FreezingIndex&) = delete;
+  ~FreezingIndex() {
+    set("ftruncate", nullptr);
+    set("open", nullptr);
+  }
+
+ private:
+  static int freeze(int descriptor, off_t size) {
+    const bool is_index =
+        fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).string().ends_with("-shm");
+    if (!is_index || openings_left-- > 0) return ftruncate(descriptor, size);
+    errno = EPERM;
+    return -1;
+  }
+
+  static int open_unless_frozen(const char* path, int flags, int mode) {
+    if (openings_left >= 0 || (flags & O_ACCMODE) == O_RDONLY || !std::string_view(path).ends_with("-shm"))
+      return open(path, flags, mode);
+    errno = EPERM;
+    return -1;
+  }
+
+  static void set(const char* name, sqlite3_syscall_ptr call) {
+    sqlite3_vfs* const files = sqlite3_vfs_find(nullptr);
+    EXPECT_EQ(files->xSetSystemCall(files, name, call), SQLITE_OK);
+  }
+
+  static inline int openings_left = 0;
+};
+
 class SqliteStore : public testing::Test {
  protected:
   SqliteStore() { reopen(); }
@@ -978,6 +1017,23 @@ TEST_F(SqliteStore, F1251ResultsInALogThatHasNoRoomForAnIndexAreReadAndKept) {
   reopen();
   EXPECT_EQ(readable(51), 11);
   EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, F1226AnOpeningThatFailsLeavesTheLog) {
+  int saved = 0;
+  for (int good_openings = 0; good_openings < 4; ++good_openings) {
+    reopen();
+    run(store::Put{copy_number(saved++)});
+    crash();
+    {
+      const FreezingIndex freezing(good_openings);
+      reopen();
+      run(store::Put{copy_number(0)});
+      store.reset();
+    }
+    reopen();
+    ASSERT_EQ(readable(saved), saved) << good_openings;
+  }
 }
 
 TEST_F(SqliteStore, F1251SuchALogKeepsADamagedEndForTheSalvage) {

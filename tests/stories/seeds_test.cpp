@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "lab/sim/chaos.h"
+#include "tests/base/known_bug.h"
 
 namespace tw::sim {
 namespace {
@@ -22,6 +23,13 @@ TEST(Seeds, KeepEveryPromise) {
 TEST(Seeds, KeepEveryPromiseWhileRelaysJoinAndVanish) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed)
     EXPECT_THAT(run_seed(seed, nullptr, seed % 4 == 0, true).failures, testing::IsEmpty()) << "seed " << seed;
+}
+
+// CI's sweep leaves this seed to us.
+TEST(Seeds, F1246AnAuthorityWhoseLineIsCutGivesWayInTime) {
+  const RunOutcome outcome = run_seed(73, nullptr, false, true);
+  EXPECT_THAT(outcome.failures, testing::Each(testing::StartsWith("progress:")));
+  KNOWN_BUG("F1246") EXPECT_THAT(outcome.failures, testing::IsEmpty());
 }
 
 // F385
