@@ -13,7 +13,7 @@
 **Fix.** Each ordinary write also keeps `layout.spare` at least as large. If the draft fails, the record is written over the spare's blocks, synced, and exchanged with `layout` in one rename. The old record is then the spare.
 The spare is never read, so the format is the same. All three scripts hold, and the first on XFS too.
 
-A tester of that deleted `layout` on the full disk, to overrule a refusal (`deleted-layout-stays-deleted`). An exchange needs both files, so it was never written again. The spare now takes its place, which uses the spare up. 283 kills during such reloads tore no record.
+A tester of that deleted `layout` on the full disk, to overrule a refusal (`deleted-layout-stays-deleted`). An exchange needs both files, so it was never written again. The spare now takes its place. That uses the spare up, so the next reload is forgotten, and the script still shows. 283 kills during such reloads tore no record.
 
 **Not chosen.** Always writing so. A copy of the folder that is made by hard links would then be overwritten.
 
