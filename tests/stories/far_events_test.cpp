@@ -39,6 +39,26 @@ TEST(FarEvents, F1260ReachAPlayerWhosePathDropsFullBatches) {
   expect_the_end_from_afar(false, {.delay = 500ms, .mtu = 928});
 }
 
+TEST(FarEvents, F1263ReachAPlayerWhoJoinsABusyGameLateFromVeryFar) {
+  const QuirkyGame game({.events_per_tick = 8, .event_bytes = 40});
+  int gaps = 0;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Stage stage(region(), seed);
+    const reply::Created created = stage.create(stage.lobby(2));
+    const Guest first(stage, created.tickets[0]);
+    stage.run_for(3s);
+    Guest late(stage, created.tickets[1], {.access = {.delay = 550ms, .loss_pct = 5, .mtu = 588}});
+    bool has_events = false;
+    late.on_event = [&](const tw_event& event) {
+      gaps += has_events && event.kind == TW_EVENT_GAP ? 1 : 0;
+      has_events = has_events || event.kind == TW_EVENT_MATCH;
+    };
+    stage.run_for(20s);
+    EXPECT_TRUE(has_events) << seed;
+  }
+  KNOWN_BUG("F1263") EXPECT_EQ(gaps, 0);
+}
+
 TEST(FarEvents, F1262LeaveASpectatorItsStatesOnAWideLineWithJitterAndLoss) {
   for (const double loss_pct : {0.0, 20.0}) {
     const QuirkyGame game({.events_per_tick = 4, .event_bytes = 12});
