@@ -226,6 +226,26 @@ TEST(ARenamedSite, F1245IsFollowedByAFounderThatNeverKnewItsOldName) {
   EXPECT_EQ(stage.roll(match).newest().seats.size(), 3);
 }
 
+TEST(ARenamedSite, F1247KeepsTheNameOfARemovedSiteAtAFounderWithTheOldFile) {
+  Stage stage(prop_region({}, 4));
+  const auto file = std::make_shared<Mesh>(*stage.mesh);
+  file->relays[kSecond].site = 2;
+  file->relays.erase(file->relays.begin() + kFirst);
+  file->sites.pop_back();
+  fault::crash(stage, kFirst, 60s);
+  fault::crash(stage, kSecond, 1s);
+  stage.machines[kSecond]->reload(file);
+  stage.run_for(3s);
+  request::Create lobby = stage.lobby(1);
+  lobby.sites = {"a", "b", "c"};
+  lobby.pin = "a";
+  const MatchId match = std::get<reply::Created>(stage.ask(kSecond, lobby)).match;
+  for (const int relay : {0, 1}) stage.machines[relay]->reload(file);
+  stage.run_for(10s);
+  const std::size_t seats = stage.roll(match).newest().seats.size();
+  KNOWN_BUG("F1247") EXPECT_EQ(seats, 3);
+}
+
 TEST(ARenamedSite, F1242ThatTookANameInUseHoldsUpNoDrainUntilTheOthersReload) {
   Stage stage(prop_region({}, 3));
   const MatchId match = open_limited(stage);
