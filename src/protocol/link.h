@@ -21,7 +21,7 @@
 namespace tw {
 
 /// Of all that relays say to each other. Those whose versions differ refuse each other. Clients never see it.
-inline constexpr std::uint8_t kTrunkVersion = 6;
+inline constexpr std::uint8_t kTrunkVersion = 7;
 
 /// A datagram's first byte: its protocol's version in the high four bits, and its type in the low four.
 enum class DatagramType : std::uint8_t {

@@ -44,7 +44,7 @@ TEST_F(Versions, ARelayOfAnotherIsNamedWithBothAndNotJustCalledDown) {
 
   world.kill(paris);
   world.run_for(2s);
-  EXPECT_THAT(verdict_after(later), HasSubstr("version 7 of the trunk protocol, and london"));
+  EXPECT_THAT(verdict_after(later), HasSubstr("version 8 of the trunk protocol, and london"));
   EXPECT_THAT(verdict_after(sealed({7, 0})), HasSubstr("version 7 of the control messages"));
   world.start(paris);
   world.run_for(2s);
