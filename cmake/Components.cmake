@@ -92,3 +92,10 @@ std::span<const api::WebFile> @function@() {
 ]])
   target_sources(${target} PRIVATE ${source})
 endfunction()
+
+# tidewater_scripts_need(TARGET...) builds the targets with the current folder of tests, whose scripts run them.
+function(tidewater_scripts_need)
+  get_filename_component(folder ${CMAKE_CURRENT_SOURCE_DIR} NAME)
+  add_custom_target(${folder}_needs ALL)
+  add_dependencies(${folder}_needs ${ARGN})
+endfunction()

@@ -12,6 +12,7 @@ endif()
 
 list(APPEND suites reload_test.Reload repeats_test.Repeats)
 
+tidewater_scripts_need(products vandal)
 foreach(suite IN LISTS suites)
   add_test(NAME backend.${suite} COMMAND ${TIDEWATER_PYTHON} -B -m unittest ${suite}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -13,6 +13,7 @@ tidewater_tests(examples lantern_rules)
 
 # A sanitized client library would need its runtime in the studio's program too.
 if(NOT TIDEWATER_SANITIZE)
+  tidewater_scripts_need(products)
   foreach(story OutlivesItsAuthority TheBackendStepsIn ACrashEndsOnlyItsMatch)
     add_test(NAME examples.Installed.${story} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/play ${PROJECT_BINARY_DIR} ${story})
     set_tests_properties(examples.Installed.${story} PROPERTIES LABELS live PROCESSORS 8)

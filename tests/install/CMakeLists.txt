@@ -1,5 +1,6 @@
 # A sanitized client library would need its runtime in the studio's program too.
 if(NOT TIDEWATER_SANITIZE)
+  tidewater_scripts_need(products)
   add_test(NAME install.ServesAStudioOutsideTheCheckout
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
 endif()
