@@ -212,5 +212,45 @@ TEST(ANeededSeat, F650IsNotLetGoOnTheStrengthOfOneWhoseRelayHasRestarted) {
   }
 }
 
+/// A match is about to move to site "d", which has come back, and a stall has lengthened support.
+struct MovingMatch : Stage {
+  static constexpr Node kBest = 3;
+
+  MovingMatch() : Stage(prop_region({}, 4)) {
+    fault::crash(*this, kBest, 4s);
+    run_for(1s);
+    request::Create request = lobby(1);
+    request.players[0].rtt_ms = {{"a", 40}, {"b", 45}, {"c", 50}, {"d", 5}};
+    match = open(request, {.place = {14, 8}});
+    EXPECT_TRUE(run_until([&] { return machines[kBest]->is_running(); }, 2s));
+    run_for(100ms);
+    for (Node relay = 0; relay <= kBest; ++relay) fault::pause(*this, relay, 120ms);
+    began = timeline.now();
+  }
+
+  bool has_a_seat(Node relay) { return (roll(match).nodes() & 1U << relay) != 0; }
+
+  MatchId match;
+  Instant began;
+};
+
+TEST(ANeededSeat, F1315IsNotGivenUpInAMoveForOneThatHasJustDied) {
+  MovingMatch undisturbed;
+  ASSERT_TRUE(undisturbed.run_until([&] { return undisturbed.has_a_seat(MovingMatch::kBest); }, 20s));
+  const Duration until_the_move = undisturbed.timeline.now() - undisturbed.began;
+  for (const Duration before : {90ms, 120ms, 150ms}) {
+    for (const std::size_t rank : {1, 2}) {
+      MovingMatch stage;
+      stage.run_for(until_the_move - before);
+      fault::crash(stage, stage.seat(stage.match, rank), kForGood);
+      ASSERT_TRUE(stage.run_until([&] { return stage.has_a_seat(MovingMatch::kBest); }, 20s));
+      stage.run_for(100ms);
+      fault::crash(stage, MovingMatch::kBest, kForGood);
+      stage.run_for(2s);
+      EXPECT_LT(stage.longest_wait_ms(1s), 500) << to_ms(before) << " ms, rank " << rank;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tw::sim

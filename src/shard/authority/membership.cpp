@@ -160,6 +160,7 @@ Placing Membership::placing(Instant now, Grade worst) {
 void Membership::review(const Moment& moment) {
   const Instant now = moment.now;
   heard_until_ = moment.heard_until;
+  if (intent_ && !std::exchange(intent_->stands, false)) intent_.reset();
   if (whole_) whole_at_ = now;
   whole_ = whole_ && is_at_full_strength();
   if (!leader_.has_lease()) {
@@ -190,7 +191,7 @@ void Membership::review(const Moment& moment) {
   if (is_settled() && placing(now).standbys.size() == sound) release_a_leaver(now);
   const bool settled = is_settled();
   whole_ = (whole_ || settled) && is_at_full_strength();
-  busy_ = !settled || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
+  busy_ = !settled || intent_ || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
 }
 
 /// While our own link is congested a slow member is waited for: another would be no quicker, and its snapshot
@@ -307,6 +308,7 @@ void Membership::release_a_leaver(Instant now) {
     if (rest.endurance.relays < spare_seats() || !keeps_two_sites) continue;
     std::vector<SeatId> seats = seating().seats;
     std::erase(seats, leaver);
+    if (!is_borne_out(seats)) return;
     if (const std::optional<SeatId> dropped = seat_to_recall()) {
       leader_.recall(*dropped, now);
       seats.push_back(*dropped);
@@ -465,14 +467,32 @@ void Membership::begin_change(Instant now) {
     if (ready < recruits || !invitations_.empty() || !rest.endurance.has_majority() || awaits_a_fit_seat(now))
       return;
   }
-  if (!std::ranges::is_permutation(seats, seating().seats))
-    return leader_.change_seats(seats, now, {.unheard = unheard_outside(seats)});
+  if (!std::ranges::is_permutation(seats, seating().seats)) {
+    if (is_borne_out(seats)) leader_.change_seats(seats, now, {.unheard = unheard_outside(seats)});
+    return;
+  }
 
   // The members are better after all.
   const auto spare = std::ranges::find_if(standbys, is_ready_recruit);
   if (spare == standbys.end()) return;
   avoid(spare->id.relay, now);
   leader_.drop_recruit(spare->id, now);
+}
+
+/// A seat that has just died seems well for as long as support lasts, and only its answer to a later record
+/// shows that it has not.
+bool Membership::is_borne_out(const std::vector<SeatId>& seats) {
+  const auto goes_alive = [&](const Standby& standby) {
+    return is_counted_on(standby) && !group_.is_dead(standby.id) && !Seating::is_in(seats, standby.id);
+  };
+  if (Seating::is_in(seats, group_.self()) && std::ranges::none_of(leader_.standbys(), goes_alive))
+    return true;
+  if (!intent_ || !std::ranges::is_permutation(seats, intent_->seats)) intent_ = {seats, group_.log().last()};
+  intent_->stands = true;
+  return std::ranges::none_of(leader_.standbys(), [&](const Standby& standby) {
+    const bool seems_alive = is_heard(standby) && leader_.keeps_up(standby);
+    return Seating::is_in(seats, standby.id) && seems_alive && standby.held <= intent_->after;
+  });
 }
 
 std::optional<SeatId> Membership::unheard_outside(const std::vector<SeatId>& seats) const {

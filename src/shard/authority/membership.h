@@ -76,6 +76,12 @@ class Membership {
     RelayId relay{};
     Instant until;
   };
+  /// Seats that leave out one that is alive.
+  struct Intent {
+    std::vector<SeatId> seats;
+    LogIndex after;      ///< The log's end when they were chosen.
+    bool stands = true;  ///< The last review chose them too.
+  };
   /// What a standby is worth to the group, the best first. All but the first are replaced if they can be.
   enum class Grade : std::uint8_t {
     kWell,
@@ -145,6 +151,8 @@ class Membership {
   void invite(RelayId relay, Instant now);
   void send_invitations(Instant now);
   void begin_change(Instant now);
+  /// These seats leave out no live one, or each that passes for alive has answered since they were chosen.
+  [[nodiscard]] bool is_borne_out(const std::vector<SeatId>& seats);
   /// A silent member that these seats leave out, and that is not known to be gone.
   [[nodiscard]] std::optional<SeatId> unheard_outside(const std::vector<SeatId>& seats) const;
   void finish_change(Instant now);
@@ -171,6 +179,7 @@ class Membership {
   std::vector<RelayId> refusers_;  ///< Among those.
   Timed troubled_;
   Timed destination_;
+  std::optional<Intent> intent_;
   RelayId relief_ = kNoRelay;  ///< It was invited though it drains.
   Instant recruited_;
   Instant awaiting_until_ = kLongAgo;
