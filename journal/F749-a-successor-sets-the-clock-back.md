@@ -16,7 +16,16 @@ And if a vote brought a slip or an epoch that it had not followed, it took the l
 **Cost.** Up to 7 bytes in a vote. Just after a change of authority, a stamp can be taken that is 52 ticks past the inherited head. Epochs that each pass their records on, and fail before they
 commit or reach their limit, each begin the count again.
 
-**Left.** If no voter has followed the clock of the last record, its head is still taken to be due now. The same happens if a new epoch's only record was long on its way: `TimelyInputs.F749OutliveATakeover...` shows that, and is expected to fail.
-Keeping the clock of the epoch before would mend that story. But if the new epoch had served on a later clock, that would move the clock forward, and call timely inputs late. The heir cannot tell the two apart.
-
 **Tests.** `AnHeirThatMissedAStall.F749...`, whose two cases failed without the fix. `TimelyInputs.F749ARecord...` failed with the old count put back.
+
+## A clock that nobody had followed
+
+If no voter has followed the clock of the last record, its head is taken to be due now. So it is if a new epoch's only record was long on its way. With a delay of 650 ms, 18 timely inputs were then refused as too far ahead.
+
+**Not chosen.** Keeping the clock of the epoch before. If the new epoch had served on a later clock, that would move the clock forward, and call timely inputs late. The heir cannot tell the two apart.
+
+**Fix.** The heir need not know the clock, only how far it can have run. No predecessor's clock passed the end of the 52 ticks, and players stamp up to 300 ms ahead of a clock. So the limit is the end of the pause and 300 ms, where it was the end of the pause.
+
+**Cost.** For about a second after a change of authority, a stamp can be taken that is 300 ms further ahead than before. It holds up only its own player's later inputs.
+
+**Test.** `TimelyInputs.F749OutliveATakeover...` refused those 18 without the fix, and now none.

@@ -102,9 +102,9 @@ Instant Referee::on_the_clock(Instant arrival) const {
   if (entrant.presence_tick > final_tick && due_ >= final_tick) return {Fate::kMatchOver};
   if (input.stamp <= entrant.last_stamp) return {Fate::kOutOfOrder};
   // An inherited clock is behind by a trunk's delay, so it cannot show that a tick of the pause is far ahead.
+  // The predecessor's clock may have run to the end of the pause, and no further.
   const Tick pause_end = gate_.least_head() > Tick{} ? first_limit_ : Tick{};
-  if (input.stamp >
-      std::max(pause_end, std::max(newest, players_due_) + ahead_ticks_max(game_.table().tick_rate)))
+  if (input.stamp > std::max({pause_end, newest, players_due_}) + ahead_ticks_max(game_.table().tick_rate))
     return {Fate::kTooFarAhead};
 
   const auto late_ticks = [&](Tick by) {

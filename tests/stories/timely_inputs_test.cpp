@@ -309,8 +309,7 @@ int refused_after_a_brief_epoch(Duration delay) {
 
 TEST(TimelyInputs, F749OutliveATakeoverByASeatThatHadNoTimeToFollowTheClock) {
   ASSERT_EQ(refused_after_a_brief_epoch(0ms), 0);
-  const int refused = refused_after_a_brief_epoch(650ms);
-  KNOWN_BUG("F749") EXPECT_EQ(refused, 0);
+  EXPECT_EQ(refused_after_a_brief_epoch(650ms), 0);
 }
 
 }  // namespace
