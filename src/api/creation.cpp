@@ -16,6 +16,12 @@ namespace {
 /// A seed of our choosing survives a backend that holds JSON numbers as doubles.
 constexpr std::uint64_t kDrawnSeedsEnd = std::uint64_t{1} << 53;
 
+/// An unknown name stays as it is. That is a misfit, which can only repeat a creation.
+std::string id_of_site(const std::string& label, const Mesh& mesh) {
+  const Site* const site = mesh.site_labelled(label);
+  return site != nullptr ? site->name : label;
+}
+
 std::vector<std::string> read_sites(const JsonObject& match, const Mesh& mesh, Misfit& misfit) {
   const nlohmann::json* list = match.find("sites");
   if (list == nullptr) return {};
@@ -27,8 +33,8 @@ std::vector<std::string> read_sites(const JsonObject& match, const Mesh& mesh, M
       return fmt::format("holds {}, which is not a site of this mesh", excerpt(site.dump()));
     };
     if (!site.is_string()) match.fail("sites", complaint());
-    if (!mesh.find_site(site.get<std::string>())) misfit.note(match, "sites", complaint());
-    sites.insert(site.get<std::string>());
+    if (mesh.site_labelled(site.get<std::string>()) == nullptr) misfit.note(match, "sites", complaint());
+    sites.insert(id_of_site(site.get<std::string>(), mesh));
   }
   return {sites.begin(), sites.end()};
 }
@@ -129,9 +135,10 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
       match.integer("seed", std::numeric_limits<std::uint64_t>::max()).value_or(entropy % kDrawnSeedsEnd);
   request.setup = match.blob("setup", TW_MATCH_SETUP_BYTES_MAX);
   request.sites = read_sites(match, mesh, misfit);
-  request.pin = match.text("pin", kNameBytesMax);
-  if (!request.pin.empty() && !mesh.find_site(request.pin)) {
-    misfit.note(match, "pin", fmt::format("\"{}\" is not a site of this mesh", excerpt(request.pin)));
+  const std::string pin = match.text("pin", kNameBytesMax);
+  request.pin = id_of_site(pin, mesh);
+  if (!pin.empty() && mesh.site_labelled(pin) == nullptr) {
+    misfit.note(match, "pin", fmt::format("\"{}\" is not a site of this mesh", excerpt(pin)));
   }
   const auto holds_seats = [&](const std::string& site) {
     const std::optional<SiteIndex> index = mesh.find_site(site);

@@ -89,10 +89,12 @@ Json name_json(RelayId id, const Mesh& mesh) {
 Json sites_json(const reply::Status& status, const Context& context) {
   Json list = Json::array();
   for (const Site& site : context.mesh.sites) {
-    Json& entry = list.emplace_back(Json{{"site", site.name}, {"latitude", nullptr}, {"longitude", nullptr}});
-    if (const auto place = context.places.find(site.name); place != context.places.end())
+    Json& entry =
+        list.emplace_back(Json{{"site", site.label()}, {"latitude", nullptr}, {"longitude", nullptr}});
+    if (const auto place = context.places.find(site.label()); place != context.places.end())
       entry.update({{"latitude", place->second.latitude}, {"longitude", place->second.longitude}});
-    const SiteScale scale = status.scales.contains(site.name) ? status.scales.at(site.name) : SiteScale{};
+    const SiteScale scale =
+        status.scales.contains(site.label()) ? status.scales.at(site.label()) : SiteScale{};
     entry.update({{"threads_wanted", scale.threads_wanted},
                   {"threads_change", std::int64_t{scale.threads_wanted} - scale.joined_threads},
                   {"cheapest_to_stop", name_json(scale.cheapest_to_stop, context.mesh)}});

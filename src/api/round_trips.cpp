@@ -17,7 +17,7 @@ MeasuredTrips read_round_trips(const JsonObject& player, const Mesh& mesh,
   const nlohmann::json* table = player.find("rtt_ms");
   if (table == nullptr || !table->is_object() || table->empty()) {
     player.fail("rtt_ms",
-                fmt::format(R"(must give round trips by site, as in {{"{}": 25}})", mesh.sites[0].name));
+                fmt::format(R"(must give round trips by site, as in {{"{}": 25}})", mesh.sites[0].label()));
   }
   MeasuredTrips round_trips;
   for (const auto& [site, value] : table->get_ref<const nlohmann::json::object_t&>()) {
@@ -25,15 +25,15 @@ MeasuredTrips read_round_trips(const JsonObject& player, const Mesh& mesh,
     if (!value.is_number() || value.get<double>() < 0 || value.get<double>() > kRttMsMax) {
       player.fail("rtt_ms." + excerpt(site), fmt::format("must be a number from 0 to {:.0f}", kRttMsMax));
     }
-    if (mesh.find_site(site)) {
-      round_trips.emplace_hint(round_trips.end(), site, std::lround(value.get<double>()));
+    if (const Site* const known = mesh.site_labelled(site)) {
+      round_trips.emplace_hint(round_trips.end(), known->name, std::lround(value.get<double>()));
     } else {
       ignored_sites.insert(site);
     }
   }
   if (round_trips.empty()) {
     misfit.note(player, "rtt_ms",
-                fmt::format("names no site of this mesh, such as \"{}\"", mesh.sites[0].name));
+                fmt::format("names no site of this mesh, such as \"{}\"", mesh.sites[0].label()));
   }
   return round_trips;
 }

@@ -20,7 +20,7 @@ Ticket with_gateways(Ticket ticket, const MeshView& view, std::span<const std::s
                                  : is_behind_entries ? EntryGateways::kEverywhere
                                                      : EntryGateways::kNowhere;
   for (const Relay* const relay : choose_gateways(view, near, origin, draw, count, stand_in))
-    ticket.gateways.push_back({relay->gateway, is_ping ? mesh.sites[relay->site].name : ""});
+    ticket.gateways.push_back({relay->gateway, is_ping ? mesh.sites[relay->site].label() : ""});
   // Nobody knows where a spectator is, and a crowd must not all come through one site.
   if (ticket.player == kSpectatorPlayer && !ticket.gateways.empty())
     std::swap(ticket.gateways.front(), ticket.gateways[draw % ticket.gateways.size()]);

@@ -4,6 +4,7 @@
 #include "cli/games.h"
 #include "cli/relay_shell.h"
 #include "gateway/process.h"
+#include "relay/site_ids.h"
 
 namespace tw::cli {
 namespace {
@@ -148,6 +149,8 @@ class RunningRelay {
   /// All of the file, or else it throws and has changed nothing.
   void take_up(MeshFile file) {
     api::Context context = context_of(file, resolver_.locate(file, context_.mesh));
+    if (const auto objection = objection_to_site_ids(context.mesh, Roster::of(context_.mesh)))
+      throw std::runtime_error(*objection);
     if (const auto key = key_needing_restart(file_, file, name_)) {
       throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
     }

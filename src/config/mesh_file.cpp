@@ -26,6 +26,10 @@ const RelayEntry* MeshFile::find(std::string_view relay_name) const {
   return found == relays.end() ? nullptr : &*found;
 }
 
+std::string MeshFile::id_of_site(const std::string& site_name) const {
+  return site_ids.contains(site_name) ? site_ids.at(site_name) : site_name;
+}
+
 std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesystem::path& own) const {
   std::set files{secret_file, token_file};
   if (other_secret) files.insert(other_secret_file);
@@ -49,7 +53,10 @@ Mesh MeshFile::mesh() const {
   mesh.expired_through_s = expired_through;
   mesh.limits_tokens =
       std::ranges::any_of(tokens, [](const ScopedToken& each) { return !each.games.empty(); });
-  for (const std::string& site : sites) mesh.sites.push_back({.name = site, .holds_seats = false});
+  for (const std::string& site : sites) {
+    mesh.sites.push_back({.name = id_of_site(site), .holds_seats = false});
+    if (site_ids.contains(site)) mesh.sites.back().own_label = site;
+  }
   for (const RelayEntry& entry : relays) {
     const auto site = std::ranges::find(sites, entry.site);
     TW_CHECK(site != sites.end());
@@ -81,6 +88,7 @@ std::string MeshFile::fingerprint() const {
   }
   for (const GameEntry& game : games)
     chain = derive(chain, "game", game.path.filename().string(), game.options);
+  for (const auto& [site, id] : site_ids) chain = derive(chain, "site", site, id);
   for (const Relay& relay : shared.relays) {
     chain = derive(chain, "relay", relay.id, relay.name, sites[relay.site], relay.threads, relay.address,
                    relay.trunk_address);
@@ -106,7 +114,7 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
   const bool swapped = running.other_secret == next.secret && next.other_secret == running.secret;
   if (running.secret != next.secret && !swapped) return "secret";
   if (before->id != after->id) return "id";
-  if (before->site != after->site) return "site";
+  if (running.id_of_site(before->site) != next.id_of_site(after->site)) return "site";
   if (before->threads != after->threads) return "threads";
   if (before->cpus != after->cpus) return "cpus";
   if (before->bind != after->bind) return "bind";

@@ -124,10 +124,13 @@ struct MeshFile {
   /// Without it, one derives from `token`, of which joined relays are told only a hash.
   std::optional<Secret> signing_key{};
   std::filesystem::path signing_key_file{};
+  std::map<std::string, std::string> site_ids{};  ///< By name, of those sites whose `id` is written out.
+  std::optional<bool> hide_seats{};
 
   bool operator==(const MeshFile&) const = default;
 
   [[nodiscard]] const RelayEntry* find(std::string_view relay_name) const;
+  [[nodiscard]] std::string id_of_site(const std::string& site_name) const;
   /// Every file that holds a secret or a token. `own` is the mesh file's path.
   [[nodiscard]] std::set<std::filesystem::path> files_with_secrets(const std::filesystem::path& own) const;
   /// The part that relays must agree on. An address that is a DNS name has only its port: see locate().

@@ -308,12 +308,21 @@ class Claims {
 void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
   const std::vector<TomlTable> sites = tables_up_to(top, "sites", kSitesMax);
   Unique<std::string> site_names;
+  std::map<std::string, std::string> names_by_id;
   for (const TomlTable& table : sites) {
-    table.allow_only({"name", "latitude", "longitude"});
+    table.allow_only({"name", "id", "latitude", "longitude"});
     site_names.claim(file.sites.emplace_back(read_name(table, "name")), table, "name");
+    const std::string& name = file.sites.back();
+    if (table.has("id")) file.site_ids[name] = read_name(table, "id");
+    if (const auto [owner, is_new] = names_by_id.emplace(file.id_of_site(name), name); !is_new) {
+      table.fail(
+          table.has("id") ? "id" : "name",
+          fmt::format("gives this site the id of site \"{}\". A site's id is its name unless it has an "
+                      "`id`: give the newer site one that no site has had",
+                      without_secrets(owner->second)));
+    }
     if (table.has("latitude") || table.has("longitude")) {
-      file.places[file.sites.back()] = {table.number("latitude", -90, 90),
-                                        table.number("longitude", -180, 180)};
+      file.places[name] = {table.number("latitude", -90, 90), table.number("longitude", -180, 180)};
     }
   }
   Claims claims;

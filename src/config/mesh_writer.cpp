@@ -117,6 +117,7 @@ std::string to_toml(const MeshFile& file) {
   for (const std::string& site : file.sites) {
     out.begin("sites");
     out.put("name", site);
+    if (file.site_ids.contains(site)) out.put("id", file.site_ids.at(site));
     if (const auto place = file.places.find(site); place != file.places.end()) {
       out.line(fmt::format("latitude = {}\nlongitude = {}", place->second.latitude, place->second.longitude));
     }

@@ -88,7 +88,7 @@ std::vector<reply::Seat> Context::seats_of(std::span<const RelayId> ids) const {
     const Relay* const relay = mesh->find(id);
     // A standby that our mesh file lacks has no name to give. The first place is always the authority's.
     if (relay == nullptr && !seats.empty()) continue;
-    seats.push_back(relay != nullptr ? reply::Seat{id, relay->name, mesh->sites[relay->site].name}
+    seats.push_back(relay != nullptr ? reply::Seat{id, relay->name, mesh->sites[relay->site].label()}
                                      : reply::Seat{id});
   }
   return seats;

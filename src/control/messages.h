@@ -129,12 +129,9 @@ struct Found {
   bool guest = false;                      ///< Its players belong to another region.
   std::vector<std::string> entry_sites{};  ///< Where a guest's players come in.
   bool last_resort = false;  ///< No thread that it has tried could take those within its bound. See Guests.
-  SitesMeant sites_meant{};
 
   void fields(auto& io) {
     io(question, spec, record, patience);
-    if (!spec.allowed_sites.empty()) io(sites_meant);
-    io.require(sites_meant.digests.size() <= spec.allowed_sites.size());
     marked_flag(io, 3, guest);
     if (guest) io(entry_sites, last_resort);
   }

@@ -214,7 +214,7 @@ reply::Status Parts::status() const {
   const MeshView& view = *watch.view();
   for (const Relay& relay : view.mesh->relays) {
     const RelayCondition& condition = view.of(relay);
-    status.peers.push_back({.seat = {relay.id, relay.name, view.mesh->sites[relay.site].name},
+    status.peers.push_back({.seat = {relay.id, relay.name, view.mesh->sites[relay.site].label()},
                             .up = condition.up,
                             .draining = condition.draining,
                             .same_mesh = watch.shares_layout(relay.id),
@@ -233,7 +233,7 @@ reply::Status Parts::status() const {
                             .has_closed_port = !condition.load.closed_ports.empty()});
   }
   for (std::size_t site = 0; site < view.site_relays.size(); ++site)
-    status.scales[view.mesh->sites[site].name] = scale_of(view, static_cast<SiteIndex>(site));
+    status.scales.emplace(view.mesh->sites[site].label(), scale_of(view, static_cast<SiteIndex>(site)));
   return status;
 }
 

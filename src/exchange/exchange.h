@@ -15,7 +15,6 @@
 #include "base/outlet.h"
 #include "game/game_host.h"
 #include "mesh/mesh.h"
-#include "mesh/renaming.h"
 #include "protocol/down.h"
 #include "recording/terms.h"
 #include "spec/match_spec.h"
@@ -53,7 +52,6 @@ struct UseGames {
 struct Found {
   MatchId match;
   MatchSpec spec;
-  std::vector<SitePrints> site_prints{};
 };
 
 /// Ignored unless the shard leads the match. Repeat it until the Whereabouts say `ending`.

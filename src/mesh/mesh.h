@@ -31,12 +31,17 @@ inline constexpr PortIndex kControlPort = 0;
 enum class Life : std::uint32_t {};
 
 struct Site {
+  /// Its id, by which matches, homes and other relays know it. A renaming leaves it alone, so show `label()`.
   std::string name;
   bool holds_seats = true;  ///< False if it has only entry relays.
   bool in_file = true;      ///< If not, it is kept only for the joined relays that are still there.
+  std::optional<std::string> own_label{};  ///< The file's `name`, if the file writes the `id` out.
+
+  /// What operators, backends and players call it.
+  [[nodiscard]] const std::string& label() const { return own_label ? *own_label : name; }
 
   bool operator==(const Site&) const = default;
-  void fields(auto& io) { io(name, holds_seats); }
+  void fields(auto& io) { io(name, holds_seats, own_label); }
 };
 
 struct Relay {
@@ -95,6 +100,7 @@ struct Mesh {
   bool limits_tokens = false;  ///< Some token is limited to games, so homes must know each match's.
   Secret signing_key{};        ///< It is never sent, so a joined relay's means nothing.
   std::optional<PublicKey> told_public_key{};  ///< What a joined relay has in its place.
+  std::optional<bool> hide_seats{};            ///< The file's word, which overrules MeshView::hides_seats.
 
   [[nodiscard]] PublicKey public_key() const {
     return told_public_key ? *told_public_key : public_key_of(signing_key);
@@ -125,9 +131,10 @@ struct Mesh {
     const auto found = std::ranges::find(sites, name, &Site::name);
     return found != sites.end() ? std::optional(static_cast<SiteIndex>(found - sites.begin())) : std::nullopt;
   }
-  [[nodiscard]] bool lists_site(std::string_view name) const {
-    const std::optional<SiteIndex> site = find_site(name);
-    return site && sites[*site].in_file;
+  /// For a name that comes from outside the mesh.
+  [[nodiscard]] const Site* site_labelled(std::string_view label) const {
+    const auto found = std::ranges::find(sites, label, &Site::label);
+    return found != sites.end() ? &*found : nullptr;
   }
   [[nodiscard]] std::size_t group_size() const {
     return seats_on(std::min<std::size_t>(seats, std::ranges::count(sites, true, &Site::holds_seats)));
@@ -199,6 +206,8 @@ struct MeshView {
   bool has_had_joined = false;
   /// The viewer has just started, and `mesh` may still lack joined relays.
   bool is_partial = false;
+  /// A ticket that goes through entry relays by default must do so even while there is none.
+  bool hides_seats = false;
   /// Joined relays with which the viewer shares matches, and whose processes are known to have ended.
   std::vector<RelayId> ended;
 

@@ -10,6 +10,7 @@
 #include "relay/control_thread.h"
 #include "relay/layout_record.h"
 #include "relay/shard_ports.h"
+#include "relay/site_ids.h"
 #include "store/diskless_store.h"
 #include "store/results_format.h"
 #include "store/sqlite_store.h"
@@ -36,6 +37,8 @@ void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& set
   setup.layout = std::make_unique<LayoutWriter>(layout);
   setup.lineage = layout.read(*setup.mesh);
   setup.lineage.refilling |= !up_to_date;
+  if (const auto objection = objection_to_site_ids(*setup.mesh, setup.lineage.current))
+    throw std::runtime_error(*objection);
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
     throw std::runtime_error(layout.refusal_to_start(*objection));
   for (const bool reading_rows : {false, true}) {
@@ -102,7 +105,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
     open_disk(settings, setup);
   }
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
-               setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(),
+               setup.mesh->sites[self->site].label(), self->threads, settings.bind.to_string(),
                setup.shard_ports.front()->fast_path() != nullptr ? "auto" : shards.back_end);
   // This record is only read, and has no share in the lock, which ends with the threads that write.
   parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, LayoutRecord(settings.data),

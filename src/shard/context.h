@@ -30,9 +30,6 @@ struct ShardContext {
   std::uint32_t last_ways_in = 0;             ///< See report::Load.
   std::map<RelayId, std::uint32_t> linked{};  ///< Likewise.
   bool readdressed = false;  ///< Some relay's public address has changed since the shard started.
-  /// The last few mesh files after which a relay changed its site, or a site had gone. A renaming may take
-  /// several edits.
-  std::vector<std::shared_ptr<const Mesh>> before_moves{};
   bool one_path = false;
   /// Trunks have a network interface of their own, so nothing that they meet says anything of the players'
   /// link.

@@ -16,28 +16,12 @@ namespace {
 
 constexpr Duration kGlancePeriod = 150us;
 
-constexpr std::size_t kMovesRemembered = 64;
-
-/// Whether `differs(was, is)` for some relay that is in both.
-bool has_changed(const Mesh& before, const Mesh& after, const auto& differs) {
+/// Whether some relay that is in both has another public address.
+bool is_readdressed(const Mesh& before, const Mesh& after) {
   return &before != &after && std::ranges::any_of(after.relays, [&](const Relay& relay) {
     const Relay* const known = before.find(relay.id);
-    return known != nullptr && differs(*known, relay);
+    return known != nullptr && known->address != relay.address;
   });
-}
-
-void note_edit(ShardContext& context, const Mesh& after) {
-  const Mesh& before = context.mesh();
-  context.readdressed |=
-      has_changed(before, after, [](const Relay& was, const Relay& is) { return was.address != is.address; });
-  const auto has_moved = [&](const Relay& was, const Relay& is) {
-    return before.sites[was.site].name != after.sites[is.site].name;
-  };
-  const auto has_gone = [&](const Site& site) { return &before != &after && !after.find_site(site.name); };
-  if (!has_changed(before, after, has_moved) && std::ranges::none_of(before.sites, has_gone)) return;
-  if (context.before_moves.size() == kMovesRemembered)
-    context.before_moves.erase(context.before_moves.begin());
-  context.before_moves.push_back(context.view->mesh);
 }
 
 /// The player's message in these bytes, by whichever way it came, unless it has further to go.
@@ -155,7 +139,7 @@ void Shard::Parts::obey(Order order) {
   scheduler_.read_clock();
   std::visit(Overloaded{
                  [&](order::UseView& use) {
-                   note_edit(context_, *use.view->mesh);
+                   context_.readdressed |= is_readdressed(context_.mesh(), *use.view->mesh);
                    context_.view = std::move(use.view);
                    context_.wall_clock = use.wall_clock;
                    context_.egress.use(*context_.view);
@@ -239,8 +223,7 @@ void Shard::Parts::finish(Birth& birth) {
 
   const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
   matches_.add_seat(*local, context_, std::move(game), random_, moment_.now)
-      .found(std::move(order.spec), std::move(order.site_prints),
-             {std::move(birth.first.state), birth.first.primer}, clock, moment_);
+      .found(std::move(order.spec), {std::move(birth.first.state), birth.first.primer}, clock, moment_);
   scheduler_.tend(*local);
 }
 
@@ -436,11 +419,7 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   std::shared_ptr<const Game> game = context_.game(invite.game);
   // The authority's mesh file may be older or newer than ours.
   const Relay& me = context_.view->me();
-  const std::string& site = context_.mesh().sites[me.site].name;
-  const bool is_renamed = !context_.mesh().find_site(invite.site) && !(invite.is_limited && me.by_name);
-  if (is_renamed && invite.is_limited)
-    reply.new_site = {reinterpret_cast<const std::uint8_t*>(site.data()), site.size()};
-  const bool is_where_it_thinks = site == invite.site || is_renamed;
+  const bool is_where_it_thinks = context_.mesh().sites[me.site].name == invite.site;
   const bool may_sit = (!context_.draining || context_.relieves) && !me.entry && is_where_it_thinks &&
                        context_.egress.is_self(me.id, invite.match);
   LocalMatch* const local =

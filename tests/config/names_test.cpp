@@ -6,7 +6,6 @@
 
 #include "config/resolver.h"
 #include "config/toml_reader.h"
-#include "mesh/renaming.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -66,20 +65,6 @@ TEST(DnsNames, MistakesAreRefused) {
 TEST(DnsNames, AreInTheFingerprintAsWritten) {
   EXPECT_EQ(file_at("b.test:7000").fingerprint(), file_at("B.TEST:7000").fingerprint());
   EXPECT_NE(file_at("b.test:7000").fingerprint(), file_at("c.test:7000").fingerprint());
-}
-
-TEST(DnsNames, MayHideAMoveSoNoLimitFollowsTheirSite) {
-  const auto limit_after_renaming = [](std::string_view address) {
-    MeshFile file = file_at(address);
-    file.relays.erase(file.relays.begin());
-    const Mesh before = file.mesh();
-    file.sites[0] = file.relays[0].site = "elsewhere";
-    MatchSpec spec{.allowed_sites = {"paris"}};
-    follow_renaming(spec, std::array{std::make_shared<const Mesh>(before)}, file.mesh());
-    return spec.allowed_sites.at(0);
-  };
-  EXPECT_EQ(limit_after_renaming("192.0.2.1:7000"), "elsewhere");
-  EXPECT_EQ(limit_after_renaming("b.test:7000"), "paris");
 }
 
 class Resolving : public testing::Test {

@@ -34,7 +34,7 @@ MatchId with_a_site_renamed(Stage& stage, bool readdressed) {
   renamed.drain();
   EXPECT_TRUE(stage.run_until([&] { return !renamed.is_running(); }, 30s));
   Mesh file = *stage.mesh;
-  file.sites[2].name = "z";
+  file.sites[2] = {.name = readdressed ? "z" : "c", .own_label = "z"};
   if (readdressed) file.relays[2].address = file.relays[2].address.plus_ports(100);
   for (const auto& machine : stage.machines) machine->reload(std::make_shared<const Mesh>(file));
   if (!readdressed) renamed.start();

@@ -191,7 +191,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
   found.spec.ways_back = listed_fallbacks(match, *watch_.view());
-  context_.host.order(*port, order::Found{match, std::move(found.spec), found.sites_meant.prints()});
+  context_.host.order(*port, order::Found{match, std::move(found.spec)});
   context_.send(from, answer);
 }
 

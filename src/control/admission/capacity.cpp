@@ -512,7 +512,7 @@ std::string Capacity::describe_cover(const MatchSpec& spec) const {
     return "one of the match's sites could not seat what the loss of another would leave to it";
   const SiteIndex site = std::ranges::min(sites_to_cover(), {}, room);
   return fmt::format("the loss of {} would leave its neighbours {:.2f} cores' worth of room",
-                     view.mesh->sites[site].name, room(site));
+                     view.mesh->sites[site].label(), room(site));
 }
 
 std::set<SiteIndex> Capacity::sites_to_cover() const {

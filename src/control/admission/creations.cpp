@@ -151,9 +151,8 @@ void Creations::offer(Open::iterator entry) {
   const Found::Patience patience = age >= kWaitForRoom                                      ? kNone
                                    : 3 * (context_.now - creation.round_at) >= kWaitForRoom ? kForABurst
                                                                                             : kForAnyDoubt;
-  context_.send(creation.founder,
-                Found{entry->first, creation.lobby.spec, creation.lobby.record, patience, creation.guest,
-                      creation.lobby.entry_sites, creation.last_resort, creation.lobby.sites_meant});
+  context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record, patience,
+                                        creation.guest, creation.lobby.entry_sites, creation.last_resort});
 }
 
 bool Creations::may_wait_for_room(const Creation& creation) const {

@@ -33,9 +33,9 @@ bool needs_entries(const Mesh& mesh) {
 }
 
 bool is_way_in(const Mesh& mesh, std::string_view name) {
-  const std::optional<SiteIndex> site = mesh.find_site(name);
+  const Site* const site = mesh.site_labelled(name);
   return public_relay(mesh, name) != nullptr || std::ranges::any_of(mesh.relays, [&](const Relay& relay) {
-           return relay.entry && relay.site == site;
+           return relay.entry && &mesh.sites[relay.site] == site;
          });
 }
 
@@ -53,8 +53,11 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
   const RelayId seat = before.empty() ? kNoRelay : before.front().relay;
   const auto list = [&](const Relay* relay) { list_way_in(ticket, relay, seat, view); };
   for (const std::string& name : wish.named) {
-    const Relay* const named = public_relay(mesh, name);
-    list(named != nullptr ? named : entry_at(view, name, ticket.match, seat).relay);
+    if (const Relay* const named = public_relay(mesh, name)) {
+      list(named);
+    } else if (const Site* const site = mesh.site_labelled(name)) {
+      list(entry_at(view, site->name, ticket.match, seat).relay);
+    }
   }
 
   const auto is_entry = [&](const TicketRelay& relay) { return mesh.find(relay.relay)->entry; };
@@ -66,7 +69,7 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
     const auto counts = [&](const TicketRelay& relay) { return will_do(*mesh.find(relay.relay)); };
     std::set<std::string> sites;
     for (const TicketRelay& relay : ticket.relays) {
-      if (counts(relay)) sites.insert(relay.site);
+      if (counts(relay)) sites.insert(mesh.sites[mesh.find(relay.relay)->site].name);
     }
     const auto consider = [&](const std::string& site) {
       if (sites.size() >= 2 || sites.contains(site)) return;
@@ -80,7 +83,9 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
         consider(mesh.sites[*heir].name);
     }
     for (const std::string& site : wish.near) consider(site);
-    for (const TicketRelay& relay : before) consider(relay.site);
+    for (const TicketRelay& relay : before) {
+      if (const Site* const site = mesh.site_labelled(relay.site)) consider(site->name);
+    }
     for (const Site& site : mesh.sites) consider(site.name);
     // Where only one site has any, a second relay there is the next best.
     for (const Relay& relay : mesh.relays) {

@@ -76,7 +76,7 @@ std::vector<SiteLag> rank_sites(const std::vector<std::vector<std::uint16_t>>& p
 }
 
 TicketRelay entry_for(const Relay& relay, const MatchId& match, const Mesh& mesh) {
-  return {relay.id, mesh.sites[relay.site].name, relay.address.plus_ports(relay.port_for(match))};
+  return {relay.id, mesh.sites[relay.site].label(), relay.address.plus_ports(relay.port_for(match))};
 }
 
 /// The same relay for all of a match's players, so that a frame crosses the trunk once.
@@ -133,7 +133,6 @@ Lobby lobby_of(const request::Create& request, const MeshView& view) {
   Lobby lobby{.preferred_relay = request.prefer, .record = request.record};
   MatchSpec& spec = lobby.spec;
   spec.allowed_sites = request.sites;
-  lobby.sites_meant = SitesMeant::by(*view.mesh, spec);
   if (!request.sites.empty()) spec.seats_when_born = static_cast<std::uint8_t>(group_size(*view.mesh, spec));
   spec.empty_timeout_s = request.empty_timeout_s;
   spec.reference = request.reference;
@@ -218,8 +217,10 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
   const Mesh& mesh = *view.mesh;
   reply::Created created{.match = born.match, .seats = context.seats_of(born.seats), .whole = born.whole};
   created.far_flung = is_far_flung(view, born.seats);
-  const auto direct = std::ranges::find(lobby.sites, created.seats.front().site, &SiteLag::site);
-  if (direct != lobby.sites.end()) created.worst_rtt_ms = std::ranges::max(direct->rtt_ms);
+  if (const Relay* const authority = mesh.find(born.seats.front())) {
+    const auto direct = std::ranges::find(lobby.sites, mesh.sites[authority->site].name, &SiteLag::site);
+    if (direct != lobby.sites.end()) created.worst_rtt_ms = std::ranges::max(direct->rtt_ms);
+  }
 
   const std::vector<GameSetup::Player>& players = lobby.spec.setup.players;
   for (std::size_t index = 0; index < players.size(); ++index) {
@@ -249,9 +250,9 @@ Ticket issue_ping_ticket(const MeshView& view, Random& random) {
     const Relay* relay = way_in(view, static_cast<SiteIndex>(site), ticket.match, kNoRelay);
     // The ticket may outlast the site's trouble.
     if (relay == nullptr && !view.site_relays[site].empty()) relay = view.site_relays[site].front();
-    const std::string& name = view.mesh->sites[site].name;
-    if (const auto [entry, address] = entry_at(view, name, ticket.match, kNoRelay); entry != nullptr) {
-      ticket.relays.push_back({entry->id, name, address});
+    const Site& named = view.mesh->sites[site];
+    if (const auto [entry, address] = entry_at(view, named.name, ticket.match, kNoRelay); entry != nullptr) {
+      ticket.relays.push_back({entry->id, named.label(), address});
     } else if (relay != nullptr && !relay->is_private) {
       ticket.relays.push_back(entry_for(*relay, ticket.match, *view.mesh));
     }

@@ -24,7 +24,6 @@ struct Lobby {
   std::vector<std::string> entry_sites;
   std::string preferred_relay;
   bool record = false;
-  SitesMeant sites_meant;
 };
 
 /// All but its game and seed. It checks nothing, so it serves for a request that the mesh has outgrown.

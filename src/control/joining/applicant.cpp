@@ -57,8 +57,9 @@ std::optional<std::string> Applicant::take(SignedTerms told, std::uint64_t quest
     return "the public key is not that of its mesh";
   if (!told.terms.names(secret_) || !told.terms.fill_in({{secret_, told.old_secret.value_or(secret_)}}))
     return "its mesh has another secret";
-  if (std::optional<std::string> objection = member_.objection_in(mesh)) return objection;
-  mesh.relays.push_back(member_.relay_in(mesh));
+  Member admitted = member_;
+  if (std::optional<std::string> objection = admitted.apply_to(mesh)) return objection;
+  mesh.relays.push_back(admitted.relay_in(mesh));
   mesh_ = std::move(mesh);
   return std::nullopt;
 }

@@ -88,7 +88,8 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
   if (context_.listing_in_doubt) return;
   const Relay& relay = application.member.relay;
   const Mesh& mesh = *context_.mesh;
-  std::optional<std::string> objection = application.member.objection_in(joining::listed_part_of(mesh));
+  std::optional<std::string> objection =
+      joining::Member(application.member).apply_to(joining::listed_part_of(mesh));
   if (members_.is_full())
     objection = fmt::format("the mesh has {} joined relays already", joining::Members::kMax);
   if (!rotation_.is_newest(asked.secret)) objection = kSecretIsOld;

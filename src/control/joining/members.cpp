@@ -90,13 +90,15 @@ std::shared_ptr<const Mesh> Members::add_to(std::shared_ptr<const Mesh> mesh) {
   }
 
   Mesh whole = listed_part_of(*mesh);
-  for (const auto& [id, known] : known_) {
+  for (auto& [id, known] : known_) {
     if (known.left) continue;
-    // No mesh file can have such a name, so no match with `sites` allows it.
-    const std::string site = known.member.site + (known.member.has_lost_its_name_in(whole) ? "~former" : "");
-    if (!whole.find_site(site)) whole.sites.push_back({.name = site, .holds_seats = false, .in_file = false});
-    Relay& relay = whole.relays.emplace_back(known.member.relay);
-    relay.site = whole.find_site(site).value();
+    Member& member = known.member;
+    if (!whole.find_site(member.site)) {
+      whole.sites.push_back(
+          {.name = member.site, .holds_seats = false, .in_file = false, .own_label = member.site_label});
+    }
+    Relay& relay = whole.relays.emplace_back(member.relay_in(whole));
+    member.site_label = whole.sites[relay.site].own_label;
     if (owners.at(relay.name).second != id) relay.name = unique_name(relay.name, id);
   }
   return std::make_shared<const Mesh>(std::move(whole));

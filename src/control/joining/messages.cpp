@@ -6,39 +6,37 @@
 #include "mesh/scatter.h"
 
 namespace tw::joining {
+namespace {
 
-Member Member::of(const Relay& relay, const Mesh& mesh) {
-  Member member{relay, mesh.sites[relay.site].name};
-  for (const Relay& listed : mesh.listed()) {
-    if (listed.site == relay.site && member.neighbours.size() < kNeighboursMax)
-      member.neighbours.push_back(listed.id);
-  }
-  return member;
+std::string no_such_site(std::string_view label, const Mesh& mesh) {
+  std::vector<std::string> labels(mesh.sites.size());
+  std::ranges::transform(mesh.sites, labels.begin(), &Site::label);
+  return fmt::format("the mesh has no site \"{}\"; its sites are {}", label, fmt::join(labels, ", "));
 }
 
-bool Member::has_lost_its_name_in(const Mesh& mesh) const {
-  bool one_is_elsewhere = false;
-  for (const RelayId id : neighbours) {
-    const Relay* const neighbour = mesh.find(id);
-    if (neighbour == nullptr) continue;
-    if (mesh.sites[neighbour->site].name == site) return false;
-    one_is_elsewhere = true;
-  }
-  return one_is_elsewhere && mesh.lists_site(site);
+}  // namespace
+
+Member Member::of(const Relay& relay, const Mesh& mesh) {
+  return {relay, mesh.sites[relay.site].name, mesh.sites[relay.site].own_label};
+}
+
+std::optional<std::string> Member::apply_to(const Mesh& mesh) {
+  const Site* const named = mesh.site_labelled(site);
+  if (named == nullptr) return no_such_site(site, mesh);
+  site = named->name;
+  return objection_in(mesh);
 }
 
 std::optional<std::string> Member::objection_in(const Mesh& mesh) const {
   const std::optional<SiteIndex> index = mesh.find_site(site);
   if (!index) {
-    std::vector<std::string> names(mesh.sites.size());
-    std::ranges::transform(mesh.sites, names.begin(), &Site::name);
-    return fmt::format("the mesh has no site \"{}\"; its sites are {}", site, fmt::join(names, ", "));
+    const std::string label = site_label.value_or(site);
+    if (mesh.site_labelled(label) == nullptr) return no_such_site(label, mesh);
+    return fmt::format("the site that it joined has gone, and \"{}\" is now the name of another", label);
   }
-  if (has_lost_its_name_in(mesh))
-    return fmt::format("the relays that site \"{}\" had are now at another, and others have its name", site);
   if (!relay.entry && !mesh.sites[*index].holds_seats)
     return fmt::format("the mesh file lists only entry relays at site \"{}\", so only those can join there",
-                       site);
+                       mesh.sites[*index].label());
   if (relay.is_private && std::ranges::none_of(mesh.listed(), &Relay::entry))
     return "the mesh file lists no entry relay, so a relay needs an address that players can reach";
   return std::nullopt;

@@ -9,25 +9,25 @@
 
 namespace tw::joining {
 
-/// A joined relay. None of this changes while it runs.
+/// A joined relay. Only its site's label can change while it runs.
 struct Member {
-  static constexpr std::size_t kNeighboursMax = 4;
-
   Relay relay;
-  std::string site;                   ///< In place of `relay.site`, which depends on the mesh file.
-  std::vector<RelayId> neighbours{};  ///< The first listed relays that its site had when it joined.
+  /// Its site's id, in place of `relay.site`, which depends on the mesh file. An applicant knows only the
+  /// label, and gives that.
+  std::string site;
+  std::optional<std::string> site_label{};  ///< As in Site, for when the file has lost that.
 
   static Member of(const Relay& relay, const Mesh& mesh);
-  /// Whether this mesh file gives its site's name to another site.
-  [[nodiscard]] bool has_lost_its_name_in(const Mesh& mesh) const;
+  /// Turns an applicant's label into the id. Returns why this mesh file does not admit it, if so.
+  [[nodiscard]] std::optional<std::string> apply_to(const Mesh& mesh);
   /// Why this mesh file admits no such relay, if it does not. One that runs already is kept while it drains.
   [[nodiscard]] std::optional<std::string> objection_in(const Mesh& mesh) const;
   /// The mesh must have its site.
   [[nodiscard]] Relay relay_in(const Mesh& mesh) const;
 
   void fields(auto& io) {
-    io(relay, site, relay.started_ms, neighbours);
-    io.require(is_joined(relay.id) && neighbours.size() <= kNeighboursMax);
+    io(relay, site, relay.started_ms, site_label);
+    io.require(is_joined(relay.id));
   }
 };
 
@@ -94,7 +94,7 @@ struct Terms {
 
   void fields(auto& io) {
     io(secret_name, other_secret_name, mesh.told_public_key, mesh.seats, mesh.sites, mesh.relays,
-       mesh.retention_s, mesh.expired_through_s, mesh.games, mesh.api_settings);
+       mesh.retention_s, mesh.expired_through_s, mesh.games, mesh.api_settings, mesh.hide_seats);
     marked_flag(io, 1, mesh.limits_tokens);
     RelayId last = kNoRelay;
     for (const Relay& relay : mesh.relays)

@@ -97,7 +97,7 @@ void Inspections::answer(RelayId from, const Inspect& inspect, const reply::Stat
 std::vector<Inspection::Trunk> Inspections::trunks() const {
   const MeshView& view = *watch_.view();
   std::vector<Inspection::Trunk> trunks;
-  for (const Site& site : view.mesh->sites) trunks.push_back({.site = site.name});
+  for (const Site& site : view.mesh->sites) trunks.push_back({.site = site.label()});
   for (const Relay& relay : view.mesh->relays) {
     const RelayCondition& condition = view.of(relay);
     Inspection::Trunk& trunk = trunks[relay.site];

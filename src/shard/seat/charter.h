@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "game/game.h"
-#include "mesh/renaming.h"
 #include "spec/match_spec.h"
 
 namespace tw {
@@ -13,7 +12,6 @@ struct Charter {
   MatchId id;
   MatchSpec spec;
   std::shared_ptr<const Game> game;
-  std::vector<SitePrints> site_prints{};
 };
 
 }  // namespace tw

@@ -60,7 +60,6 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
   Reader reader(contents ? contents->header : ByteView{});
   charter_.spec = reader.read<MatchSpec>();
-  charter_.site_prints = reader.read<std::vector<SitePrints>>();
   Bytes state(table.state_bytes);
   if (contents) contents->delta.apply(state);
   replica_ = {.ledger = reader.read<Ledger>(),
@@ -416,8 +415,8 @@ std::optional<Snapshot> CommittedState::snapshot(bool diverged) {
   // If the game cannot make the state again, the ledger is still of use.
   Bytes zeros(replica_.state.state_bytes());
   const ByteView content =
-      context_.packer.pack(context_.host, zeros, state.value_or(zeros), charter_.spec, charter_.site_prints,
-                           replica_.ledger, replica_.state.primer(), replica_.fit && state, diverged);
+      context_.packer.pack(context_.host, zeros, state.value_or(zeros), charter_.spec, replica_.ledger,
+                           replica_.state.primer(), replica_.fit && state, diverged);
   return Snapshot{index_, log().epoch_at(index_), log().seating_at(index_), {content.begin(), content.end()}};
 }
 

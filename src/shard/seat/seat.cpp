@@ -1,7 +1,6 @@
 #include "shard/seat/seat.h"
 
 #include "group/timing.h"
-#include "mesh/renaming.h"
 #include "shard/seat/logged_time.h"
 
 namespace tw {
@@ -34,11 +33,9 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
       links_(links),
       charter_{.id = match, .game = std::move(game)} {}
 
-void Seat::found(MatchSpec spec, std::vector<SitePrints> prints, HostedStates state, MatchClock clock,
-                 const Moment& moment) {
+void Seat::found(MatchSpec spec, HostedStates state, MatchClock clock, const Moment& moment) {
   now_ = moment.now;
   charter_.spec = std::move(spec);
-  charter_.site_prints = std::move(prints);
   state_.found(std::move(state));
   group_.found();
   note_condition();
@@ -60,7 +57,6 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   note_condition();
   const Follower::Received received = standby()->follower.receive(from, message, arrival, now_);
   if (received.snapshot) {
-    mesh_.reset();  // The sender may have an older mesh file.
     state_.adopt(*received.snapshot, now_);
     note_condition();
     start_tape(false);
@@ -149,11 +145,6 @@ bool Seat::reconsider() {
 void Seat::run(const Moment& moment) {
   if (state_.broken()) return;
   now_ = moment.now;
-  if (mesh_ != context_.view->mesh && state_.seeded()) {
-    mesh_ = context_.view->mesh;
-    follow_renaming(charter_.spec, context_.before_moves, *mesh_, charter_.site_prints);
-    follow_prints(charter_.spec, charter_.site_prints, context_.before_moves, *mesh_);
-  }
   if (Standby* const role = standby()) {
     if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);
     poll(moment);

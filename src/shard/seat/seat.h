@@ -23,8 +23,7 @@ class Seat {
        std::shared_ptr<const Game> game, SeatToken token, Instant now);
 
   /// Makes this the first authority of a new match.
-  void found(MatchSpec spec, std::vector<SitePrints> prints, HostedStates state, MatchClock clock,
-             const Moment& moment);
+  void found(MatchSpec spec, HostedStates state, MatchClock clock, const Moment& moment);
 
   void receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment);
   [[nodiscard]] SliceStore& slices() { return slices_; }
@@ -167,7 +166,6 @@ class Seat {
   ShardContext& context_;
   Group group_;
   std::unique_ptr<recording::Tape> tape_;  ///< If the match is recorded.
-  std::shared_ptr<const Mesh> mesh_;       ///< The one whose names of sites the charter has.
   Instant now_;                            ///< As of the call in progress.
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;
