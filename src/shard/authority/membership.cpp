@@ -403,10 +403,9 @@ void Membership::send_invitations(Instant now) {
     invitation.resend = now + timing::kMarginMin + round_trip_to(*context_.view, invitation.relay);
     const Relay* const relay = context_.mesh().find(invitation.relay);
     if (relay == nullptr) continue;
-    context_.egress.send(
-        invitation.relay, charter_.id, Traffic::kLog,
-        between::Invite{charter_.id, group_.self().token, charter_.spec.game,
-                        context_.mesh().sites[relay->site].name, !charter_.spec.allowed_sites.empty()});
+    context_.egress.send(invitation.relay, charter_.id, Traffic::kLog,
+                         between::Invite{charter_.id, group_.self().token, charter_.spec.game,
+                                         context_.mesh().sites[relay->site].name});
   }
 }
 
@@ -415,11 +414,8 @@ void Membership::hear_reply(RelayId from, const between::Reply& reply, Instant n
       0)
     return;
   const SeatId seat{from, reply.seat};
-  // If we know its new site, it has moved there.
-  const bool accepted =
-      reply.accepted && !context_.mesh().find_site(std::string(reply.new_site.begin(), reply.new_site.end()));
-  if (!accepted) refusers_.push_back(from);
-  if (!accepted || seating().has(seat)) return avoid(from, now);
+  if (!reply.accepted) refusers_.push_back(from);
+  if (!reply.accepted || seating().has(seat)) return avoid(from, now);
   leader_.recruit(seat, now);
   recruited_ = now;
   busy_ = true;

@@ -45,22 +45,16 @@ struct Invite {
   SeatToken from{};
   GameVersion game{};
   std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
-  /// The match may use only some sites. A name that the relay does not know counts as a renaming, but then
-  /// only if the relay is at a numeric address, and so has not moved.
-  bool is_limited = false;
 
-  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site, is_limited); }
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site); }
 };
 
 struct Reply {
   SeatToken to{};
   bool accepted = false;
   SeatToken seat{};
-  ByteView new_site{};  ///< If it took a limited match's invitation for a renaming.
 
-  void fields(auto& io) {
-    io(Fixed<kSeatTokenBytes>(to), accepted, Fixed<kSeatTokenBytes>(seat), Rest{new_site});
-  }
+  void fields(auto& io) { io(Fixed<kSeatTokenBytes>(to), accepted, Fixed<kSeatTokenBytes>(seat)); }
 };
 
 /// A player's up::Message, from the relay where its link ends.
