@@ -7,6 +7,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
+#include <exception>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -17,14 +18,14 @@
 
 namespace tw {
 
-/// A new, empty folder. It stays if the test fails.
+/// A new, empty folder. It stays if the test fails, or is about to by an exception.
 class ScratchFolder {
  public:
   ScratchFolder() : path(make()) {}
   ScratchFolder(const ScratchFolder&) = delete;
   ScratchFolder& operator=(const ScratchFolder&) = delete;
   ~ScratchFolder() {
-    if (::testing::Test::HasFailure()) {
+    if (::testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
       std::cerr << "The test's files are in " << path.string() << '\n';
     } else {
       std::filesystem::remove_all(path);

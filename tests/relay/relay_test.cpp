@@ -55,7 +55,7 @@ class Relays : public ::testing::Test {
   }
   ~Relays() override {
     relays.clear();
-    std::filesystem::remove_all(folder);
+    if (!HasFailure()) std::filesystem::remove_all(folder);
   }
 
   [[nodiscard]] RelayProcess::Settings settings(std::size_t index) const {

@@ -1,15 +1,15 @@
 // A studio's web site, in a scratch folder: the package from its tarball, the manual's example, and a native player.
 import { execFileSync } from "node:child_process";
-import { copyFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { copyFileSync, existsSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { extname, join } from "node:path";
 import { after } from "node:test";
-import { ROOT } from "./lab.js";
+import { ROOT, removeUnlessFailed } from "./lab.js";
 
 export const ORIGIN = "http://127.0.0.1:8000";
 export const folder = mkdtempSync(join(tmpdir(), "tidewater-web-"));
-process.on("exit", () => rmSync(folder, { recursive: true, maxRetries: 5 }));
+removeUnlessFailed(folder);
 
 export function buildSite() {
   /** @type {(program: string, ...words: string[]) => void} */

@@ -17,7 +17,15 @@ export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 /** Only a failure waits this long. */
 const PATIENCE_MS = 120000;
 
-/** Runs `tidewater-lab` with a fresh folder. Both go when the file's tests are over. @param {string[]} words */
+/** The folder goes as the process ends, unless a test has failed. @param {string} folder */
+export function removeUnlessFailed(folder) {
+  process.on("exit", (code) => {
+    if (code || process.exitCode) console.error(`The test's files are in ${folder}`);
+    else rmSync(folder, { recursive: true, maxRetries: 5 });
+  });
+}
+
+/** Runs `tidewater-lab` with a fresh folder, until the file's tests are over. @param {string[]} words */
 export function startLab(...words) {
   const out = mkdtempSync(join(tmpdir(), "tidewater-web-"));
   const lab = spawn(join(ROOT, "build/bin/tidewater-lab"), [...words, "--out", out], {
@@ -32,8 +40,8 @@ export function startLab(...words) {
   after(async () => {
     lab.kill();
     await ended;
-    rmSync(out, { recursive: true });
   });
+  removeUnlessFailed(out);
   /** @param {RegExp} pattern */
   const printed = (pattern) =>
     until(`the lab prints ${pattern}`, async () => {
