@@ -13,6 +13,7 @@ MatchClocks::MatchClocks(const Facts& facts) : tick_rate_(facts.tick_rate()) {
   for (const Sight& frame : facts.provisional) {
     Clock& clock = clocks_[frame.epoch];
     clock.origin = std::min(clock.origin, frame.at - length_of(frame.tick));
+    clock.first_frame = std::min(clock.first_frame, frame.at);
     clock.oldest_head = std::min(clock.oldest_head, frame.tick);
     clock.newest_head = std::max(clock.newest_head, frame.tick);
     if (++clock.frames <= kFramesToJudgeClock) clock.known_from = frame.tick;
@@ -47,6 +48,11 @@ void MatchClocks::note_delivery(const InputFact& input, Instant at) {
 bool MatchClocks::knows(Epoch epoch) const {
   const auto found = clocks_.find(epoch);
   return found != clocks_.end() && found->second.frames >= kFramesToJudgeClock;
+}
+
+bool MatchClocks::served_by(Epoch epoch, Instant at) const {
+  const auto found = clocks_.find(epoch);
+  return found != clocks_.end() && found->second.first_frame <= at;
 }
 
 std::optional<Instant> MatchClocks::earliest_due(Epoch epoch, Tick tick) const {

@@ -8,6 +8,9 @@ namespace tw::check {
 /// A frame that is not held leaves this soon after its tick is due, and a delivery is noted this soon.
 inline constexpr Duration kClockSlack = 5ms;
 
+/// Whether what was delivered then may have been lost. An authority's failure costs its successor nothing.
+bool troubled(const Facts& facts, Instant at);
+
 class MatchClocks {
  public:
   explicit MatchClocks(const Facts& facts);
@@ -20,10 +23,13 @@ class MatchClocks {
   [[nodiscard]] std::optional<Instant> earliest_due(Epoch epoch, Tick tick) const;
   /// Of an epoch that it knows.
   [[nodiscard]] Tick newest_head(Epoch epoch) const { return clocks_.at(epoch).newest_head; }
+  /// Whether any player had a frame of the epoch that left by then.
+  [[nodiscard]] bool served_by(Epoch epoch, Instant at) const;
 
  private:
   struct Clock {
     Instant origin = kNever;  ///< When tick 0 was due, at the latest.
+    Instant first_frame = kNever;
     Tick oldest_head{UINT32_MAX};
     Tick newest_head;
     Tick known_from;       ///< The head by which enough frames had been seen.

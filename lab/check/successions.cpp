@@ -55,14 +55,14 @@ bool is_in_the_pause(const Facts& facts, const MatchClocks& clocks, const histor
 }
 
 /// Whether a predecessor can rightly have found it too far ahead. A successor delivers the verdicts in its
-/// log too.
+/// log too. It may itself have passed the input on, while it was a standby.
 bool may_have_inherited_refusal(const Facts& facts, const history::Succession& succession, std::size_t player,
                                 InputSeq seq) {
   const InputFact& input = facts.inputs[player][seq.value];
   return input.may_be_far_ahead(facts.tick_rate()) &&
          std::ranges::any_of(facts.deliveries[player], [&](const Delivery& delivery) {
-           return delivery.relay != succession.relay && delivery.diary == input.diary &&
-                  delivery.first <= seq && seq <= delivery.last && delivery.at < succession.log_ended_by;
+           return delivery.diary == input.diary && delivery.first <= seq && seq <= delivery.last &&
+                  delivery.at - kClockSlack < succession.log_ended_by;
          });
 }
 
@@ -83,7 +83,12 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
         lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
     const std::optional<Instant> was_due =
         arrival ? clocks.earliest_due(succession.previous_epoch, stamp) : std::nullopt;
-    const bool known = !lost || (was_due && clocks.knows(succession.epoch));
+    // A client with no frame yet names no epoch. What it submits to a successor that already serves is no
+    // inherited input, and like any other it may have met a full socket.
+    const bool may_be_dropped = arrival && input.submitted_after.epoch == Epoch{} &&
+                                clocks.served_by(succession.epoch, input.submitted_at) &&
+                                troubled(facts, *arrival);
+    const bool known = !lost || (was_due && clocks.knows(succession.epoch) && !may_be_dropped);
     ++notebook.counts(known).inherited_inputs;
     if (!known || !lost) continue;
 

@@ -18,8 +18,8 @@ class WindowCheck {
     for (const InputFact& input : facts_.inputs[player_]) {
       if (input.verdict) check_choice(input);
       if (input.delivered) {
-        const bool checked =
-            !troubled(*input.delivered) && (input.verdict ? check_timely(input) : check_unanswered(input));
+        const bool checked = !troubled(facts_, *input.delivered) &&
+                             (input.verdict ? check_timely(input) : check_unanswered(input));
         ++notebook_.counts(checked).deliveries;
       }
       if (input.accepted()) passed_ = std::max(passed_, input.input.stamp);
@@ -29,14 +29,6 @@ class WindowCheck {
   }
 
  private:
-  /// Whether what was delivered then may have been lost. An authority's failure costs its successor nothing.
-  [[nodiscard]] bool troubled(Instant at) const {
-    return std::ranges::any_of(facts_.history.troubles, [&](const history::Trouble& trouble) {
-      return !trouble.must_resume && trouble.from - kRewindWindow <= at &&
-             at <= trouble.until + kRewindWindow;
-    });
-  }
-
   void check_choice(const InputFact& input) {
     const bool may_move = input.input.if_late == IfLate::kMove;
     if (input.verdict->fate == Fate::kMoved && !may_move) {
@@ -52,7 +44,7 @@ class WindowCheck {
   /// An input has arrived only when those before it have. Any that was applied came inside its own window,
   /// and so inside theirs. Of the rest, the relay's word is taken only if no delivery is known.
   void hold_later_ones(const InputFact& input) {
-    if (input.delivered && has_one_judge(input) && !troubled(*input.delivered)) {
+    if (input.delivered && has_one_judge(input) && !troubled(facts_, *input.delivered)) {
       held_until_ = std::max(held_until_, *input.delivered);
     } else if (input.verdict->late_ticks > 0) {
       late_until_ = std::max(late_until_, input.arrival());
@@ -140,6 +132,12 @@ class WindowCheck {
 };
 
 }  // namespace
+
+bool troubled(const Facts& facts, Instant at) {
+  return std::ranges::any_of(facts.history.troubles, [&](const history::Trouble& trouble) {
+    return !trouble.must_resume && trouble.from - kRewindWindow <= at && at <= trouble.until + kRewindWindow;
+  });
+}
 
 void check_window(const Facts& facts, Notebook& notebook) {
   const MatchClocks clocks(facts);

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <thread>
 
@@ -35,7 +36,13 @@ class TrunkProxy::Lane {
     }
   }
 
+  /// `served` counts the relays that it serves.
+  [[nodiscard]] Instant last_passed(RelayNumber sender, std::size_t served) const {
+    return last_passed_[served * file_.relays.size() + sender].load(std::memory_order_relaxed);
+  }
+
   void start() {
+    last_passed_ = std::vector<std::atomic<Instant>>(trunks_.size());
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   }
 
@@ -159,6 +166,9 @@ class TrunkProxy::Lane {
     const std::size_t size = datagram.bytes.size();
     const std::optional<Instant> left = cross(weather_.line_from(*sender), datagram.arrival, size);
     if (!left || trunk.blocked) return;
+    std::atomic<Instant>& last = last_passed_[doors_[door].first_trunk + *sender];
+    if (finder_.at(datagram.from) && datagram.arrival > last.load(std::memory_order_relaxed))
+      last.store(datagram.arrival, std::memory_order_relaxed);
 
     // Links are in series: each copy that leaves one enters the next.
     times_.assign(1, *left);
@@ -195,6 +205,8 @@ class TrunkProxy::Lane {
   std::vector<Door> doors_;
   std::vector<pollfd> polled_;
   std::vector<Trunk> trunks_;
+  std::vector<std::atomic<Instant>>
+      last_passed_;  ///< By trunk. The notice of a death is not the relay's own.
   DelayLine<Label> line_;
   std::vector<Instant> times_;
   std::vector<Instant> entering_;
@@ -214,6 +226,10 @@ TrunkProxy::TrunkProxy(const Scenario& scenario, const MeshFile& file, const Wea
 }
 
 TrunkProxy::~TrunkProxy() = default;
+
+Instant TrunkProxy::last_passed(RelayNumber sender, RelayNumber receiver) const {
+  return lanes_[receiver % lanes_.size()]->last_passed(sender, receiver / lanes_.size());
+}
 
 CarrierFigures TrunkProxy::stop() {
   CarrierFigures figures;

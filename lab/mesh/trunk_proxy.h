@@ -16,6 +16,8 @@ class TrunkProxy {
   TrunkProxy(const Scenario& scenario, const MeshFile& file, const Weather& weather);
   ~TrunkProxy();
 
+  /// When the newest datagram that it has let through on that trunk left the sender. From any thread.
+  [[nodiscard]] Instant last_passed(RelayNumber sender, RelayNumber receiver) const;
   CarrierFigures stop();
 
  private:

@@ -51,6 +51,9 @@ struct Circumstances {
   /// By relay: when its line dropped datagrams or kept them waiting, either way.
   std::map<RelayNumber, std::vector<Interval>> full_lines;
   std::uint32_t tick_rate = 60;
+  /// When a relay was last heard on the trunks that a fault silenced, if that was after the fault began, and
+  /// otherwise when it began. On a starved machine a fault lands late.
+  std::map<std::pair<const Fault*, RelayNumber>, Instant> last_heard{};
 };
 
 }  // namespace tw::lab

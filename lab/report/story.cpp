@@ -13,8 +13,6 @@ constexpr Duration kLeftOutAfterHandoff = 100ms;
 constexpr Duration kAftermath = 2s;
 /// A standby that has been well for this long has caught up, or is known to have lost its seat.
 constexpr Duration kSeatLossNoticed = 1s;
-/// A signal or a change of the weather has taken effect this long after its strike began.
-constexpr Duration kStrikeLands = 5ms;
 
 bool hits_authority(const Strike& strike, RelayNumber authority) {
   return strike.stops(authority) || strike.isolates(authority);
@@ -313,8 +311,9 @@ std::vector<history::Succession> Story::successions() const {
                             return strike.blocks_trunk(previous->relay, standby);
                           });
         const bool stopped = strike.stops(previous->relay) && strike.fault->kind != Fault::Kind::kDrain;
-        if ((mute || stopped) && strike.until >= event.at)
-          log_ended_by = std::min(log_ended_by, strike.from + kStrikeLands);
+        const auto heard = around_.last_heard.find({strike.fault, previous->relay});
+        if ((mute || stopped) && strike.until >= event.at && heard != around_.last_heard.end())
+          log_ended_by = std::min(log_ended_by, heard->second);
       }
       std::ranges::copy(steps_between(*previous, event, log_ended_by), std::back_inserter(successions));
     }

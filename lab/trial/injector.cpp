@@ -20,6 +20,7 @@ Injector::Injector(Circumstances& circumstances, Rig& rig, Matchmaker& matchmake
       dice_(scenario_.seed + 2) {}
 
 void Injector::poll(Instant now) {
+  listen();
   bool changed = std::exchange(timed_, around_.timed.contains(now)) != around_.timed.contains(now);
   for (Strike& strike : around_.strikes) {
     const Fault& fault = *strike.fault;
@@ -55,6 +56,7 @@ void Injector::start(const Fault& fault, Instant now) {
   around_.strikes.push_back(strike);
   if (fault.stops_process()) rig_.mesh.apply(strike);
   if (fault.kind == Kind::kGrow) rig_.mesh.grow(strike);
+  expect_silence(strike);
   announce(strike, now, "");
   if (fault.kind == Kind::kSurge) matchmaker_.surge(strike);
   if (fault.kind == Kind::kReconnect) matchmaker_.reconnect(strike, dice_);
@@ -62,9 +64,28 @@ void Injector::start(const Fault& fault, Instant now) {
 
 void Injector::undo(Strike& strike, Instant now) {
   strike.until = now;
+  listen();
+  std::erase_if(silences_, [&](const Silence& silence) { return silence.fault == strike.fault; });
   if (strike.fault->stops_process()) rig_.mesh.undo(strike);
   if (strike.fault->kind == Kind::kSurge) matchmaker_.end_surge(strike);
   announce(strike, now, "end of ");
+}
+
+void Injector::expect_silence(const Strike& strike) {
+  for (RelayNumber sender = 0; sender < scenario_.relays.size(); ++sender) {
+    for (RelayNumber receiver = 0; receiver < scenario_.relays.size(); ++receiver) {
+      if (!strike.stops(sender) && !strike.blocks_trunk(sender, receiver)) continue;
+      silences_.push_back({strike.fault, sender, receiver});
+      around_.last_heard[{strike.fault, sender}] = strike.from;
+    }
+  }
+}
+
+void Injector::listen() {
+  for (const Silence& silence : silences_) {
+    Instant& heard = around_.last_heard[{silence.fault, silence.sender}];
+    heard = std::max(heard, rig_.proxy.last_passed(silence.sender, silence.receiver));
+  }
 }
 
 std::vector<RelayNumber> Injector::choose(const Target& target, const std::vector<RelayNumber>& avoid) {

@@ -17,6 +17,15 @@ class Injector {
   void relent(Instant now);
 
  private:
+  /// One direction of a trunk, on which a fault in force should let nothing more through.
+  struct Silence {
+    const Fault* fault;
+    RelayNumber sender;
+    RelayNumber receiver;
+  };
+
+  void expect_silence(const Strike& strike);
+  void listen();
   void start(const Fault& fault, Instant now);
   void undo(Strike& strike, Instant now);
   std::vector<RelayNumber> choose(const Target& target, const std::vector<RelayNumber>& avoid);
@@ -29,6 +38,7 @@ class Injector {
   Matchmaker& matchmaker_;
   std::ostream& log_;
   Dice dice_;
+  std::vector<Silence> silences_;
   std::size_t next_ = 0;
   Instant next_close_look_;
   bool timed_ = false;

@@ -448,6 +448,31 @@ TEST_F(TakenOver, F1221WindowForgivesAnInputThatThePredecessorCanHaveFoundTooFar
   EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1) << "the log ended before it was delivered";
 }
 
+TEST_F(TakenOver, F1316AStandbyMayHavePassedOnTheInputThatItsPredecessorFoundTooFarAhead) {
+  entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
+  std::erase_if(lines_[0], [](const Line& line) {
+    const auto* frame = std::get_if<Provisional>(&line.second);
+    return frame != nullptr && frame->head >= Tick{80} && frame->head <= Tick{100};
+  });
+  erase_from<Delivered>(0, due(96));
+  EXPECT_EQ(losses_if_handed(kSuccessor, 20ms), 0);
+  EXPECT_EQ(losses_if_handed(kSuccessor, 60ms), 1) << "the log had ended";
+}
+
+TEST_F(TakenOver, F1317ARejoinedClientsInputIsJudgedByTheDropsOfASuccessorThatAlreadyServes) {
+  std::erase_if(lines_[0], [](const Line& line) {
+    return std::holds_alternative<Provisional>(line.second) && line.first < due(104);
+  });
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1) << "it was submitted before the takeover";
+  for (auto& [at, written] : lines_[0]) {
+    if (const auto* input = std::get_if<Submitted>(&written); input != nullptr && input->seq == InputSeq{96})
+      at = due(105);
+  }
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 0);
+  match_.troubles.clear();
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1) << "no drop was recorded";
+}
+
 TEST_F(TakenOver, WindowCountsOnlyTheInputsThatADatagramHeld) {
   lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false, 9});
   EXPECT_EQ(check().checked.window_losses, 0);

@@ -288,6 +288,7 @@ TEST_F(ReportTest, TheCheckerIsToldOfASkippedEpochOnlyIfItsAuthoritySteppedDown)
   record.activity = {
       {.relay = kLondon, .kind = Kind::kBorn, .at = kStart, .epoch = {1}},
       {.relay = kParis, .kind = Kind::kTookOver, .at = kStart + 5400ms, .epoch = {3}, .other = kLondon}};
+  around.last_heard[{&faults.back(), kLondon}] = kStart + 5001ms;
   const auto successions = [&] { return Story(record, around).successions(); };
   ASSERT_EQ(successions().size(), 1);
   const Instant died = successions()[0].log_ended_by;
@@ -303,6 +304,17 @@ TEST_F(ReportTest, TheCheckerIsToldOfASkippedEpochOnlyIfItsAuthoritySteppedDown)
 
   around.overflows.push_back({kAmsterdam, {kStart + 5100ms, kStart + 5200ms}});
   EXPECT_THAT(successions(), ElementsAre(inherits({3}, stepped_down)));
+}
+
+TEST_F(ReportTest, F1316ALogEndsWhenItsRelayWasLastHeardAndNotWhenTheLabMeantToKillIt) {
+  strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
+  record.activity = {
+      {.relay = kLondon, .kind = Kind::kBorn, .at = kStart, .epoch = {1}},
+      {.relay = kParis, .kind = Kind::kTookOver, .at = kStart + 5600ms, .epoch = {2}, .other = kLondon}};
+  for (const Instant heard : {kStart + 5001ms, kStart + 5258ms}) {
+    around.last_heard[{&faults.back(), kLondon}] = heard;
+    EXPECT_EQ(Story(record, around).successions().at(0).log_ended_by, heard);
+  }
 }
 
 TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
