@@ -56,19 +56,27 @@ std::shared_ptr<MeshArguments> add_mesh_arguments(CLI::App& command) {
   return arguments;
 }
 
+void add_relay(CLI::App& command, std::filesystem::path& relay) {
+  command.add_option("--relay", relay, "Another release's tidewater, which brings its own games")
+      ->check(CLI::ExistingFile);
+}
+
 void add_trial(CLI::App& app, int& status) {
   CLI::App* command = app.add_subcommand("trial", "Play a scenario on a real mesh, and check the promises");
   const auto io = std::make_shared<std::string>("sockets");
   command->add_option("--io", *io, "xdp gives each relay a network namespace and a veth, and needs root")
       ->check(CLI::IsMember({"sockets", "xdp"}));
-  command->callback([&status, io, arguments = add_mesh_arguments(*command)] {
+  const auto relay = std::make_shared<std::filesystem::path>();
+  add_relay(*command, *relay);
+  command->callback([&status, io, relay, arguments = add_mesh_arguments(*command)] {
     const Scenario scenario = arguments->read();
     std::optional<VethNetwork> network;
     std::vector<unsigned> threads;
-    for (const RelayPlan& relay : scenario.relays) threads.push_back(relay.threads);
+    for (const RelayPlan& plan : scenario.relays) threads.push_back(plan.threads);
     if (*io == "xdp") network.emplace(threads);
-    const api::Json report =
-        run_trial(scenario, {.out = arguments->out, .venue = network ? network->venue() : Venue{}});
+    Venue venue = network ? network->venue() : Venue{};
+    venue.other_relay = *relay;
+    const api::Json report = run_trial(scenario, {.out = arguments->out, .venue = venue});
     status = report.at("violations").empty() ? 0 : kPromiseBroken;
   });
   command->get_option("scenario")->required();
@@ -240,6 +248,7 @@ void add_bench(CLI::App& app, int& status) {
   command->add_option("--game-options", options->game.options, "The module's options")->needs(game);
   command->add_option("--enet-game-options", options->enet_game_options, "Other options for the plain server")
       ->needs(game);
+  add_relay(*command, options->relay);
   command->add_option("--setup", options->game.setup, "Each match's setup");
   command->add_option("--threads", options->threads, "Compare this many threads a relay with one, instead")
       ->check(CLI::Range(1, 64));

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "lab/mesh/steal_meter.h"
 #include "lab/shaping/delay_line.h"
 #include "net/clock.h"
 
@@ -143,9 +144,14 @@ Measurement run_baseline(const Contender& contender, const Stage& stage, const T
     crowds.emplace_back(lab::kSlot, [&] { return contender.players(crowd, traffic); });
   }
   net::sleep_until(net::now() + kWarmUp);
+  const lab::StealMeter steal(venue);
   const Totals start(stage, servers, crowds);
   net::sleep_until(start.at + duration);
-  return compare(start, Totals(stage, servers, crowds), traffic.matches * venue.hosts.size());
+  Measurement measurement =
+      compare(start, Totals(stage, servers, crowds), traffic.matches * venue.hosts.size());
+  measurement.host_steal_pct = steal.pct();
+  measurement.is_void = measurement.host_steal_pct > lab::kHostStealPctMax;
+  return measurement;
 }
 
 }  // namespace tw::bench

@@ -1,7 +1,6 @@
 #include "lab/bench/bench.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <cmath>
 
@@ -12,6 +11,7 @@
 #include "lab/bench/scaling.h"
 #include "lab/bench/series.h"
 #include "lab/mesh/rig.h"
+#include "lab/mesh/steal_meter.h"
 
 namespace tw::bench {
 namespace {
@@ -104,6 +104,8 @@ class Contest {
                                    {"matches_per_core", run.measurement.matches_per_core},
                                    {"receive_share", run.measurement.receive_share},
                                    {"held", run.measurement.held},
+                                   {"host_steal_pct", run.measurement.host_steal_pct},
+                                   {"void", run.measurement.is_void},
                                    {"counts", run.counts},
                                    {"remark", run.measurement.remark}});
       }
@@ -124,8 +126,8 @@ class Contest {
                                options_.game.module.empty() ? Series::kFirstMatches : Series::kMatchesMin)};
     if (name == "tidewater") {
       entry.run = [this](std::size_t matches, Duration duration) {
-        const MeshMeasurement mesh =
-            run_tidewater(*stage_, {matches * kServers, false, options_.game}, duration, scratch_);
+        const MeshMeasurement mesh = run_tidewater(
+            *stage_, {matches * kServers, false, options_.game, options_.relay}, duration, fresh_folder());
         sizes_ = mesh.sizes;
         return mesh.measurement;
       };
@@ -142,16 +144,28 @@ class Contest {
   void enter(const std::string& name, Spread spread) {
     entries_.push_back({name,
                         [this, spread](std::size_t matches, Duration duration) {
-                          return run_spread(kind(), spread, matches, options_.game, duration, scratch_);
+                          return run_spread(kind(), spread, matches, options_.game, options_.relay, duration,
+                                            fresh_folder());
                         },
                         Series::at(options_.matches != 0 ? options_.matches : kScalingMatches)});
+  }
+
+  /// Beside the results, where a run that fails leaves its record.
+  const std::filesystem::path& fresh_folder() {
+    const std::filesystem::path runs = std::filesystem::path(options_.json) += ".runs";
+    for (int number = 1; !std::filesystem::create_directories(folder_ = runs / std::to_string(number));)
+      ++number;
+    return folder_;
   }
 
   bool run_once(Entry& entry, Duration duration) {
     const std::size_t matches = entry.series.matches();
     const Measurement measurement = entry.run(matches, duration);
-    std::filesystem::remove_all(scratch_);
-    const char* const verdict = entry.series.sizing() ? "sizing" : measurement.held ? "held" : "MISSED";
+    std::error_code holds_a_record;
+    std::filesystem::remove(folder_, holds_a_record);
+    std::filesystem::remove(folder_.parent_path(), holds_a_record);
+    const char* const outcome = measurement.held ? "held" : "MISSED";
+    const char* const verdict = entry.series.sizing() ? "sizing" : measurement.is_void ? "VOID" : outcome;
     log_ << fmt::format("{:8} {:10} at {:3} matches {:6.0f} a core  {:6}  {}\n", medium_, entry.name, matches,
                         measurement.matches_per_core, verdict, measurement.remark)
          << std::flush;
@@ -161,9 +175,8 @@ class Contest {
   std::string medium_;
   const BenchOptions& options_;
   std::ostream& log_;
-  std::optional<Stage> stage_;  ///< The one that all contenders share, unless they differ in threads.
-  std::filesystem::path scratch_ =
-      std::filesystem::temp_directory_path() / fmt::format("tidewater-bench-{}", getpid());
+  std::optional<Stage> stage_;    ///< The one that all contenders share, unless they differ in threads.
+  std::filesystem::path folder_;  ///< Of the latest trial.
   DatagramSizes sizes_;
   std::vector<Entry> entries_;
 };
@@ -211,6 +224,10 @@ bool run_bench(const BenchOptions& options, std::ostream& log) {
     contest.write(results);
     save();
   }
+  const api::Json& runs = results["runs"];
+  const auto is_void = [](const api::Json& run) { return run.at("void") == true; };
+  log << fmt::format("{} of {} runs were void: the machine's host took over {}% of their cores.\n",
+                     std::ranges::count_if(runs, is_void), runs.size(), lab::kHostStealPctMax);
   bool complete = true;
   for (const std::string& medium : options.media)
     complete &= summarize(medium, results[medium], options, log);

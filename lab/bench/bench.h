@@ -16,6 +16,7 @@ struct BenchOptions {
   /// Without Tidewater, the others send datagrams of the sizes that it usually does.
   std::vector<std::string> contenders{"tidewater", "enet", "floor"};
   GameChoice game;
+  std::filesystem::path relay;  ///< Another release's `tidewater`, if it is not empty.
   /// For a game that has a cheaper way to hold its state when it need not be rewound.
   std::optional<std::string> enet_game_options;
   std::size_t rounds = 3;

@@ -27,6 +27,8 @@ struct Measurement {
   /// Tidewater met its service level, or a baseline delivered 99% of its datagrams each way.
   bool held = false;
   std::string remark;
+  double host_steal_pct = 0;
+  bool is_void = false;  ///< The host took too much for the figure, or `held`, to mean anything.
 };
 
 }  // namespace tw::bench

@@ -86,7 +86,9 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
   const auto on_timing = [&](bool starting) {
     receive_cpu = starting ? stage.receive_cpu_time() : stage.receive_cpu_time() - receive_cpu;
   };
-  const api::Json report = lab::run_trial(scenario, {out, stage.venue(), &log, on_timing, false});
+  lab::Venue venue = stage.venue();
+  venue.other_relay = load.relay;
+  const api::Json report = lab::run_trial(scenario, {out, venue, &log, on_timing, false});
   if (!report.at("violations").empty()) {
     throw std::runtime_error("a promise was broken: see " + (out / "report.json").string());
   }
@@ -99,10 +101,17 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
                                    frames.at("on_time_pct").get<double>(), exchanged_pct(report),
                                    frames.at("standby_steps_per_tick").get<double>());
   for (const std::string& miss : missed) remark += "; " + miss;
+  if (missed.empty()) {
+    std::filesystem::remove_all(out);
+  } else {
+    remark += "; see " + out.string();
+  }
   return {{.matches_per_core = report.at("cost").at("match_seconds").get<double>() / cpu_seconds,
            .receive_share = receive_seconds / cpu_seconds,
            .held = missed.empty(),
-           .remark = remark},
+           .remark = remark,
+           .host_steal_pct = report.at("cost").at("host_steal_pct"),
+           .is_void = report.at("void")},
           {mean_bytes(scenario, report, "up_bytes_per_s"), mean_bytes(scenario, report, "down_bytes_per_s")}};
 }
 

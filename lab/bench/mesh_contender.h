@@ -19,10 +19,11 @@ struct MeshLoad {
   std::size_t matches = 0;  ///< In all.
   bool one_leader = false;  ///< The first server leads every match, and the others only stand by.
   GameChoice game;
+  std::filesystem::path relay;  ///< As in Venue.
 };
 
 /// Runs a whole trial, checker included, on a stage of kServers.
-/// It leaves the trial's files in `out`. Throws if a promise was broken.
+/// The trial's files stay in `out` unless it held. Throws if a promise was broken.
 MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration duration,
                               const std::filesystem::path& out);
 

@@ -18,6 +18,7 @@ struct Spread {
 /// One relay of each mesh leads all its matches. A core runs the same thread of all three relays, so it has
 /// the same work in any spread: `matches`, with their standbys. It leaves the trials' files in `out`.
 Measurement run_spread(Medium medium, Spread spread, std::size_t matches, const GameChoice& game,
-                       Duration duration, const std::filesystem::path& out);
+                       const std::filesystem::path& relay, Duration duration,
+                       const std::filesystem::path& out);
 
 }  // namespace tw::bench

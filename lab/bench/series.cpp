@@ -13,8 +13,8 @@ Series Series::at(std::size_t matches) {
 }
 
 bool Series::add(const Measurement& measurement) {
-  runs_.push_back({matches_, !sizing_ && measurement.held, measurement});
-  if (fixed_) return runs_.back().counts;
+  runs_.push_back({matches_, !sizing_ && measurement.held && !measurement.is_void, measurement});
+  if (fixed_ || (measurement.is_void && !sizing_)) return runs_.back().counts;
   if (!sizing_ && !measurement.held) ceiling_ = matches_ * 4 / 5;
   aim(kBusy * measurement.matches_per_core);
   const bool climbing = matches_ > runs_.back().matches * 11 / 10;

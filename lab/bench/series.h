@@ -11,7 +11,7 @@ namespace tw::bench {
 ///
 /// A server's fixed costs make it look worse the less it has to do, so the first runs only climb to a load
 /// that keeps a core kBusy. From then on the load follows the latest figure, and falls after a run that
-/// fails.
+/// fails. A void run does not count, and changes no load.
 class Series {
  public:
   static constexpr double kBusy = 0.7;

@@ -8,6 +8,7 @@
 #include <csignal>
 #include "base/loopback.h"
 #include "lab/mesh/confinement.h"
+#include "lab/mesh/failed_runs.h"
 #include "lab/mesh/rig.h"
 #include "lab/scenario/cities.h"
 #include "net/core_times.h"
@@ -48,7 +49,7 @@ void allow_many_files() {
 
 GameEntry game_for(const Scenario& scenario, const Venue& venue, StepCost cost) {
   const MatchPlan& plan = scenario.matches;
-  const fs::path games = (fs::absolute(venue.programs_folder()) / "../lib").lexically_normal();
+  const fs::path games = (venue.relay_program().parent_path() / "../lib").lexically_normal();
   if (plan.step_cost_us == 0 && plan.state_bytes == 0) {
     return {plan.game.empty() ? games / "skyline_brawl.so" : plan.game, plan.game_options};
   }
@@ -83,6 +84,7 @@ LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
       dir_(fs::absolute(dir)),
       dir_lock_(lock_folder(dir_)),
       file_(mesh_file_for(scenario, venue_)) {
+  set_aside_failed_run(dir_);
   std::vector<RelayNumber> all;
   while (all.size() < scenario.relays.size()) find_addresses(all.emplace_back(all.size()));
   prepare(scenario, all);
@@ -151,7 +153,7 @@ void LocalMesh::kill_all() {
 
 std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
   const RelayEntry& entry = file_.relays[number];
-  std::vector<std::string> words{venue_.programs_folder() / "tidewater", "relay", "--name", entry.name};
+  std::vector<std::string> words{venue_.relay_program(), "relay", "--name", entry.name};
   const auto add = [&](const std::string& option, const std::string& value) {
     words.insert(words.end(), {option, value});
   };

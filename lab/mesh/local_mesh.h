@@ -30,8 +30,8 @@ MeshFile mesh_file_for(const Scenario& scenario, const Venue& venue);
 /// All calls come from one thread, which outlives them.
 class LocalMesh {
  public:
-  /// Takes the folder, clears what an earlier run left there and writes the mesh file. Starts nothing.
-  /// The trunk addresses are for a TrunkProxy.
+  /// Takes the folder, clears what an earlier run left there unless that failed, and writes the mesh file.
+  /// Starts nothing. The trunk addresses are for a TrunkProxy.
   LocalMesh(const Scenario& scenario, Venue venue, const std::filesystem::path& dir);
   /// Likewise for one machine of a fleet. `file` has every relay's addresses, but only its `own` ever start.
   LocalMesh(const Scenario& scenario, Venue venue, const std::filesystem::path& dir, MeshFile file,

@@ -29,10 +29,16 @@ struct Venue {
   std::vector<int> relays_cores;         ///< If any, relays keep to these, but no thread is pinned.
   std::vector<std::string> bots_ends{};  ///< Of the veth pairs to the hosts, if there are any.
   std::vector<Host> hosts;               ///< One for each relay, or none.
+  /// Another release's `tidewater`, with its games in ../lib. Empty for the one among `programs`.
+  std::filesystem::path other_relay{};
 
   [[nodiscard]] Host host(std::size_t relay) const { return hosts.empty() ? Host{} : hosts.at(relay); }
   [[nodiscard]] std::filesystem::path programs_folder() const {
     return programs.empty() ? std::filesystem::read_symlink("/proc/self/exe").parent_path() : programs;
+  }
+  [[nodiscard]] std::filesystem::path relay_program() const {
+    return other_relay.empty() ? std::filesystem::absolute(programs_folder()) / "tidewater"
+                               : std::filesystem::canonical(other_relay);
   }
 };
 

@@ -60,6 +60,10 @@ void print_verdict(const Json& report, std::ostream& out) {
   out << fmt::format("\nChecked {} inputs, {} confirmed ticks and {} results: {} violations.\n",
                      number(checked, "inputs"), number(checked, "confirmed_ticks"),
                      number(checked, "results"), violations.size());
+  std::map<std::string, std::size_t> by_promise;
+  for (const Json& violation : violations) ++by_promise[violation.value("promise", "unnamed")];
+  for (const auto& [promise, count] : by_promise)
+    out << fmt::format("  {} of the promise {}\n", count, promise);
   for (std::size_t index = 0; index < std::min(violations.size(), kViolationsShownMax); ++index) {
     out << "  " << api::to_text(violations[index]) << '\n';
   }
@@ -94,6 +98,11 @@ void print_summary(const Json& report, std::ostream& out) {
   print_verdict(report, out);
   if (lab.at("kept_up") == false)
     out << "The lab itself fell behind, so this machine was too busy for the timings to be fair.\n";
+  if (report.value("void", false)) {
+    out << fmt::format(
+        "This run is void: the machine's host took {:.1f}% of its cores. Only violations count.\n",
+        number(cost, "host_steal_pct"));
+  }
   out.flush();
 }
 

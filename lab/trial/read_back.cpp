@@ -48,6 +48,7 @@ void ReadBack::ask(Reading reading, Instant now) {
         reading.answers.push_back(read_result_answer(answer, now));
         if (answer.ok()) {
           ++saved_;
+          if (answer.body.value("checked", false)) ++checked_;
           if (const EndReason reason = reading.answers.back().reason; game_broke(reason))
             broken_[reason].push_back(reading.match);
           progressed_ = answered;

@@ -15,6 +15,8 @@ class ReadBack {
   [[nodiscard]] bool done() const { return open_ == 0; }
   /// Counts the saved results, and makes a mishap of those in which the game broke.
   void add_to(TrialTotals& totals) const;
+  /// The saved results that a standby's replay checked.
+  [[nodiscard]] Share checked() const { return {checked_, saved_}; }
 
  private:
   struct Reading {
@@ -30,6 +32,7 @@ class ReadBack {
   std::multimap<Instant, Reading> due_;
   std::size_t open_;
   std::size_t saved_ = 0;
+  std::size_t checked_ = 0;
   std::map<EndReason, std::vector<MatchId>> broken_;
   Instant progressed_;
 };

@@ -6,6 +6,8 @@
 
 #include "lab/check/check.h"
 #include "lab/history/files.h"
+#include "lab/mesh/failed_runs.h"
+#include "lab/mesh/steal_meter.h"
 #include "lab/report/page.h"
 #include "lab/trial/archive.h"
 #include "lab/trial/injector.h"
@@ -68,6 +70,8 @@ class Trial {
   ~Trial() { rig_.mesh.kill_all(); }
 
   api::Json run() {
+    write_whole_file(options_.out / kUnfinishedMark,
+                     "The trial in this folder has not written its report.\n");
     history::begin_history(options_.out, {game_.entry.path, game_.entry.options, game_.game->version()});
     play();
     wind_down();
@@ -83,6 +87,10 @@ class Trial {
     api::Json report = make_report(around_, archive_.figures(), totals_, findings);
     if (!scenario_.spectators.empty()) report["spectators"] = usher_.report();
     const double match_seconds = to_seconds(archive_.figures().match_time);
+    report["relay"] = options_.venue.relay_program().string();
+    report["matches"]["checked_pct"] = checked_results_.pct(0);
+    report["cost"]["host_steal_pct"] = host_steal_pct_;
+    report["void"] = host_steal_pct_ > kHostStealPctMax;
     report["cost"]["peers_per_thread_max"] = trunks.peers.most();
     report["cost"]["trunk_datagrams_per_match_s"] =
         match_seconds > 0 ? static_cast<double>(trunks.datagrams) / match_seconds : 0;
@@ -104,10 +112,12 @@ class Trial {
     turn_until([&] { return net::now() + kTurn >= around_.timed.from; });
     if (std::ranges::count(scenario_.faults, Fault::Disk::kOld, &Fault::disk) > 0) rig_.mesh.remember_disks();
     net::sleep_until(around_.timed.from);
+    const StealMeter steal(options_.venue);
     monitor_.start_timing();
     if (options_.on_timing) options_.on_timing(true);
     turn_until([&] { return net::now() >= around_.timed.until; });
     monitor_.stop_timing();
+    host_steal_pct_ = steal.pct();
     if (options_.on_timing) options_.on_timing(false);
   }
 
@@ -134,6 +144,7 @@ class Trial {
       return reading.done() && archive_.idle();
     });
     reading.add_to(totals_);
+    checked_results_ = reading.checked();
   }
 
   void turn_until(auto&& done) {
@@ -186,6 +197,8 @@ class Trial {
   Matchmaker matchmaker_;
   Injector injector_;
   Instant next_progress_;
+  Share checked_results_;
+  double host_steal_pct_ = 0;
 };
 
 }  // namespace
@@ -197,6 +210,7 @@ api::Json run_trial(const Scenario& scenario, const TrialOptions& options) {
   api::Json report = Trial(scenario, options).run();
   write_whole_file(options.out / "report.json", api::to_text(report, 2) + "\n");
   write_whole_file(options.out / "report.html", report_page(report));
+  std::filesystem::remove(options.out / kUnfinishedMark);
   print_summary(report, *options.log);
   return report;
 }

@@ -49,5 +49,15 @@ TEST(Series, TheLoadStaysWithinItsBounds) {
   EXPECT_EQ(series.matches(), Series::kMatchesMin);
 }
 
+TEST(Series, AVoidRunNeitherCountsNorMovesTheLoad) {
+  Series series(1000);
+  while (series.sizing()) series.add(run(205));
+  for (const bool held : {true, false}) {
+    EXPECT_FALSE(series.add({.matches_per_core = 90, .held = held, .is_void = true}));
+    EXPECT_EQ(series.matches(), 140U);
+  }
+  EXPECT_EQ(series.median(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tw::bench
