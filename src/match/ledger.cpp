@@ -347,13 +347,29 @@ void Ledger::add_events(Tick tick, std::span<const tw_presence> presence,
     add(MatchEvent::Kind::kGame, 0, {event.bytes, event.size}, event.audience);
   if (next_event_ == first) return;
 
-  const Tick oldest =
-      tick - (kEventsKeptSeconds + (keeps_all_recent_events_ ? kEventsSpareSeconds : 0)) * tick_rate_;
-  const EventNumber wanted =
-      keeps_all_recent_events_ ? EventNumber{} : std::min(next_event_ - kEventsKeptForAll, heard_until_);
-  const auto within_bound = events_.end() - std::min(std::ssize(events_), next_event_ - wanted);
-  events_.erase(events_.begin(), std::find_if(within_bound, events_.end(),
-                                              [&](const Event& kept) { return kept.event.tick >= oldest; }));
+  const auto older_than = [&](std::int64_t seconds) {
+    const Tick oldest = tick - seconds * tick_rate_;
+    const auto is_older = [&](const Event& kept) { return kept.event.tick < oldest; };
+    return oldest_event() + (std::ranges::partition_point(events(), is_older) - events().begin());
+  };
+  const EventNumber for_all = next_event_ - kEventsKeptForAll;
+  EventNumber kept_from =
+      older_than(kEventsKeptSeconds + (keeps_all_recent_events_ ? kEventsSpareSeconds : 0));
+  if (!keeps_all_recent_events_) {
+    const EventNumber awaited =
+        std::max({heard_until_, older_than(kEventsAwaitedSeconds), next_event_ - kEventsAwaitedMax});
+    kept_from = heard_until_ < for_all ? std::max(heard_until_, std::min(kept_from, awaited))
+                                       : std::max(kept_from, for_all);
+  }
+  events_.pop_front(static_cast<std::size_t>(kept_from - oldest_event()));
+}
+
+std::uint64_t Ledger::event_bytes_foreseen() const {
+  // The joins of its first moments are no rate.
+  const std::int64_t ticks = std::max<std::int64_t>({sealed_.value, kEventsKeptSeconds * tick_rate_, 1});
+  const std::int64_t awaited = std::int64_t{next_event_.value} * kEventsAwaitedSeconds * tick_rate_ / ticks;
+  return static_cast<std::uint64_t>(std::max(std::min(awaited, kEventsAwaitedMax), std::ssize(events_))) *
+         kEventBytesMax;
 }
 
 void Ledger::recall(std::span<const Event> earlier) {
@@ -363,7 +379,7 @@ void Ledger::recall(std::span<const Event> earlier) {
   auto begin = end;
   for (; begin != earlier.begin() && std::prev(begin)->event.number + 1 == oldest; --begin)
     oldest = oldest - 1;
-  events_.insert(events_.begin(), begin, end);
+  events_.push_front({begin, end});
 }
 
 void Ledger::trace(Footprint& footprint) const {
@@ -423,8 +439,10 @@ void Ledger::fields(Writer& io) const {
 
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
-  io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, heard_until_);
+  std::vector<Event> events;
+  io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_, events,
+     heard_until_);
+  events_ = Sliding(std::move(events));
   const auto flags = io.read<std::uint8_t>();
   io.require(flags <= (kDivergedFlag | kCheckedFlag | kDatedFlag));
   diverged_ = (flags & kDivergedFlag) != 0;

@@ -10,6 +10,7 @@
 #include "base/recycler.h"
 #include "match/entries.h"
 #include "match/order_book.h"
+#include "match/sliding.h"
 #include "spec/match_spec.h"
 
 namespace tw {
@@ -121,12 +122,22 @@ class Ledger {
     return seq >= streak.from ? Ruling{streak.tick_of(seq)} : rulings_[ruling_slot(player, seq)];
   }
   /// The recent events of sealed ticks, in order, and the number that the next will have.
-  [[nodiscard]] std::span<const Event> events() const { return events_; }
+  [[nodiscard]] std::span<const Event> events() const { return events_.items(); }
   [[nodiscard]] EventNumber next_event() const { return next_event_; }
   [[nodiscard]] EventNumber oldest_event() const { return next_event_ - std::ssize(events_); }
   [[nodiscard]] EventNumber heard_until() const { return heard_until_; }
   /// Longer than a player can be silent and stay in the match.
   static constexpr std::int64_t kEventsKeptSeconds = 10;
+  /// While a player who is present lacks more than those that are kept for all. A far one on a narrow path
+  /// takes many round trips to get going, and must then catch up.
+  static constexpr std::int64_t kEventsAwaitedSeconds = 60;
+  /// But no more than the busiest game emits in kEventsKeptSeconds.
+  static constexpr std::int64_t kEventsAwaitedMax =
+      kEventsKeptSeconds * TW_TICK_RATE_MAX * TW_EVENTS_PER_TICK_MAX;
+  /// The memory of one, at the most: its place and a half, and its bytes as malloc keeps them.
+  static constexpr std::size_t kEventBytesMax = sizeof(Event) * 3 / 2 + TW_EVENT_BYTES_MAX + 16;
+  /// What its events could come to take, at the match's rate so far, if a player fell behind.
+  [[nodiscard]] std::uint64_t event_bytes_foreseen() const;
   /// For a copy that serves others than the players: it forgets events only for their age, and a little
   /// later.
   void keep_all_recent_events() { keeps_all_recent_events_ = true; }
@@ -226,7 +237,7 @@ class Ledger {
   Recycler<OpenTick> open_;      ///< From the tick after the seal.
   OrderBook orders_;
   EventNumber next_event_;
-  std::vector<Event> events_;
+  Sliding<Event> events_;
   EventNumber heard_until_;
   std::uint32_t deferring_ = 0;  ///< One bit for each player that has a `deferred_from`.
   bool keeps_all_recent_events_ = false;

@@ -158,9 +158,10 @@ class MatchTable {
   [[nodiscard]] double processes_booked() const { return processes_booked_; }
   [[nodiscard]] double processes_max() const { return processes_max_; }
 
-  /// Also again, since what a game keeps in its processes shows only as it runs.
-  void book(SeatMeter& meter) {
-    book_memory(meter, seat_bytes(*meter.game, meter.group_size));
+  /// Also again, since what a game keeps in its processes, and how many events it emits, show only as it
+  /// runs.
+  void book(SeatMeter& meter, std::uint64_t event_bytes = 0) {
+    book_memory(meter, seat_bytes(*meter.game, meter.group_size) + seat_event_bytes(event_bytes));
     processes_booked_ -= std::exchange(meter.processes, static_cast<float>(meter.game->processes()));
     processes_booked_ += meter.processes;
   }

@@ -58,4 +58,12 @@ inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
          kViewsKept * audiences * table.view_bytes;
 }
 
+/// Beside that, for a match whose ledger foresees so many bytes of events. An authority has three ledgers:
+/// its referee's, the committed one and the next. What a quiet game keeps is within seat_bytes().
+constexpr std::uint64_t seat_event_bytes(std::uint64_t foreseen) {
+  constexpr std::uint64_t kLedgers = 3;
+  constexpr std::uint64_t kQuietBytes = 32 << 10;
+  return kLedgers * (foreseen - std::min(foreseen, kQuietBytes));
+}
+
 }  // namespace tw

@@ -40,7 +40,8 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
   matches.for_each_seated([&](LocalMatch& local) {
     Seat& seat = *local.seat;
     SeatMeter& meter = local.meter;
-    matches.book(meter);
+    const auto known = seat.committed();
+    matches.book(meter, known ? known->replica.ledger.event_bytes_foreseen() : 0);
     const Duration turns = std::exchange(meter.turns, {});
     const Duration replay = std::exchange(meter.replay, {});
     const Role role = role_of(seat, now);
