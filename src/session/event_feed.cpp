@@ -104,7 +104,11 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
   if (owes_apart(source.confirmed)) return batch_of(source, next_, source.confirmed, {});
   if (given_up_ && !apart_) return down::EventBatch{source.confirmed, source.confirmed};
 
-  const std::size_t large = is_far_behind(source.confirmed) ? large_allowance(source, now) : 0;
+  // A large body goes by repeats, seldom and with the same tail, so that had better be full.
+  const bool may_be_small = body_bytes <= 2 * Piece::kBytesMax;
+  const bool stays_small = may_be_small && !apart_ && now < small_until_;
+  const std::size_t large =
+      is_far_behind(source.confirmed) && !stays_small ? large_allowance(source, now) : 0;
   // A final frame with no events says that there are no more.
   if (large == 0 && !source.final &&
       now - in_frame_at_ < source.path.base_round_trip() / kBatchesPerRoundTrip)
@@ -113,9 +117,10 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
   offered_since_ = std::min(offered_since_, now);
   // The frames between the batches may be arriving.
   const bool stalled = now > std::min(unanswered_since_, offered_since_) + patience(source) + kStalledAfter;
-  // A large body goes by repeats, seldom and with the same tail, so that had better be full.
-  if (large == 0 && stalled && body_bytes <= 2 * Piece::kBytesMax)
+  if (large == 0 && may_be_small && (stalled || stays_small)) {
+    if (stalled) small_until_ = now + kSmallerFor;
     return batch_of(source, next_, source.confirmed, kStalledBatch);
+  }
   const std::size_t room =
       LargeBatches::kMessageBytesMax - std::min(body_bytes, LargeBatches::kMessageBytesMax);
   down::EventBatch batch =

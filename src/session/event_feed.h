@@ -92,6 +92,8 @@ class EventFeed {
   bool apart_ = false;
   bool given_up_ = false;
   LargeBatches large_;
+  /// A client that does not ask for events apart would stall again on the next batch of the usual size.
+  Instant small_until_ = kLongAgo;
   std::unique_ptr<EventStream> stream_;
   struct Carried {
     FrameNumber frame;
