@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "protocol/delta.h"
+#include "protocol/final_scene.h"
 
 namespace tw::client {
 namespace {
@@ -110,6 +111,7 @@ bool Play::take_events(down::EventRun run, Instant arrived) {
 
 void Play::take_final_view(const down::Scene& scene) {
   if (!scene.final || scene.baseline_age != 0 || lone_final_) return;
+  note_authority(down::epoch_of(scene));
   Bytes view(views_.view(views_.newest()).size());
   if (apply_delta(scene.delta, view)) lone_final_ = {scene.tick, std::move(view)};
 }

@@ -1,5 +1,6 @@
 // What each player is sent.
 
+#include "protocol/final_scene.h"
 #include "session/sessions.h"
 
 namespace tw {
@@ -292,12 +293,12 @@ bool Sessions::has_final_frame(PlayerIndex player) const {
 }
 
 /// No frame may show it: the lease is over, or the match ended behind a head that an earlier authority can
-/// have published. A scene names no epoch, so a Standing of generation 0, which says nothing else, goes
-/// ahead.
+/// have published. Clients of 0.7 take its epoch only from a Standing of generation 0, which says nothing
+/// else.
 void Sessions::tell_final_state(PlayerIndex player) {
   if (std::optional<down::Scene> scene = bodies_.final_scene(player)) {
     tell(sessions_[player].path, down::Standing{.epoch = epoch_});
-    tell(sessions_[player].path, *std::move(scene));
+    tell(sessions_[player].path, down::with_epoch(*std::move(scene), epoch_));
   } else {
     referee_.handle_failure();
   }
