@@ -352,15 +352,12 @@ void Ledger::add_events(Tick tick, std::span<const tw_presence> presence,
     const auto is_older = [&](const Event& kept) { return kept.event.tick < oldest; };
     return oldest_event() + (std::ranges::partition_point(events(), is_older) - events().begin());
   };
-  const EventNumber for_all = next_event_ - kEventsKeptForAll;
-  EventNumber kept_from =
-      older_than(kEventsKeptSeconds + (keeps_all_recent_events_ ? kEventsSpareSeconds : 0));
-  if (!keeps_all_recent_events_) {
-    const EventNumber awaited =
-        std::max({heard_until_, older_than(kEventsAwaitedSeconds), next_event_ - kEventsAwaitedMax});
-    kept_from = heard_until_ < for_all ? std::max(heard_until_, std::min(kept_from, awaited))
-                                       : std::max(kept_from, for_all);
-  }
+  const EventNumber recent = std::max(older_than(kEventsKeptSeconds), next_event_ - kEventsKeptForAll);
+  const EventNumber awaited =
+      std::max({heard_until_, older_than(kEventsAwaitedSeconds), next_event_ - kEventsAwaitedMax});
+  const EventNumber kept_from = keeps_all_recent_events_
+                                    ? older_than(kEventsKeptSeconds + kEventsSpareSeconds)
+                                    : std::min(recent, awaited);
   events_.pop_front(static_cast<std::size_t>(kept_from - oldest_event()));
 }
 

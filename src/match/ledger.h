@@ -128,8 +128,8 @@ class Ledger {
   [[nodiscard]] EventNumber heard_until() const { return heard_until_; }
   /// Longer than a player can be silent and stay in the match.
   static constexpr std::int64_t kEventsKeptSeconds = 10;
-  /// While a player who is present lacks more than those that are kept for all. A far one on a narrow path
-  /// takes many round trips to get going, and must then catch up.
+  /// While a player who is present lacks them. A far one on a narrow path takes many round trips to get
+  /// going, and must then catch up.
   static constexpr std::int64_t kEventsAwaitedSeconds = 60;
   /// But no more than the busiest game emits in kEventsKeptSeconds.
   static constexpr std::int64_t kEventsAwaitedMax =

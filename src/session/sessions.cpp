@@ -403,7 +403,11 @@ void Sessions::time_out(Instant heard_until) {
 
 void Sessions::keep_unheard_events() {
   const Ledger& ledger = referee_.ledger();
-  const EventNumber worth_logging = ledger.heard_until() + Ledger::kEventsKeptForAll / 2;
+  // Now and then even one is worth it, or a quiet game's events would all seem awaited.
+  constexpr std::uint32_t kTicksBetweenNotes = 256;
+  const EventNumber worth_logging =
+      ledger.heard_until() +
+      (ledger.head().value % kTicksBetweenNotes == 0 ? 1 : Ledger::kEventsKeptForAll / 2);
   if (ledger.next_event() < worth_logging) return;
   const bool starting = ledger.head().value < referee_.clock().ticks_in(kJoiningFor);
   EventNumber heard = ledger.next_event();
