@@ -177,8 +177,7 @@ TEST_F(FramelessEnd, F1140SoItHasThoughTheDatagramThatNamesItIsLost) {
   guest().filter = [bytes](ByteView datagram) {
     return !DownHeader::peek(datagram) || datagram.size() != bytes;
   };
-  const std::uint32_t epoch = epoch_of_final_state();
-  KNOWN_BUG("F1140") EXPECT_EQ(epoch, 2U);
+  EXPECT_EQ(epoch_of_final_state(), 2U);
 }
 
 TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
