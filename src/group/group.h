@@ -66,7 +66,12 @@ class Group {
   /// The newest known, our own included.
   [[nodiscard]] const seat::Release& release() const { return release_; }
   void note(const seat::Release& release) {
-    if (release.epoch > release_.epoch) release_ = release;
+    if (release.epoch > release_.epoch) {
+      const Moves known = release_.moves;
+      release_ = release;
+      // A will knows of none.
+      if (release.cause == seat::Release::Cause::kDeath && release.moves == Moves{}) release_.moves = known;
+    }
     if (release.cause == seat::Release::Cause::kDeath && release.epoch == last_authority_.epoch)
       dead_ = last_authority_.id;
   }

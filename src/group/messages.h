@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "group/moves.h"
 #include "group/peer_health.h"
 #include "group/record.h"
 
@@ -151,9 +152,18 @@ struct Release {
   Epoch epoch;
   Tick head;  ///< Neither it nor any earlier authority has published a later one.
   Cause cause = Cause::kDeposed;
+  Moves moves{};
 
   [[nodiscard]] bool is_handoff() const { return cause <= Cause::kTrouble; }
-  void fields(auto& io) { io(epoch, head, cause); }
+  void fields(auto& io) {
+    auto packed = static_cast<std::uint8_t>(cause);
+    bool has_moved = moves != Moves{};
+    io(epoch, head);
+    with_flag(io, packed, has_moved);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) cause = static_cast<Cause>(packed);
+    io.require(cause <= Cause::kLast);
+    if (has_moved) io(moves);
+  }
 };
 
 /// From an authority that hands off, or from the watcher of one that has died. Everybody votes for the heir.
