@@ -10,6 +10,7 @@ constexpr Duration kInterfaceCost = 10ms;
 constexpr Duration kChangeCost = 3ms;
 /// Any path that is known to work beats any that is not.
 constexpr Duration kUnmeasuredCost = 10s;
+constexpr Duration kShunnedCost = 2 * kUnmeasuredCost;
 constexpr Duration kSuspectCost = 100s;
 /// A relay that is behind the news is seldom the way, and waits this much longer for its turn.
 constexpr Duration kBehindWait = 2s;
@@ -36,6 +37,7 @@ Duration Paths::cost(const Path& path, Instant now) const {
     total += kDetourCost + path.rtt.spread();
     if (path.rtt.count() < kProbesToTrust) total += kUnmeasuredCost;
   }
+  if (path.shunned) total += kShunnedCost;
   if (path.suspect || path.link.is_doubted()) total += kSuspectCost;
   return &path == primary_ ? total - kChangeCost : total;
 }

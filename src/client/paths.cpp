@@ -285,7 +285,11 @@ std::vector<down::SeatAddress> Paths::ways_in(RelayId authority) const {
 
 void Paths::take_route(Path& from, down::Route route, Instant arrived) {
   if (!entries_.empty()) {
-    if (route.authority == kNoRelay && route.epoch == Epoch{}) learn_entries(from, route.seats);
+    if (route.authority == kNoRelay && route.epoch == Epoch{}) {
+      learn_entries(from, route.seats);
+      const bool shunned = std::ranges::count(route.seats, from.relay, &down::SeatAddress::relay) == 0;
+      if (std::exchange(from.shunned, shunned) != shunned) wake();
+    }
     route.seats = ways_in(route.authority);
   }
   // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.

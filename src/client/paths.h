@@ -21,7 +21,8 @@ struct Path {
   bool to_seat = false;
   /// Frames did not come down it when it was primary, and nothing from the authority has since.
   bool suspect = false;
-  Epoch epoch;  ///< The newest that has come down it.
+  bool shunned = false;  ///< Its entry relay no longer offers itself: it is draining, or ailing.
+  Epoch epoch;           ///< The newest that has come down it.
   Instant suspected_at = kLongAgo;
   Instant frame_at = kLongAgo;  ///< When a frame last came down it, or the first is due.
   Instant kept_up_at = kLongAgo;
