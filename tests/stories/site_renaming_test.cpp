@@ -32,7 +32,8 @@ MatchId open_limited(Stage& stage) {
 /// The stage's file, with a letter for each site's name.
 std::shared_ptr<Mesh> named(const Stage& stage, std::string_view letters) {
   auto file = std::make_shared<Mesh>(joining::listed_part_of(*stage.mesh));
-  for (std::size_t site = 0; site < letters.size(); ++site) file->sites[site].own_label = letters[site];
+  for (std::size_t site = 0; site < letters.size(); ++site)
+    file->sites[site].own_label = letters.substr(site, 1);
   return file;
 }
 
