@@ -48,7 +48,10 @@ class Machine::Thread {
 
   bool queue(const Datagram& datagram) {
     if (inbox_.size() >= kSocketDatagramsMax) return false;
-    if (sieve_.drops(datagram.bytes)) return false;
+    if (sieve_.drops(datagram.bytes)) {
+      ++machine_.datagrams_thinned;
+      return false;
+    }
     inbox_.emplace_back(datagram, machine_.now());
     return true;
   }
@@ -324,7 +327,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
       // An empty one stands for a datagram of some match that the story leaves out.
       if (!datagram.bytes.empty()) shard_.receive(datagram.bytes, datagram.from, at);
     });
-    const Instant next = shard_.run(heard_until, slept);
+    const Instant next = shard_.run(heard_until, slept, clock_after_work() - heard_until);
     finished_ = clock_after_work();
     if (!process_.ended) machine_.around_.observer.turned(machine_, shard_, began, finished_);
     meant_to_sleep_ = std::max(next - finished_, 0ns);

@@ -134,6 +134,7 @@ class Machine : public Host {
   bool ran_out_of_memory = false;
   /// What its seats cut of recordings goes no further, as if each offer and spare of it were lost.
   bool loses_cuts = false;
+  std::uint64_t datagrams_thinned = 0;  ///< By its shards' sieves.
 
  private:
   class Thread;

@@ -114,9 +114,10 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     net::note_progress();
     const bool more_orders = obey_some(shard);
+    const Instant began = net::now();
     const net::Port::Turn turn =
         port_->receive_batches([&](std::span<const Received> batch) { receive(shard, batch); });
-    const Instant next = shard.run(turn.heard_until, std::exchange(slept, {}));
+    const Instant next = shard.run(turn.heard_until, std::exchange(slept, {}), net::now() - began);
     port_->hurry(next + overslept.at(turn.heard_until));
     if (prover_) prover_->run(shard, turn.heard_until);
     const Instant finished = net::now();

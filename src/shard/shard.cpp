@@ -75,7 +75,7 @@ class Shard::Parts {
 
   void obey(Order order);
   void receive(std::span<const Received> batch);
-  Instant run(Instant heard_until, Duration slept);
+  Instant run(Instant heard_until, Duration slept, Duration receiving);
   Seat* seat_of(const MatchId& match);
   [[nodiscard]] const ShardContext& context() const { return context_; }
   [[nodiscard]] bool is_idle() const { return idle_; }
@@ -452,7 +452,7 @@ void Shard::Parts::update_company() {
   context_.host.keep_company(company_);
 }
 
-Instant Shard::Parts::run(Instant heard_until, Duration slept) {
+Instant Shard::Parts::run(Instant heard_until, Duration slept, Duration receiving) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
   if (idle_) context_.transport.liveness.note_rest(moment_.now);
@@ -473,7 +473,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   const spectate::Service::Worked spare =
       spectators_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
   if (spare.time > Duration{}) scheduler_.read_clock();
-  governor_.account({slept + spare.time, reading, behind}, moment_.now);
+  governor_.account({slept + spare.time, reading, receiving, behind}, moment_.now);
   context_.replay_budget.account(slept + spare.time, context_.counters.late_ticks, moment_.now);
   turn_ended_ = moment_.now;
 
@@ -502,8 +502,8 @@ void Shard::receive(std::span<const Received> batch) {
   parts_->receive(batch);
 }
 
-Instant Shard::run(Instant heard_until, Duration slept) {
-  return parts_->run(heard_until, slept);
+Instant Shard::run(Instant heard_until, Duration slept, Duration receiving) {
+  return parts_->run(heard_until, slept, receiving);
 }
 
 std::optional<Address> Shard::unreached_player(Instant since) const {

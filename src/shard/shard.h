@@ -39,8 +39,9 @@ class Shard {
 
   /// Does what is due, flushes, and says when to come back: within about 2 ms if it holds any match.
   /// Every datagram that arrived before `heard_until` has been received; no window closes past it.
-  /// `slept` is how long the host was idle since the last call.
-  Instant run(Instant heard_until, Duration slept);
+  /// `slept` is how long the host was idle since the last call, and `receiving` how long it took over reading
+  /// datagrams and handing them in.
+  Instant run(Instant heard_until, Duration slept, Duration receiving = {});
   /// As of the last run(), it has had nothing to do for a while. The host must then come back at once for a
   /// datagram, or for any order but a view.
   [[nodiscard]] bool is_idle() const;

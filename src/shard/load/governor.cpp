@@ -59,20 +59,26 @@ bool Governor::is_flooded() const {
 }
 
 void Governor::thin_inputs(Duration period) {
-  const bool swamped =
-      least_behind_ > kBehindMax && to_seconds(reading_) > kReadingHeavy * to_seconds(period);
+  const auto is_heavy = [&](Duration time) { return to_seconds(time) > kReadingHeavy * to_seconds(period); };
+  const bool seems_swamped = least_behind_ > kBehindMax && is_heavy(receiving_);
+  // The thread may have been stopped amid its reading. Then one turn has all the time, and the next catch up.
+  const bool lasts =
+      std::exchange(seemed_swamped_, seems_swamped) || is_heavy(receiving_ - longest_receiving_);
+  const bool swamped = seems_swamped && lasts;
   const double change = swamped                          ? inputs_kept_ * (kThinningFactor - 1)
                         : least_behind_ < kBehindMax / 2 ? kThickeningStep
                                                          : 0;
   const double kept = std::clamp(inputs_kept_ + change, kInputsKeptMin, 1.0);
   if (std::exchange(inputs_kept_, kept) != kept) context_.host.thin_inputs(1 - kept);
-  reading_ = {};
+  reading_ = receiving_ = longest_receiving_ = {};
   least_behind_ = Duration::max();
 }
 
 void Governor::account(const Turn& turn, Instant now) {
   slept_ += turn.slept;
   reading_ += turn.reading;
+  receiving_ += turn.receiving;
+  longest_receiving_ = std::max(longest_receiving_, turn.receiving);
   longest_wait_ = std::max(longest_wait_, turn.reading);
   least_behind_ = std::min(least_behind_, turn.behind);
   const bool link_reviewed = link_.run(frames_, now);

@@ -22,8 +22,10 @@ class Governor {
   /// How one turn of the shard went.
   struct Turn {
     Duration slept;
-    Duration reading;
-    Duration behind;  ///< How long the oldest unread datagram or unserved tick had waited at its end.
+    Duration
+        reading;  ///< All that it did not sleep since the last. It may have been stopped, or had no core.
+    Duration receiving;  ///< The part of that which fewer datagrams would have shortened.
+    Duration behind;     ///< How long the oldest unread datagram or unserved tick had waited at its end.
   };
   /// Reviews the load and reports it, once each report::kLoadPeriod.
   void account(const Turn& turn, Instant now);
@@ -68,6 +70,9 @@ class Governor {
   std::uint64_t from_players_before_ = 0;
   Duration longest_wait_{};
   Duration least_behind_{};
+  Duration receiving_{};
+  Duration longest_receiving_{};
+  bool seemed_swamped_ = false;  ///< In the last period.
   double inputs_kept_ = 1;
   std::uint64_t late_before_ = 0;
   double busy_ = 0;
