@@ -13,7 +13,7 @@ import urllib.request
 from mesh import eventually
 
 CHART = pathlib.Path(__file__).parents[2] / "deploy/helm"
-SITES = ("london", "Paris_2", "oslo")
+SITES = ("london", "Paris_2", "oslo", "milan")
 
 
 class Chart(unittest.TestCase):
@@ -77,7 +77,8 @@ class Chart(unittest.TestCase):
     def test_the_server_takes_it_and_its_commands_form_a_mesh(self):
         sites = [{"name": name, "id": id, "address": next(self.hosts)} for id, name in enumerate(SITES, 1)]
         sites[0] |= {"nodeSelector": {"zone": "a"}, "listedNodeSelector": {"public": "yes"}}
-        values = {"image": "tidewater", "sites": sites, "meshFile": "retention_days = 30", "joined": {"threads": 2}}
+        renamed = [*sites[:-1], sites[-1] | {"name": "lombardy", "siteId": "milan"}]
+        values = {"image": "tidewater", "sites": renamed, "meshFile": "retention_days = 30", "joined": {"threads": 2}}
         manifest = self.output("helm", "template", "arena", CHART, "--values=-", given=json.dumps(values))
         taken = json.loads(self.output(
             "kubectl", f"--server={self.start_api_server()}", f"--token={self.token}", "--insecure-skip-tls-verify",
@@ -108,8 +109,10 @@ class Chart(unittest.TestCase):
             return sum(peer["up"] for peer in json.loads(self.get(f"https://{listed['oslo']}:7080/v1/status"))["peers"])
 
         eventually(lambda: relays_up() == 2 * len(SITES))
+        self.assertEqual(of_kind("StatefulSet")[-1]["metadata"]["name"], "arena-milan-listed")
         self.assertEqual(len(of_kind("HorizontalPodAutoscaler")), len(SITES))
         for autoscaler in of_kind("HorizontalPodAutoscaler"):
             metric = autoscaler["spec"]["metrics"][0]["external"]["metric"]
             site = metric["selector"]["matchLabels"]["site"]
-            self.assertRegex(self.get(f"https://{listed[site]}:7080/metrics"), rf'(?m)^{metric["name"]}{{.*site="{site}"')
+            host = next(each["address"] for each in renamed if each["name"] == site)
+            self.assertRegex(self.get(f"https://{host}:7080/metrics"), rf'(?m)^{metric["name"]}{{.*site="{site}"')

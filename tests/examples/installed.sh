@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by the tests that use Tidewater as a studio does: installed, and from a scratch folder.
 scratch=$(mktemp -d)
-readonly sites=(london paris frankfurt) patience_s=120
+readonly sites=(london paris frankfurt amsterdam) patience_s=120
 declare -A pids
 
 clean_up() {

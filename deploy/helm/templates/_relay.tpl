@@ -1,11 +1,16 @@
 {{/* These take a dict of `root`, `site` and `kind`, which is listed or joined. */}}
 
+{{/* What a renaming leaves alone, so that the site keeps its workloads and its disk. It takes the site. */}}
+{{- define "tidewater.siteId" -}}
+{{ .siteId | default .name }}
+{{- end }}
+
 {{- define "tidewater.name" -}}
-{{ printf "%s-%s-%s" .root.Release.Name .site.name .kind | lower | replace "_" "-" | replace "." "-" }}
+{{ printf "%s-%s-%s" .root.Release.Name (include "tidewater.siteId" .site) .kind | lower | replace "_" "-" | replace "." "-" }}
 {{- end }}
 
 {{- define "tidewater.labels" -}}
-{{ dict "app.kubernetes.io/instance" .root.Release.Name "app.kubernetes.io/component" .kind "site" (toString .site.name) | toJson }}
+{{ dict "app.kubernetes.io/instance" .root.Release.Name "app.kubernetes.io/component" .kind "site" (include "tidewater.siteId" .site) | toJson }}
 {{- end }}
 
 {{/* A pod's spec, which ends among the keys of its container. */}}

@@ -18,6 +18,6 @@ spec:
     metadata: {labels: {{ include "tidewater.labels" $relay }}}
     spec:
       {{- include "tidewater.pod" $relay | nindent 6 }}
-          command: [tidewater, relay, --mesh, /etc/tidewater/mesh.toml, --name, {{ quote .name }}]
+          command: [tidewater, relay, --mesh, /etc/tidewater/mesh.toml, --name, {{ include "tidewater.siteId" . | quote }}]
 {{- end }}
 {{- end }}

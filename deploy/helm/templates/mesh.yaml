@@ -12,10 +12,13 @@ data:
 
     [[sites]]
     name = {{ quote .name }}
+    {{- with .siteId }}
+    id = {{ quote . }}
+    {{- end }}
 
     [[relays]]
     id = {{ required "Each site needs an `id`." .id }}
-    name = {{ quote .name }}
+    name = {{ include "tidewater.siteId" . | quote }}
     site = {{ quote .name }}
     threads = {{ $.Values.listed.threads }}
     address = {{ printf "%s:%v" (required "Each site needs an `address`." .address) $.Values.port | quote }}
