@@ -99,7 +99,7 @@ TEST(ARenamedSite, F1247KeepsItsSeatUnderTheNameOfARemovedOneThoughTheFounderHas
 TEST(ARenamedSite, F1242ThatTookANameInUseHoldsUpNoDrain) {
   Stage stage(prop_region({}, 3));
   const MatchId match = open_limited(stage);
-  for (const Node relay : {2, 1, 0}) {
+  for (const Node relay : {kFirst, Node{1}, Node{0}}) {
     ASSERT_TRUE(drains(stage, relay));
     stage.machines[relay]->reload(named(stage, "bca"));
     stage.machines[relay]->start();
