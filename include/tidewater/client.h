@@ -6,6 +6,7 @@
  *   tw_error error;
  *   tw_client* client = tw_client_open(&options, &error);
  *   if (!client) die(error.message);
+ *   tw_client_understand(client, game->name, game->dialect, game->dialect);
  *
  *   for (int playing = 1; playing;) {
  *     int64_t now = monotonic_ns();
@@ -126,6 +127,21 @@ typedef struct tw_match_info {
 } tw_match_info;
 
 TW_EXPORT void tw_client_info(const tw_client* client, tw_match_info* info);
+
+/* The build of the game that a match runs, from start to end. The ticket says it. */
+typedef struct tw_build {
+  char game[33];    /* The game's name. This and the next are empty with relays of 0.7 and earlier. */
+  char version[33]; /* The hash of the module and its options, as the backend knows it. */
+  uint32_t dialect; /* See tw_game. */
+} tw_build;
+
+TW_EXPORT void tw_client_get_build(const tw_client* client, tw_build* build);
+
+/* Says which builds this program can read: those of the game with this name (NULL for any) whose dialect is
+ * from `oldest` to `newest`. A program that does not say understands dialect 0 of any game. Call it before
+ * the first update, which closes the client with TW_CLOSE_WRONG_BUILD, and sends nothing, if the match runs
+ * another build. Returns 0 in that case. */
+TW_EXPORT int tw_client_understand(tw_client* client, const char* game, uint32_t oldest, uint32_t newest);
 
 /* ---- The loop -------------------------------------------------------------------------------- */
 
@@ -287,10 +303,11 @@ typedef enum tw_close_cause {
   TW_CLOSE_REPLACED,      /* The same player joined from another client. */
   TW_CLOSE_PRESUMED_LOST, /* It has no result, and its seats are not playing it. It may yet come back. */
   TW_CLOSE_NO_SUCH_MATCH,
-  TW_CLOSE_UNREACHABLE,        /* For two minutes of trying, no relay led to the match. */
-  TW_CLOSE_REVOKED,            /* The backend kicked or replaced the player, or issued it a newer ticket. */
-  TW_CLOSE_NO_VIEW,            /* To a spectator: the game has no view for its ticket's audience. */
-  TW_CLOSE_DATAGRAMS_TOO_LARGE /* The path drops all but the smallest datagrams, so no frame gets through. */
+  TW_CLOSE_UNREACHABLE,         /* For two minutes of trying, no relay led to the match. */
+  TW_CLOSE_REVOKED,             /* The backend kicked or replaced the player, or issued it a newer ticket. */
+  TW_CLOSE_NO_VIEW,             /* To a spectator: the game has no view for its ticket's audience. */
+  TW_CLOSE_DATAGRAMS_TOO_LARGE, /* The path drops all but the smallest datagrams, so no frame gets through. */
+  TW_CLOSE_WRONG_BUILD          /* The program does not understand the match's build, and never joined. */
 } tw_close_cause;
 
 typedef struct tw_closed {

@@ -18,7 +18,7 @@ extern "C" {
 #endif
 
 /* Each ABI only adds to the one before, and a relay loads modules built for any from 2 up to its own. */
-#define TW_GAME_ABI 4
+#define TW_GAME_ABI 5
 #if !defined(_WIN32)
 #define TW_EXPORT __attribute__((visibility("default")))
 #elif defined(TW_BUILDING_CLIENT)
@@ -196,6 +196,11 @@ typedef struct tw_game {
    * command and order, so as to predict the whole world (see tw_client_use_world). Nothing in them is then
    * secret, so `view_scope` must be TW_SCOPE_EVERYONE. */
   uint32_t shares_world;
+
+  /* From ABI 5: numbers the layout and meaning of views, events, inputs and commands. Start at 0, and raise
+   * it in any build that the clients in your players' hands would misread. They are then refused (see
+   * tw_client_understand). A fix that they need not know of keeps the number. */
+  uint32_t dialect;
 } tw_game;
 
 /* Called once, before any other call. `options` is the text given with the module's path in the mesh

@@ -5,6 +5,7 @@
  *   tw_error error;
  *   tw_spectator* spectator = tw_spectator_open(&options, &error);
  *   if (!spectator) die(error.message);
+ *   tw_spectator_understand(spectator, game->name, game->dialect, game->dialect);
  *
  *   for (int watching = 1; watching;) {
  *     int64_t now = monotonic_ns();
@@ -36,7 +37,10 @@ TW_EXPORT tw_spectator* tw_spectator_open(const tw_client_options* options, tw_e
 /* Sends nothing: the relay stops within two seconds. */
 TW_EXPORT void tw_spectator_close(tw_spectator* spectator);
 
-/* These three are as their namesakes in client.h. */
+/* These five are as their namesakes in client.h. */
+TW_EXPORT void tw_spectator_get_build(const tw_spectator* spectator, tw_build* build);
+TW_EXPORT int tw_spectator_understand(tw_spectator* spectator, const char* game, uint32_t oldest,
+                                      uint32_t newest);
 TW_EXPORT void tw_spectator_update(tw_spectator* spectator, int64_t now_ns);
 TW_EXPORT void tw_spectator_receive(tw_spectator* spectator, int64_t arrived_ns, const uint8_t* data,
                                     uint32_t size);

@@ -141,6 +141,7 @@ void Crowd::seat(Admission& admission, Instant now) {
     tw_error error{};
     spectator.client.reset(tw_spectator_open(&options, &error));
     if (!spectator.client) throw std::runtime_error(std::string("a spectator's ticket: ") + error.message);
+    tw_spectator_understand(spectator.client.get(), nullptr, 0, UINT32_MAX);  // It only compares views.
     line_.push(spectator.alarm = opened, {host});
   }
 }

@@ -44,6 +44,7 @@ void Bot::open(Instant now) {
   tw_error error{};
   client_.reset(tw_client_open(&options, &error));
   if (!client_) throw std::runtime_error(std::string("a bot could not use its ticket: ") + error.message);
+  tw_client_understand(client_.get(), nullptr, game_.dialect, game_.dialect);
   if (kind_.predicts_world && tw_client_use_world(client_.get(), &game_, &error) == 0)
     throw std::runtime_error(std::string("a bot cannot predict the world: ") + error.message);
   tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);

@@ -105,6 +105,7 @@ const tw_game* tw_game_entry(const char* options) {
   if (module_at == std::string::npos) heavy_table.name = "heavy-brawl";
   heavy_table.state_bytes = std::max<std::uint32_t>(inner->state_bytes, state_bytes);
   heavy_table.init = init;
+  if (inner->abi < 5) heavy_table.dialect = 0;  // It was padding.
   heavy_table.abi = TW_GAME_ABI;
   heavy_table.struct_bytes = sizeof heavy_table;
   heavy_table.marking_step = step;

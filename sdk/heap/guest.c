@@ -20,6 +20,7 @@ EXPORT("open") int open_game(const char* options, struct table* table) {
                           .view_bytes = game->view_bytes,
                           .view_scope = game->view_scope,
                           .shares_world = game->shares_world,
+                          .dialect = game->dialect,
                           .has_init = game->init != NULL,
                           .has_step = game->step != NULL,
                           .has_view = game->view != NULL,

@@ -251,6 +251,7 @@ const tw_game* tw_game_entry(const char* options) {
                    .bot = table.has_bot ? bot : NULL,
                    .public_view = table.has_public_view ? public_view : NULL,
                    .marking_step = table.has_step ? step : NULL,
-                   .shares_world = table.shares_world};
+                   .shares_world = table.shares_world,
+                   .dialect = table.dialect};
   return opened ? &game : NULL;
 }

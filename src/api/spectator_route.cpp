@@ -47,9 +47,11 @@ HttpResponse issue(Wish wish, const report::Details::Live& live, const MeshView&
     return error_response(kNotWatchable, "no relay at the match's sites has a public address");
   const Whereabouts& where = live.whereabouts;
   Json tickets = Json::array();
-  for (; tickets.size() < wish.count; ++wish.grant.serial)
-    tickets.push_back(ticket_to_text(
-        with_gateways(spectate::issue_ticket(mesh, where.match, wish.grant, where.seats), view)));
+  for (; tickets.size() < wish.count; ++wish.grant.serial) {
+    Ticket ticket = spectate::issue_ticket(mesh, where.match, wish.grant, where.seats);
+    ticket.build = {live.game_name, live.version, live.dialect};
+    tickets.push_back(ticket_to_text(with_gateways(std::move(ticket), view)));
+  }
   return json_response(201, {{"match", to_string(where.match)}, {"tickets", std::move(tickets)}});
 }
 

@@ -40,6 +40,14 @@ void tw_client_info(const tw_client* client, tw_match_info* info) {
   to_string(ticket.match).copy(info->match, sizeof info->match - 1);
 }
 
+void tw_client_get_build(const tw_client* client, tw_build* build) {
+  *build = client->client.understanding().build();
+}
+
+int tw_client_understand(tw_client* client, const char* game, uint32_t oldest, uint32_t newest) {
+  return client->client.understanding().state(game, oldest, newest) ? 1 : 0;
+}
+
 void tw_client_update(tw_client* client, int64_t now_ns) {
   client->transport.update(client->client, client->clock.instant(now_ns));
 }

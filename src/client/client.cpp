@@ -47,6 +47,7 @@ Client::Client(Ticket ticket, const tw_transport& transport, const Secret& seed,
 
 void Client::update(Instant now) {
   if (phase_ == Phase::kClosed) return;
+  if (phase_ == Phase::kJoining && understanding_.refuses()) return close(TW_CLOSE_WRONG_BUILD, now);
   forgive_pause(now);
   context_.network.read(now, [this](ByteSpan datagram, Instant arrived) { receive(datagram, arrived); });
   read_at_ = now;
@@ -204,7 +205,8 @@ void Client::close(tw_close_cause cause, Instant now) {
   }
   phase_ = Phase::kClosed;
   play_.events().push(TW_EVENT_CLOSED, now).closed =
-      closure(cause, ending_ ? &*ending_ : nullptr, play_.confirmed());
+      cause == TW_CLOSE_WRONG_BUILD ? understanding_.give_refusal()
+                                    : closure(cause, ending_ ? &*ending_ : nullptr, play_.confirmed());
 }
 
 void Client::receive(ByteSpan datagram, Instant arrived) {

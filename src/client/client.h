@@ -9,6 +9,7 @@
 #include "client/play.h"
 #include "client/prediction.h"
 #include "client/reports.h"
+#include "client/understanding.h"
 #include "client/uplink.h"
 
 namespace tw::client {
@@ -44,6 +45,8 @@ class Client {
   std::optional<tw_world> world(Instant now);
 
   [[nodiscard]] const Ticket& ticket() const { return ticket_; }
+  [[nodiscard]] auto& understanding() { return understanding_; }
+  [[nodiscard]] const auto& understanding() const { return understanding_; }
   [[nodiscard]] Play& play() { return play_; }
   [[nodiscard]] tw_client_stats stats() const;
 
@@ -105,6 +108,7 @@ class Client {
   std::unique_ptr<Prediction> prediction_;  ///< Null unless the game has asked for the whole world.
 
   Ticket ticket_;
+  Understanding understanding_{ticket_.build};
   LinkContext context_;
   Paths paths_;
   Commands commands_;

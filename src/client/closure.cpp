@@ -23,6 +23,8 @@ const char* describe(tw_close_cause cause) {
     case TW_CLOSE_DATAGRAMS_TOO_LARGE:
       return "the network path drops datagrams that are too large for it, even at the least size that this "
              "game's frames allow: check the MTU of the VPN or the router";
+    case TW_CLOSE_WRONG_BUILD:
+      return "this client does not understand the match's build of the game";
     case TW_CLOSE_UNREACHABLE:
       break;
   }

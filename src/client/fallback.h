@@ -17,8 +17,8 @@ class Fallback {
 
   /// Before each update of the client.
   void update(Instant now, bool is_lost);
-  /// Before that, for a spectator, whose relays answer no test of size. So it keeps to a tunnel that this has
-  /// led to, for as long as that works.
+  /// Before that, for a spectator, which tests only the path that it is on. So it keeps to a tunnel that this
+  /// has led to, for as long as that works.
   void take_starving(bool is_starved) { is_starved_ = is_starved || (is_starved_ && tunnelling_); }
   /// In place of update, once the client has closed.
   void close();

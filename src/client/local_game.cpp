@@ -39,6 +39,8 @@ std::variant<LocalGame, std::string> LocalGame::of(const tw_game* table, const T
     return "the game's " + field + " is " + std::to_string(own) + ", and the match's is " +
            std::to_string(matchs);
   };
+  if (dialect_of(*table) != ticket.build.dialect)
+    return differs("dialect", dialect_of(*table), ticket.build.dialect);
   if (table->tick_rate != ticket.tick_rate) return differs("tick_rate", table->tick_rate, ticket.tick_rate);
   if (table->view_bytes != ticket.view_bytes)
     return differs("view_bytes", table->view_bytes, ticket.view_bytes);

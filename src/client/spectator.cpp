@@ -24,11 +24,6 @@ constexpr std::int64_t kManyEvents = 24;
 constexpr Duration kWatchGapMin = 100ms;
 constexpr unsigned kFirstWishes = 2;
 constexpr Duration kWishGap = 1s;
-/// A longer run of losses is an outage, and counts as this.
-constexpr std::int64_t kLossesInARowMax = 2;
-constexpr std::int64_t kStarvedFrom = 20;
-/// The relay has tried every size of datagram by then.
-constexpr Duration kStarvedAfter = 5s;
 /// Beside those of its ticket.
 constexpr std::size_t kOfferedRelaysMax = 8;
 
@@ -43,6 +38,7 @@ Spectator::Spectator(Ticket ticket, const tw_transport& transport, const Secret&
 
 void Spectator::update(Instant now) {
   if (phase_ == TW_SPECTATOR_CLOSED) return;
+  if (updated_at_ == kNever && understanding_.refuses()) return close(TW_CLOSE_WRONG_BUILD, now);
   if (const Duration pause = now - std::exchange(updated_at_, now) - kSpectatorPause; pause > Duration{}) {
     alive_at_ += pause;
     if (link_) useful_at_ += pause;
@@ -67,18 +63,6 @@ void Spectator::update(Instant now) {
 
 bool Spectator::wants_relay(Instant now) const {
   return !link_ || now - heard_at_ > kSilenceMax;
-}
-
-bool Spectator::is_starved() const {
-  return starving_ >= kStarvedFrom && heard_at_ >= starving_since_ + kStarvedAfter;
-}
-
-void Spectator::weigh_datagram(std::size_t bytes, std::int64_t lost_before) {
-  if (starving_ == 0) starving_since_ = heard_at_;
-  const std::int64_t lost = std::clamp<std::int64_t>(lost_before, 0, kLossesInARowMax);
-  starving_ = phase_ == TW_SPECTATOR_WAITING || bytes >= up::Shrink::kBytesMin
-                  ? 0
-                  : std::clamp<std::int64_t>(starving_ + 2 * lost - 1, 0, 2 * kStarvedFrom);
 }
 
 Instant Spectator::next_call() const {
@@ -109,6 +93,9 @@ void Spectator::leave_relay(Instant now) {
 }
 
 void Spectator::send_watch(Instant now) {
+  shown_at_ = std::min(shown_at_, now);
+  if (phase_ != TW_SPECTATOR_WAITING && now - shown_at_ > kSilenceMax) narrowness_.suspect(now);
+  if (narrowness_.wants_test(now)) link_->send(encode(watch::Message{watch::SizeTest{}}), now);
   watch::Watch message{held_, match_events_.next(), has_final_};
   if (phase_ != TW_SPECTATOR_WATCHING) message.sources = ticket_.sources;
   message.sources.resize(std::min(message.sources.size(), watch::kSourcesMax));
@@ -141,7 +128,8 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
   std::optional<down::Message> message = link_->take(*header, datagram, arrived);
   if (!message) return;
   heard_at_ = std::max(arrived, updated_at_);
-  weigh_datagram(datagram.size(), lost);
+  if (lost > 0) narrowness_.suspect(heard_at_);
+  narrowness_.take_datagram(datagram.size());
   std::visit(
       Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
                  [&](down::Programme& programme) { take_programme(programme, arrived); },
@@ -154,6 +142,9 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
                  },
                  [&](down::EventRun& run) {
                    if (!events_.is_full()) match_events_.take(std::move(run), events_, arrived);
+                 },
+                 [&](const down::Filler& filler) {
+                   if (filler.padding.empty()) narrowness_.take_small_answer();
                  },
                  [&](const Piece& /*piece*/) { wish_again(arrived); }, [](const auto& /*for players*/) {}},
       *message);
@@ -215,7 +206,7 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
   events_.make_way_for(body, views_);
   if (views_.add(body, arrived) == Views::Added::kNewest) {
     held_ = number;
-    starving_ = 0;
+    shown_at_ = heard_at_;
     events_.push(TW_EVENT_CONFIRMED, arrived, views_.newest()).confirmed = {0, scene.tick.value,
                                                                             scene.final ? 1 : 0};
   }
@@ -238,7 +229,8 @@ void Spectator::close(tw_close_cause cause, Instant now) {
         now);
   }
   const auto shown = views_.newest() == 0 ? std::nullopt : std::optional(views_.label(views_.newest()).head);
-  events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_, shown);
+  events_.push(TW_EVENT_CLOSED, now).closed =
+      cause == TW_CLOSE_WRONG_BUILD ? understanding_.give_refusal() : closure(cause, &ending_, shown);
 }
 
 std::optional<tw_screen> Spectator::screen(Instant now) {

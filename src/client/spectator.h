@@ -2,7 +2,9 @@
 #pragma once
 
 #include "client/match_events.h"
+#include "client/narrowness.h"
 #include "client/scout.h"
+#include "client/understanding.h"
 #include "protocol/spectating.h"
 #include "tidewater/spectator.h"
 
@@ -20,9 +22,12 @@ class Spectator {
   void receive(ByteSpan datagram, Instant arrived);
   [[nodiscard]] Instant next_call() const;
   [[nodiscard]] bool is_lost() const { return phase_ == TW_SPECTATOR_SEEKING; }
-  /// Its relay has long been sending scenes, and only the small datagrams between them arrive.
-  [[nodiscard]] bool is_starved() const;
+  /// Only the smallest datagrams arrive.
+  [[nodiscard]] bool is_starved() const { return narrowness_.is_proven(); }
   [[nodiscard]] bool is_closed() const { return phase_ == TW_SPECTATOR_CLOSED; }
+
+  [[nodiscard]] auto& understanding() { return understanding_; }
+  [[nodiscard]] const auto& understanding() const { return understanding_; }
 
   bool poll(tw_event& event) { return events_.poll(views_, event); }
   [[nodiscard]] std::optional<tw_screen> screen(Instant now);
@@ -32,7 +37,6 @@ class Spectator {
   void connect(const Scout::Answer& answer, Instant now);
   void leave_relay(Instant now);
   [[nodiscard]] bool wants_relay(Instant now) const;
-  void weigh_datagram(std::size_t bytes, std::int64_t lost_before);
   void send_watch(Instant now);
   /// Scenes are large, so the relay may have missed or forgotten that wish.
   void wish_again(Instant now);
@@ -43,6 +47,7 @@ class Spectator {
   void close(tw_close_cause cause, Instant now);
 
   Ticket ticket_;
+  Understanding understanding_{ticket_.build};
   LinkContext context_;
   Scout scout_;
   std::size_t ticket_relays_;  ///< So many of `ticket_.relays` came with it.
@@ -63,9 +68,8 @@ class Spectator {
   Instant watched_at_ = kLongAgo;
   Instant greet_at_ = kLongAgo;
   std::uint64_t bytes_received_ = 0;
-  /// Grows while over a third of the datagrams are lost, until a state or a large datagram comes.
-  std::int64_t starving_ = 0;
-  Instant starving_since_;
+  Narrowness narrowness_;
+  Instant shown_at_ = kNever;  ///< When the newest state came, or else the first Watch left.
 
   tw_spectator_phase phase_ = TW_SPECTATOR_SEEKING;
   std::uint32_t wait_ms_ = 0;

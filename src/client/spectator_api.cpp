@@ -22,6 +22,14 @@ void tw_spectator_close(tw_spectator* spectator) {
   delete spectator;
 }
 
+void tw_spectator_get_build(const tw_spectator* spectator, tw_build* build) {
+  *build = spectator->spectator.understanding().build();
+}
+
+int tw_spectator_understand(tw_spectator* spectator, const char* game, uint32_t oldest, uint32_t newest) {
+  return spectator->spectator.understanding().state(game, oldest, newest) ? 1 : 0;
+}
+
 void tw_spectator_update(tw_spectator* spectator, int64_t now_ns) {
   spectator->transport.update(spectator->spectator, spectator->clock.instant(now_ns));
 }

@@ -16,6 +16,7 @@
 #include "game/game_host.h"
 #include "mesh/mesh.h"
 #include "protocol/down.h"
+#include "protocol/match_build.h"
 #include "recording/terms.h"
 #include "spec/match_spec.h"
 #include "spectate/figures.h"
@@ -240,9 +241,11 @@ struct Details {
     std::vector<std::string> allowed_sites{};  ///< As in its MatchSpec.
     std::string game_name{};
     std::uint32_t open_places = 0;  ///< A bit for each.
+    GameVersion version{};
+    std::uint32_t dialect = 0;
 
     void fields(auto& io) {
-      io(whereabouts, reference, confirmed, players, allowed_sites, game_name);
+      io(whereabouts, reference, confirmed, players, allowed_sites, game_name, version, dialect);
       marked_part(io, 1, open_places != 0, open_places);
     }
   };
@@ -259,9 +262,10 @@ struct Obeyed {
     SecretMark secret_mark{};  ///< Of the secret that its key is to come from.
     PlayerIndex player = 0;
     std::vector<std::string> allowed_sites{};  ///< As in its MatchSpec.
+    MatchBuild build{};
 
     void fields(auto& io) {
-      io(team, player_count, tick_rate, view_bytes, secret_mark, player, allowed_sites);
+      io(team, player_count, tick_rate, view_bytes, secret_mark, player, allowed_sites, build);
     }
   };
 

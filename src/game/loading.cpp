@@ -47,6 +47,7 @@ tw_game whole_table(const tw_game& table) {
           "struct_bytes is {}, and must be sizeof(tw_game), {}", table.struct_bytes, sizeof(tw_game));
   tw_game whole{};
   std::memcpy(&whole, &table, table.struct_bytes);
+  if (table.abi < 5) whole.dialect = 0;  // It was padding.
   return whole;
 }
 

@@ -26,6 +26,7 @@ struct Greeting {
   std::uint32_t state_bytes = 0;
   std::uint32_t view_bytes = 0;
   std::uint32_t view_scope = 0;
+  std::uint32_t dialect = 0;
   bool has_public_view = false;
   bool marks_writes = false;
   bool shares_world = false;
@@ -34,8 +35,8 @@ struct Greeting {
       0;  ///< The memory that each child takes, if each must load the module itself.
 
   void fields(auto& io) {
-    io(refusal, name, abi, players_max, tick_rate, state_bytes, view_bytes, view_scope, has_public_view,
-       marks_writes, shares_world, can_share, loading_bytes);
+    io(refusal, name, abi, players_max, tick_rate, state_bytes, view_bytes, view_scope, dialect,
+       has_public_view, marks_writes, shares_world, can_share, loading_bytes);
   }
 };
 

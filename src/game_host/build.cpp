@@ -32,7 +32,8 @@ tw_game table_of(const spawning::Greeting& greeting) {
                 .step = elsewhere,
                 .view = elsewhere,
                 .result = elsewhere,
-                .shares_world = greeting.shares_world ? 1U : 0U};
+                .shares_world = greeting.shares_world ? 1U : 0U,
+                .dialect = greeting.dialect};
   if (greeting.has_public_view) table.public_view = elsewhere;
   if (greeting.marks_writes) table.marking_step = elsewhere;
   return validated(table);

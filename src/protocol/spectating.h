@@ -59,7 +59,15 @@ struct Watch {
   }
 };
 
+/// Answered by two down::Fillers: one in a datagram of kBytes, and then an empty one. Where only the second
+/// arrives, again and again, the path is too narrow for any size that a relay falls back to.
+struct SizeTest {
+  static constexpr std::size_t kBytes = up::Shrink::kBytesMin;
+
+  void fields(auto& /*io*/) {}
+};
+
 /// None of these is passed on to a seat.
-using Message = std::variant<Watch, up::Response, up::Receipt>;
+using Message = std::variant<Watch, up::Response, up::Receipt, SizeTest>;
 
 }  // namespace tw::watch

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kTextBytesMax = 64 * 1024;
 constexpr std::size_t kChecksumBytes = 4;
+/// A client that knows nothing of dialects would misread any but the first. It refuses this version.
+constexpr std::uint8_t kVersionWithDialect = 2;
 
 /// Tells a ticket damaged in transit from one that relays would silently ignore.
 Bytes checksum(ByteView bytes) {
@@ -55,7 +57,7 @@ Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex p
 
 std::string ticket_to_text(Ticket ticket) {
   pack_extension(ticket);
-  Bytes bytes = encode(kProtocolVersion, ticket);
+  Bytes bytes = encode(ticket.build.dialect == 0 ? kProtocolVersion : kVersionWithDialect, ticket);
   const Bytes sum = checksum(bytes);
   Writer{bytes}.raw(sum);
   return to_base64(bytes);
@@ -72,7 +74,7 @@ std::variant<Ticket, std::string> ticket_from_text(std::string_view text) {
   if (!secrets_equal(checksum(body), ByteView{*bytes}.last(kChecksumBytes))) {
     return "the ticket's checksum is wrong: it was cut short or changed";
   }
-  if (body[0] != kProtocolVersion) {
+  if (body[0] != kProtocolVersion && body[0] != kVersionWithDialect) {
     return "the ticket is for protocol version " + std::to_string(body[0]) + ", and this client speaks " +
            std::to_string(kProtocolVersion);
   }

@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "crypto/keys.h"
 #include "protocol/link.h"
+#include "protocol/match_build.h"
 
 namespace tw {
 
@@ -69,10 +70,18 @@ struct Ticket {
   std::vector<RelayId> sources;
 
   std::vector<TicketGateway> gateways{};  ///< The best first.
+  MatchBuild build{};
 
   /// What the text of a ticket holds beside `fields`, where clients of 0.5 do not look. A reader ignores
   /// whatever follows the fields that it knows.
-  void extension(auto& io) { io(gateways); }
+  void extension(Writer& io) const {
+    io(gateways);
+    if (build != MatchBuild{}) io(build);
+  }
+  void extension(Reader& io) {
+    io(gateways);
+    if (!io.empty()) io(build);
+  }
 
   void fields(auto& io) {
     io(match, player, key, team, player_count, tick_rate, view_bytes, seat_count, detour_count, relays);

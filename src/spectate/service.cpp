@@ -137,6 +137,7 @@ bool Service::step(Instant now, Instant deadline) {
     if (const auto* const watch = std::get_if<watch::Watch>(&call->message)) answer(call->link, *watch, now);
     if (const auto* const receipt = std::get_if<up::Receipt>(&call->message))
       take_receipt(call->link, *receipt, now);
+    if (std::holds_alternative<watch::SizeTest>(call->message)) answer_size_test(call->link);
   }
   worked |= links_.greet(is_admitting(now));
   worked |= supplier_.step(now);
@@ -205,6 +206,12 @@ Stand* Service::stand_of(const Link& link) {
   const auto stand = feed->second.stands.find({grant.audience.scope, grant.audience.index});
   return stand != feed->second.stands.end() && stand->second.spectators.contains(link.handle) ? &stand->second
                                                                                               : nullptr;
+}
+
+void Service::answer_size_test(Link& link) {
+  constexpr std::size_t kPaddingBytes = watch::SizeTest::kBytes - DownHeader::datagram_bytes(1);
+  tell(link, down::Filler{ByteView{down::kPadding}.first(kPaddingBytes)});
+  tell(link, down::Filler{});
 }
 
 void Service::take_receipt(const Link& link, const up::Receipt& receipt, Instant now) {

@@ -61,6 +61,7 @@ class Service {
   void answer(Link& link, const watch::Watch& watch, Instant now);
   /// Null unless it has been admitted.
   Stand* stand_of(const Link& link);
+  void answer_size_test(Link& link);
   void take_receipt(const Link& link, const up::Receipt& receipt, Instant now);
   void offer_relays(Link& link, Instant now);
   Stand* admit(const Showing& showing, Audience audience, Instant now);

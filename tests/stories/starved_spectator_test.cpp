@@ -2,7 +2,6 @@
 // that.
 #include "client/spectator.h"
 #include "spectate/tickets.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -47,8 +46,39 @@ TEST(Starving, F872IsFoundBehindAFirewallThatPassesLittleMoreThanAGreeting) {
 }
 
 TEST(Starving, F872SoItIsWhereNotEvenTheAnswersToItsWatchesPass) {
-  const bool is_found = spectator_starves(300, {.delay = 25ms, .mtu = 76}, 20s);
-  KNOWN_BUG("F872") EXPECT_TRUE(is_found);
+  EXPECT_TRUE(spectator_starves(300, {.delay = 25ms, .mtu = 76}, 20s));
+}
+
+TEST(Starving, F872SoItIsWhateverTheSizeOfTheScenes) {
+  for (std::uint32_t view_bytes = 400; view_bytes < 800; view_bytes += 50) {
+    for (const std::uint32_t mtu : {110U, 228U, 283U})
+      EXPECT_TRUE(spectator_starves(view_bytes, {.delay = 25ms, .mtu = mtu}, 10s))
+          << view_bytes << ' ' << mtu;
+  }
+}
+
+TEST(Starving, F872SoItIsWhereTheStatesPassAndOnlyTheEventsDoNot) {
+  const QuirkyGame game({.events_per_tick = 4, .event_bytes = TW_EVENT_BYTES_MAX});
+  Stage stage(region());
+  const MatchId match = stage.open(stage.lobby(1));
+  BareViewer viewer(stage, spectate::issue_ticket(*stage.mesh, match, {}, stage.roll(match).newest().seats),
+                    {.delay = 25ms, .mtu = 228});
+  stage.run_for(10s);
+  EXPECT_TRUE(viewer.has_starved);
+}
+
+TEST(Starving, AHealthySpectatorTestsNothing) {
+  Stage stage(prop_region({}, 2));
+  Viewer viewer(stage, stage.open(stage.lobby(1)));
+  const std::size_t test_bytes = UpHeader::datagram_bytes(encode(watch::Message{watch::SizeTest{}}).size());
+  int tests = 0;
+  viewer.filter = [&](ByteView datagram) {
+    tests += UpHeader::peek(datagram) && datagram.size() == test_bytes ? 1 : 0;
+    return true;
+  };
+  stage.run_for(20s);
+  EXPECT_GT(viewer.states, 500U);
+  EXPECT_EQ(tests, 0);
 }
 
 TEST(Starving, IsNotFoundOnANarrowPathOrALossyOneOrInAStandstill) {

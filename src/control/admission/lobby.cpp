@@ -165,6 +165,7 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   // Of 53 bits, which any JSON reader keeps exactly.
   lobby.spec.setup.seed = request.seed ? *request.seed : random() >> 11;
   lobby.game_name = game->table().name;
+  lobby.dialect = game->table().dialect;
   lobby.tick_rate = static_cast<std::uint8_t>(game->table().tick_rate);
   lobby.view_bytes = static_cast<std::uint16_t>(game->table().view_bytes);
   lobby.own_site = own_site(lobby, view);
@@ -232,7 +233,8 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
                   .team = players[index].team,
                   .player_count = static_cast<std::uint8_t>(players.size()),
                   .tick_rate = lobby.tick_rate,
-                  .view_bytes = lobby.view_bytes};
+                  .view_bytes = lobby.view_bytes,
+                  .build = {lobby.game_name, lobby.spec.game, lobby.dialect}};
     for (const RelayId seat : born.seats) list_in(ticket, mesh.find(seat), mesh);
     ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
     list_detours(ticket, index, lobby.sites, born.seats.front(), view);

@@ -15,6 +15,7 @@ struct Lobby {
 
   MatchSpec spec;
   std::string game_name;
+  std::uint32_t dialect = 0;
   std::uint8_t tick_rate = 0;
   std::uint16_t view_bytes = 0;
   std::vector<SiteLag> sites;  ///< All that are allowed, the lowest worst-player lag first.

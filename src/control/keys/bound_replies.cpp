@@ -41,6 +41,9 @@ Reply reply_for(const Binding& binding, const request::Create& request, const Re
   if (seats.empty()) where.seats = {context.homes.of(binding.match).front()};
 
   Lobby lobby = lobby_of(request, view);
+  lobby.spec.game = binding.game;
+  lobby.game_name = *game_name;
+  lobby.dialect = binding.dialect;
   lobby.tick_rate = binding.tick_rate;
   lobby.view_bytes = binding.view_bytes;
   reply::Created created = issue_tickets(lobby, where, view, context);

@@ -64,11 +64,13 @@ struct Binding {
   std::uint8_t tick_rate = 0;
   std::uint16_t view_bytes = 0;
   std::optional<BindingDetails> details{};  ///< Rows of 0.6.0 have none.
+  std::uint32_t dialect = 0;
 
   void fields(auto& io) {
     std::uint8_t mark = kBindingMark;
     io(mark, content, match, seats, whole, secret_mark, seed, game, tick_rate, view_bytes);
     marked_part(io, 1, details.has_value(), details);
+    marked_part(io, 2, dialect != 0, dialect);
     io.require(mark == kBindingMark && !seats.empty());
   }
 };

@@ -139,7 +139,8 @@ void KeyedCreations::found(Open::iterator entry) {
                         .game = lobby.spec.game,
                         .tick_rate = lobby.tick_rate,
                         .view_bytes = lobby.view_bytes,
-                        .details = BindingDetails{lobby.game_name}};
+                        .details = BindingDetails{lobby.game_name},
+                        .dialect = lobby.dialect};
   request.seed = binding.seed;
   request.game = to_hex(binding.game);
   entry->second.founding = true;

@@ -20,7 +20,8 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
                                                  .team = obeyed.terms.team,
                                                  .player_count = obeyed.terms.player_count,
                                                  .tick_rate = obeyed.terms.tick_rate,
-                                                 .view_bytes = obeyed.terms.view_bytes});
+                                                 .view_bytes = obeyed.terms.view_bytes,
+                                                 .build = obeyed.terms.build});
   for (const RelayId seat : obeyed.seats) list_in(ticket, mesh.find(seat), mesh);
   ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
   if (!obeyed.seats.empty())

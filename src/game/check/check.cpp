@@ -100,10 +100,10 @@ std::string introduce(const Game& game) {
   constexpr std::array kScopes{"the same for everyone", "one for each team", "one for each player"};
   const tw_game& table = game.table();
   return fmt::format(
-      "game     {}, version {}\n"
+      "game     {}, version {}, dialect {}\n"
       "sizes    up to {} players at {} Hz; state {} bytes; view {} bytes, {}\n",
-      table.name, to_hex(game.version()), table.players_max, table.tick_rate, table.state_bytes,
-      table.view_bytes, kScopes[table.view_scope]);
+      table.name, to_hex(game.version()), table.dialect, table.players_max, table.tick_rate,
+      table.state_bytes, table.view_bytes, kScopes[table.view_scope]);
 }
 
 /// Plays one match after another, each with the next seed, until the ticks are used up.

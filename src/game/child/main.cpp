@@ -127,6 +127,7 @@ class Spawner {
                  .state_bytes = table.state_bytes,
                  .view_bytes = table.view_bytes,
                  .view_scope = table.view_scope,
+                 .dialect = table.dialect,
                  .has_public_view = table.public_view != nullptr,
                  .marks_writes = table.marking_step != nullptr,
                  .shares_world = table.shares_world != 0,

@@ -75,7 +75,8 @@ void BackendOrders::decide(const order::Obey& obey, LogIndex logged) {
                                       .secret_mark = mark,
                                       .player = player,
                                       .allowed_sites = order.trips.empty() ? std::vector<std::string>{}
-                                                                           : charter_.spec.allowed_sites}}});
+                                                                           : charter_.spec.allowed_sites,
+                                      .build = {game.name, charter_.game->version(), game.dialect}}}});
 }
 
 void BackendOrders::answer(const std::vector<RelayId>& seats, LogIndex logged) {

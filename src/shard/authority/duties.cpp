@@ -145,6 +145,8 @@ report::Details::Live Duties::details() const {
   report::Details::Live live{whereabouts(), charter_.spec.reference, referee_.gate().committed().sealed};
   live.allowed_sites = charter_.spec.allowed_sites;
   live.game_name = charter_.game->table().name;
+  live.version = charter_.game->version();
+  live.dialect = charter_.game->table().dialect;
   // A backend that is told so stops asking for the end, which a takeover must therefore keep.
   live.whereabouts.ending = referee_.gate().committed().ending;
   const std::span<const Ledger::Player> players = referee_.ledger().players();
