@@ -130,8 +130,12 @@ static int play(const tw_client_options* options, int is_bot) {
   tw_client_info(player.client, &info);
   player.index = info.player;
 
+  /* With a match of any other build, the first event is a TW_EVENT_CLOSED that says so. */
+  const tw_game* const game = player.game;
+  const int is_understood = tw_client_understand(player.client, game->name, game->dialect, game->dialect);
+
   int status;
-  if (info.view_bytes != sizeof(View) || info.player_count > kExplorersMax) {
+  if (is_understood && (info.view_bytes != sizeof(View) || info.player_count > kExplorersMax)) {
     status = fail("the ticket is for another game");
   } else if (!is_bot && !terminal_open()) {
     status = fail("play needs a terminal");

@@ -7,12 +7,16 @@ public sealed class RubblePlayer : IDisposable {
   readonly byte[] input = new byte[3];
   bool disposed;
 
+  /// <summary>That of the module which this code was written for.</summary>
+  const uint Dialect = 0;
+
   [DllImport("rubble")]
   static extern IntPtr tw_game_entry(string options);
 
   /// <param name="predictsWorld">It needs Rubble's module, built for this platform.</param>
   public RubblePlayer(string ticket, bool predictsWorld = false) {
     Client = new Client(ticket);
+    Client.Understand("rubble", Dialect, Dialect);
     if (predictsWorld) Client.UseWorld(tw_game_entry(""));
     View = new byte[Client.Info.ViewBytes];
   }

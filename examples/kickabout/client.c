@@ -156,6 +156,7 @@ int main(int argc, char** argv) {
   if (!tw_udp_open(NULL, 0, &line.udp, &error)) return fail(error.message);
   player.client = tw_client_open(&options, &error);
   if (!player.client || !tw_client_use_world(player.client, player.game, &error)) return fail(error.message);
+  tw_client_understand(player.client, player.game->name, player.game->dialect, player.game->dialect);
   tw_client_set_input_delay(player.client, argc > 3 ? (uint32_t)strtoul(argv[3], NULL, 10) : 0);
   tw_match_info info;
   tw_client_info(player.client, &info);

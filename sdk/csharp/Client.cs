@@ -36,6 +36,19 @@ namespace Tidewater {
       }
     }
 
+    public MatchBuild Build {
+      get {
+        MatchBuild build;
+        Native.tw_client_get_build(handle, out build);
+        return build;
+      }
+    }
+
+    /// <summary>Before the first Update. If it returns false, that closes with WrongBuild.</summary>
+    public bool Understand(string game, uint oldest, uint newest) {
+      return Native.tw_client_understand(handle, Native.Utf8(game), oldest, newest) != 0;
+    }
+
     public void Update(long nowNs) => Native.tw_client_update(handle, nowNs);
     public uint TickToStamp(long nowNs) => Native.tw_client_tick_to_stamp(handle, nowNs);
     public bool Screen(long nowNs, out Screen screen) => Native.tw_client_screen(handle, nowNs, out screen) !=

@@ -104,7 +104,7 @@ namespace Tidewater {
     public static T Open<T>(Opener<T> open, string ticket, Multipath multipath)
         where T : Handle {
       if (ticket == null) throw new ArgumentNullException(nameof(ticket));
-      var text = GCHandle.Alloc(Encoding.UTF8.GetBytes(ticket + '\0'), GCHandleType.Pinned);
+      var text = GCHandle.Alloc(Utf8(ticket), GCHandleType.Pinned);
       try {
         var options = new Options { Ticket = text.AddrOfPinnedObject(), Multipath = multipath };
         var error = new byte[ErrorBytes];
@@ -115,6 +115,8 @@ namespace Tidewater {
         text.Free();
       }
     }
+
+    public static byte[] Utf8(string text) => text == null ? null : Encoding.UTF8.GetBytes(text + '\0');
 
     public static string Text(byte[] utf8) => Encoding.UTF8.GetString(utf8, 0, Array.IndexOf(utf8, (byte)0));
 
@@ -131,6 +133,10 @@ namespace Tidewater {
     public static extern ClientHandle tw_client_open(ref Options options, byte[] error);
     [DllImport(Library)]
     public static extern void tw_client_close(IntPtr client);
+    [DllImport(Library)]
+    public static extern void tw_client_get_build(ClientHandle client, out MatchBuild build);
+    [DllImport(Library)]
+    public static extern int tw_client_understand(ClientHandle client, byte[] game, uint oldest, uint newest);
     [DllImport(Library)]
     public static extern void tw_client_info(ClientHandle client, out MatchInfo info);
     [DllImport(Library)]
@@ -168,6 +174,11 @@ namespace Tidewater {
     public static extern SpectatorHandle tw_spectator_open(ref Options options, byte[] error);
     [DllImport(Library)]
     public static extern void tw_spectator_close(IntPtr spectator);
+    [DllImport(Library)]
+    public static extern void tw_spectator_get_build(SpectatorHandle spectator, out MatchBuild build);
+    [DllImport(Library)]
+    public static extern int tw_spectator_understand(SpectatorHandle spectator, byte[] game, uint oldest,
+                                                     uint newest);
     [DllImport(Library)]
     public static extern void tw_spectator_update(SpectatorHandle spectator, long nowNs);
     [DllImport(Library)]

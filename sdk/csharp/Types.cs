@@ -43,7 +43,8 @@ namespace Tidewater {
     Unreachable,
     Revoked,
     NoView,
-    DatagramsTooLarge
+    DatagramsTooLarge,
+    WrongBuild
   }
 
   [StructLayout(LayoutKind.Sequential)]
@@ -52,6 +53,15 @@ namespace Tidewater {
     public string Match;
     public byte Player, Team;
     public uint PlayerCount, TickRate, ViewBytes;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct MatchBuild {
+    [MarshalAs(UnmanagedType.ByValTStr, SizeConst = 33)]
+    public string Game;
+    [MarshalAs(UnmanagedType.ByValTStr, SizeConst = 33)]
+    public string Version;
+    public uint Dialect;
   }
 
   [StructLayout(LayoutKind.Sequential)]

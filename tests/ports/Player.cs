@@ -20,7 +20,7 @@ static class Player {
     Type[] types = { typeof(Native.Options), typeof(MatchInfo), typeof(Native.Event), typeof(Native.Joined),
                      typeof(Frame),          typeof(Confirmed), typeof(Verdict),      typeof(MatchEvent),
                      typeof(Native.Closed),  typeof(Screen),    typeof(Stats),        typeof(SpectatorStatus),
-                     typeof(WholeWorld) };
+                     typeof(WholeWorld),     typeof(MatchBuild) };
     foreach (Type type in types) Console.WriteLine(Marshal.SizeOf(type));
     return 0;
   }
@@ -41,6 +41,9 @@ static class Player {
   static int Watch(string ticket) {
     Closed? end = null;
     using (var spectator = new Spectator(ticket)) {
+      if (spectator.Build.Game != "rubble" || spectator.Understand("chess", 0, 0) ||
+          spectator.Understand(null, 1, 2) || !spectator.Understand("rubble", 0, 1))
+        return 1;
       for (; end == null; Thread.Sleep(5)) {
         spectator.Update(Clock.NowNs);
         for (ClientEvent next; spectator.Poll(out next);) {

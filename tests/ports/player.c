@@ -29,7 +29,7 @@ static int print_sizes(void) {
                           sizeof(tw_joined),         sizeof(tw_frame),        sizeof(tw_confirmed),
                           sizeof(tw_verdict),        sizeof(tw_match_event),  sizeof(tw_closed),
                           sizeof(tw_screen),         sizeof(tw_client_stats), sizeof(tw_spectator_status),
-                          sizeof(tw_world)};
+                          sizeof(tw_world),          sizeof(tw_build)};
   for (size_t i = 0; i < sizeof sizes / sizeof *sizes; ++i) printf("%d\n", (int)sizes[i]);
   return 0;
 }
