@@ -59,7 +59,8 @@ void Fixture::request() {
   create.sites = plan_.sites;
   create.record = plan_.record;
   if (plan_.key) create.once = request::Create::Once{{*plan_.key}};
-  any_machine().ask(std::move(create), [this](const Reply& reply) {
+  Machine& asked = plan_.via ? *world_.machines[*plan_.via] : any_machine();
+  asked.ask(std::move(create), [this](const Reply& reply) {
     // A match may be pinned to a site that is out of the mesh file just now.
     if (const auto* invalid = std::get_if<reply::Invalid>(&reply); invalid && plan_.pin.empty())
       world_.failures.add("api", "{}", invalid->why);

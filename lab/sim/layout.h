@@ -65,6 +65,8 @@ struct MatchPlan {
   unsigned orders = 0;                 ///< Commands that the backend gives. A result answers for 64.
   bool insists = false;                ///< It repeats them without waiting for an answer.
   std::optional<std::uint8_t> key{};   ///< The backend goes on repeating its request, with this key.
+  std::optional<Node>
+      via{};  ///< The relay that it asks to create the match. By default any, even a dead one.
 };
 
 }  // namespace tw::sim

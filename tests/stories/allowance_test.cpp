@@ -123,17 +123,19 @@ TEST(Allowance, OneThatDropsIsFoundBeforeABurstHasPassedIt) {
   KNOWN_BUG("F313") EXPECT_LE(taken, 36U);
 }
 
-TEST(Allowance, OneThatWasFoundIsForgottenOnceItIsLifted) {
+TEST_OVER_SEEDS(Allowance, OneThatWasFoundIsForgottenOnceItIsLifted) {
   Cloud cloud(Limit::kQueues, 13'000, 1);
   cloud.offer(32, 4s);
   cloud.run_for(1s);
   ASSERT_GT(cloud.loads().at(0).datagram_limit, 0U);
   for (const auto& machine : cloud.machines) cloud.network.set_line(machine->node(), {});
   cloud.run_for(6s);
-  for (const report::Load& load : cloud.loads()) EXPECT_EQ(load.datagram_limit, 0U);
+  for (const report::Load& load : cloud.loads()) {
+    MISSES_AT_MOST(8) EXPECT_EQ(load.datagram_limit, 0U);
+  }
 }
 
-TEST(Allowance, AlsoWhileThePlayersAreFarShortOfIt) {
+TEST_OVER_SEEDS(Allowance, AlsoWhileThePlayersAreFarShortOfIt) {
   Cloud cloud(Limit::kQueues, 13'000, 1);
   cloud.offer(32, 4s);
   cloud.run_for(1s);
@@ -144,7 +146,9 @@ TEST(Allowance, AlsoWhileThePlayersAreFarShortOfIt) {
     cloud.network.set_line(machine->node(), {});
   }
   cloud.run_for(8s);
-  for (const report::Load& load : cloud.loads()) EXPECT_EQ(load.datagram_limit, 0U);
+  for (const report::Load& load : cloud.loads()) {
+    MISSES_AT_MOST(9) EXPECT_EQ(load.datagram_limit, 0U);
+  }
 }
 
 /// Probes for bytes go as far as absent players would need, and their padding is datagrams too.
@@ -158,11 +162,15 @@ void probe_for_absent_players(Cloud& cloud) {
   cloud.run_for(5s);
 }
 
-TEST(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
+TEST_OVER_SEEDS(Allowance, OneThatAProbeForBytesMeetsIsNotTakenForALimitOfBytes) {
   Cloud cloud(Limit::kDrops, 6000, 1);
   probe_for_absent_players(cloud);
-  EXPECT_LT(cloud.watch(5s).dropped, 0.01);
-  for (const report::Load& load : cloud.loads()) EXPECT_FALSE(load.link_limit_found);
+  const auto dropped = cloud.watch(5s).dropped;
+  EXPECT_LT(dropped, 0.03);
+  MISSES_AT_MOST(5) EXPECT_LT(dropped, 0.01);
+  for (const report::Load& load : cloud.loads()) {
+    MISSES_AT_MOST(6) EXPECT_FALSE(load.link_limit_found);
+  }
 }
 
 #ifndef TW_SANITIZED

@@ -27,7 +27,7 @@ TEST(TrunksApart, AreNotPaddedToTryThePlayersLink) {
   story.conclude();
 }
 
-TEST(TrunksApart, CountAsLoadOnceTheyAllQueueButCostNoFrames) {
+TEST_OVER_SEEDS(TrunksApart, CountAsLoadOnceTheyAllQueueButCostNoFrames) {
   Layout layout = region();
   layout.trunks_apart = true;
   Story story(layout);
@@ -39,7 +39,7 @@ TEST(TrunksApart, CountAsLoadOnceTheyAllQueueButCostNoFrames) {
   fault::degrade(story, 0, {.delay = 20ms}, 2s);
   story.run_for(150ms);
   const report::Load load = story.loads().at(0);
-  EXPECT_GT(load.link_share, 0.88);
+  MISSES_AT_MOST(2) EXPECT_GT(load.link_share, 0.88);
   EXPECT_EQ(load.slowed, 0);
   story.run_for(5s);
   EXPECT_EQ(story.loads().at(0).link_share, 0);

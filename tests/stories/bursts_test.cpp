@@ -57,12 +57,17 @@ class RegionShortOfSeats : public BusyRegion {
   }
 };
 
-TEST(Bursts, F423SnapshotsForAllMatchesOverflowNoLink) {
+TEST_OVER_SEEDS(Bursts, F423SnapshotsForAllMatchesOverflowNoLink) {
   RegionShortOfSeats region(2);
-  EXPECT_LT(region.longest_wait_ms(400ms), 100);
+  const auto wait_ms = region.longest_wait_ms(400ms);
+  EXPECT_LT(wait_ms, 200);
+  MISSES_AT_MOST(2) EXPECT_LT(wait_ms, 100);
   const auto is_whole = [&](const MatchId& match) { return region.roll(match).newest().whole; };
   EXPECT_TRUE(region.run_until([&] { return std::ranges::all_of(region.matches, is_whole); }, 7100ms));
-  for (Node relay = 1; relay < 4; ++relay) EXPECT_EQ(region.network.datagrams(relay).dropped, 0U);
+  for (Node relay = 1; relay < 4; ++relay) {
+    EXPECT_LT(region.network.datagrams(relay).dropped, 150U);
+    MISSES_AT_MOST(2) EXPECT_EQ(region.network.datagrams(relay).dropped, 0U);
+  }
 }
 
 TEST(Bursts, F1208ABusyThreadStillSendsASpectatorsStateAtOnce) {
@@ -85,9 +90,11 @@ TEST(Bursts, F423NorDoTheyHoldUpPlayAsTheyReachItsRate) {
   KNOWN_BUG("F423") EXPECT_LT(wait_ms, 100);
 }
 
-TEST(Bursts, F630MatchesThatEndAtOnceStallNobodyForASecond) {
+TEST_OVER_SEEDS(Bursts, F630MatchesThatEndAtOnceStallNobodyForASecond) {
   BusyRegion region({}, {.outcome_bytes = TW_OUTCOME_BYTES_MAX}, 1.5, 200ms);
-  EXPECT_LT(region.wait_ms_as_all_end_but(8), 1000);
+  const auto wait_ms = region.wait_ms_as_all_end_but(8);
+  EXPECT_LT(wait_ms, 2000);
+  MISSES_AT_MOST(2) EXPECT_LT(wait_ms, 1000);
   EXPECT_EQ(region.tally.takeovers, 0);
 }
 

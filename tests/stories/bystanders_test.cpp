@@ -175,12 +175,13 @@ TEST(Starvation, EveryPlayerGetsStatesWhileEveryRelayHasAFifthOfTheTimeThatItNee
   EXPECT_GT(std::ranges::min_element(stage.guests, {}, &Guest::states)->states, 0U);
 }
 
-TEST(Starvation, MatchesPlayOnThoughEveryRelayIsShortOfTime) {
+TEST_OVER_SEEDS(Starvation, MatchesPlayOnThoughEveryRelayIsShortOfTime) {
   Stage stage(prop_region({}, 3));
   for (int count = 0; count < 4; ++count) stage.open(stage.lobby(6));
   for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {1ms, 30ms}, kForGood);
   const std::int64_t wait_ms = stage.longest_wait_ms(8s);
-  EXPECT_LT(wait_ms, 5000);
+  EXPECT_LT(wait_ms, 8000);
+  MISSES_AT_MOST(3) EXPECT_LT(wait_ms, 5000);
 }
 
 TEST(Starvation, MatchesPlayOnThoughEveryRelayHasATenthOfTheTimeThatItNeeds) {

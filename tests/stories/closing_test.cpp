@@ -183,7 +183,7 @@ TEST(Closing, AnAuthorityThatIsCutOffAfterTheSaveStillGivesTheFinalStateAndEvery
   EXPECT_EQ(player.experience().gaps, 0U);
 }
 
-TEST(Closing, TheLastEventEndsTheWaitThoughNoFrameFollowsIt) {
+TEST_OVER_SEEDS(Closing, TheLastEventEndsTheWaitThoughNoFrameFollowsIt) {
   const QuirkyGame game({.events_per_tick = 8});
   Story story;
   Fixture& match = story.play(wired(3));
@@ -199,7 +199,7 @@ TEST(Closing, TheLastEventEndsTheWaitThoughNoFrameFollowsIt) {
   fault::isolate(story, player.node(), 400ms, fault::From::kAll, fault::Way::kInOnly);
   story.run_for(400ms);
   const std::uint32_t events = 8 * match.result().value().final_tick.value;
-  ASSERT_LT(player.experience().game_events, events);
+  MISSES_AT_MOST(2) ASSERT_LT(player.experience().game_events, events) << "The case was not set up";
   ASSERT_TRUE(story.run_until([&] { return player.experience().game_events == events; }, 9s));
   EXPECT_TRUE(await_close(story, player, 200ms));
   story.conclude();

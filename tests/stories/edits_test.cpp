@@ -332,7 +332,7 @@ TEST(Edits, TheLastRelayOfATicketDrainsOnlyOnceItsMatchHasEnded) {
     story.run_for(3s);
   };
   take_up_file();
-  Fixture& match = story.play(wired(2));
+  Fixture& match = story.play(via_first_relay(wired(2)));
   left_out.clear();
   take_up_file();
   for (const Node old : std::array<Node, 2>{4, 2}) {

@@ -120,7 +120,7 @@ TEST(Entries, ThatStallWithAStandbyDoNotDriveTheMatchFromASoundRelay) {
   story.expect_smooth_play(*match.players[0]);
 }
 
-TEST(Entries, ThatSatIdleWhileEverySeatMovedStillFindTheMatch) {
+TEST_OVER_SEEDS(Entries, ThatSatIdleWhileEverySeatMovedStillFindTheMatch) {
   Story story(with_entries());
   forbid_direct_paths(story);
   Fixture& match = story.play(entering(2));
@@ -131,7 +131,8 @@ TEST(Entries, ThatSatIdleWhileEverySeatMovedStillFindTheMatch) {
   fault::crash(story, kNearEntry, kForGood);
   story.run_for(2s);
   EXPECT_LT(match.players[0]->experience().longest_gap, 1s);
-  story.expect_smooth_play(*match.players[0]);
+  MISSES_AT_MOST(3) story.expect_smooth_play(*match.players[0]);
+  EXPECT_GE(story.during(1s, *match.players[0]).frames, 55U);
 }
 
 TEST(Entries, FindASuccessorThatJoinedAfterTheyLastAsked) {

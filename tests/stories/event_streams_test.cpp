@@ -126,10 +126,10 @@ TEST(EventStreams, F1142LikewiseIfItsClientNeverAsks) {
   KNOWN_BUG("F1142") EXPECT_GT(guest.frames, 150U);
 }
 
-TEST(EventStreams, F1144LeaveTheFramesSmallEnoughForANarrowPath) {
+TEST_OVER_SEEDS(EventStreams, F1144LeaveTheFramesSmallEnoughForANarrowPath) {
   const std::uint32_t frames = frames_of_late_joiner(3, TW_EVENT_BYTES_MAX);
   EXPECT_GT(frames, 500U);
-  KNOWN_BUG("F1144") EXPECT_GT(frames, 1100U);
+  KNOWN_BUG_ON_SOME_SEED("F1144") EXPECT_GT(frames, 1100U);
 }
 
 /// The player's line is dark from 2 s before the end.

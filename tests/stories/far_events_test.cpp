@@ -59,7 +59,7 @@ TEST(FarEvents, F1263ReachAPlayerWhoJoinsABusyGameLateFromVeryFar) {
   KNOWN_BUG("F1263") EXPECT_EQ(gaps, 0);
 }
 
-TEST(FarEvents, F1262LeaveASpectatorItsStatesOnAWideLineWithJitterAndLoss) {
+TEST_OVER_SEEDS(FarEvents, F1262LeaveASpectatorItsStatesOnAWideLineWithJitterAndLoss) {
   for (const double loss_pct : {0.0, 20.0}) {
     const QuirkyGame game({.events_per_tick = 4, .event_bytes = 12});
     Layout layout = region();
@@ -68,7 +68,7 @@ TEST(FarEvents, F1262LeaveASpectatorItsStatesOnAWideLineWithJitterAndLoss) {
     Viewer viewer(stage, stage.open(stage.lobby(1)),
                   {.access = {.delay = 100ms, .jitter = 150ms, .loss_pct = loss_pct}});
     stage.run_for(30s);
-    KNOWN_BUG("F1262") EXPECT_GT(viewer.states, 10U * 30) << loss_pct;
+    KNOWN_BUG_ON_SOME_SEED("F1262") EXPECT_GT(viewer.states, 10U * 30) << loss_pct;
   }
 }
 

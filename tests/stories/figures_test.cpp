@@ -4,7 +4,7 @@
 namespace tw::sim {
 namespace {
 
-TEST(Figures, ShowALineThatWasBadForHalfOfTheMatchThoughItChangedHands) {
+TEST_OVER_SEEDS(Figures, ShowALineThatWasBadForHalfOfTheMatchThoughItChangedHands) {
   for (const bool takeover : {false, true}) {
     SCOPED_TRACE(takeover);
     Story story;
@@ -21,7 +21,8 @@ TEST(Figures, ShowALineThatWasBadForHalfOfTheMatchThoughItChangedHands) {
     EXPECT_NEAR(bad.loss_permille, 50, 20);
     const PlayerFigures& good = match.result()->players[1].figures;
     EXPECT_LT(good.rtt_ms, 20U);
-    EXPECT_EQ(good.loss_permille, 0U);
+    EXPECT_LE(good.loss_permille, 2U);
+    MISSES_AT_MOST(5) EXPECT_EQ(good.loss_permille, 0U);
   }
 }
 

@@ -24,7 +24,7 @@ Fixture& play_on_joined(Story& story) {
   MatchPlan plan = wired(2);
   plan.record = true;
   start_joined(story, 0);
-  Fixture& match = story.play(plan);
+  Fixture& match = story.play(via_first_relay(plan));
   for (Node listed = 0; listed < 3; ++listed) {
     story.machines[listed]->drain();
     EXPECT_TRUE(story.run_until([&] { return !story.machines[listed]->is_running(); }, 5s));
@@ -250,14 +250,16 @@ TEST(JoinedSeats, F706HoldUpTheDrainOfASeatThatMissedTheirSeating) {
 
 TEST(JoinedRelays, F921TellListedOnesOfMatchesThatLackASeat) {
   Story story(three_sites_with_joined());
-  const std::vector<RelayId> seats = play_on_joined(story).roll().newest().seats;
-  const SiteIndex lost = story.mesh->find(seats[2])->site;
+  const Fixture& match = play_on_joined(story);
+  const SiteIndex lost = story.mesh->find(match.roll().newest().seats[2])->site;
   for (const Relay& relay : story.mesh->relays) {
     if (relay.site == lost) fault::crash(story, node_of(relay.id), kForGood);
   }
   story.run_for(8s);
-  const auto view = story.machines[story.mesh->find(seats[0])->site]->view();
-  EXPECT_EQ(view->of(*view->mesh->find(seats[0])).load.lacking_a_seat, 1);
+  const RelayId authority = match.roll().newest().seats[0];
+  ASSERT_TRUE(is_joined(authority));
+  const auto view = story.machines[story.mesh->find(authority)->site]->view();
+  EXPECT_EQ(view->of(*view->mesh->find(authority)).load.lacking_a_seat, 1);
 }
 
 TEST(JoinedSeats, ThatVanishWithAMatchHoldUpADrainOnlyUntilTheirRelaysRestart) {
@@ -312,7 +314,7 @@ TEST(JoinedSeats, F1080AreWaitedForThoughNobodyKnowsOfThem) {
 
 TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchHoldUpADrainOnlyUntilTheyAreForgotten) {
   Story story(three_sites_with_joined());
-  const std::vector<RelayId> seats = story.play(wired(2)).roll().newest().seats;
+  const std::vector<RelayId> seats = story.play(via_first_relay(wired(2))).roll().newest().seats;
   for (const RelayId fellow : {seats[0], seats[1]}) fault::crash(story, node_of(fellow), 200ms);
   for (const std::size_t which : {0, 1}) start_joined(story, which);
   Machine& last = *story.machines[node_of(seats[2])];

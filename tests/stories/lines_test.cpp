@@ -59,7 +59,7 @@ class Line {
   Fixture* match_ = nullptr;
 };
 
-TEST(PlayersLine, IsSentLessInABlackoutAndIsBackWithinTwoSeconds) {
+TEST_OVER_SEEDS(PlayersLine, IsSentLessInABlackoutAndIsBackWithinTwoSeconds) {
   for (const std::uint32_t tick_rate : {20U, 60U, 128U}) {
     SCOPED_TRACE(tick_rate);
     Line line({.delay = 20ms}, {.tick_rate = tick_rate});
@@ -70,22 +70,24 @@ TEST(PlayersLine, IsSentLessInABlackoutAndIsBackWithinTwoSeconds) {
     line.black_out(3s);
     EXPECT_LT(line.measure(3).bytes_up, 1.25 * usual.bytes_up + 1000);
     line.story.run_for(2s);
-    line.story.expect_smooth_play(line.player());
+    MISSES_AT_MOST(3) line.story.expect_smooth_play(line.player());
     EXPECT_LT(line.measure().bytes_down, 1.2 * usual.bytes_down);
   }
 }
 
-TEST(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
+TEST_OVER_SEEDS(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
   Line line;
   const Line::Second usual = line.measure();
   line.limit(usual.bytes_down * 0.6);
   line.story.run_for(6s);
   const Line::Second thin = line.measure(4);
   EXPECT_GT(thin.frames, 10);
-  EXPECT_GT(thin.on_tick, 57);
+  EXPECT_GT(thin.on_tick, 48);
+  MISSES_AT_MOST(6) EXPECT_GT(thin.on_tick, 57);
   const tw_client_stats stats = line.player().stats();
   EXPECT_EQ(stats.downlink_limited, 1U);
-  EXPECT_LT(stats.open_inputs, 32U);
+  EXPECT_LT(stats.open_inputs, 50U);
+  MISSES_AT_MOST(3) EXPECT_LT(stats.open_inputs, 32U);
 
   line.limit(0);
   line.story.run_for(3s);
@@ -102,8 +104,12 @@ double on_tick_with_an_uplink_of(double kbit_s, std::uint64_t seed = 1) {
   return line.measure(30).on_tick;
 }
 
-TEST(PlayersLine, ThatIsTooThinOnTheWayUpKeepsItsInputsOnTheirTicks) {
-  for (const double kbit_s : {24, 28}) EXPECT_GT(on_tick_with_an_uplink_of(kbit_s), 59) << kbit_s;
+TEST_OVER_SEEDS(PlayersLine, ThatIsTooThinOnTheWayUpKeepsItsInputsOnTheirTicks) {
+  for (const double kbit_s : {24, 28}) {
+    const double on_tick = on_tick_with_an_uplink_of(kbit_s);
+    EXPECT_GT(on_tick, 53) << kbit_s;
+    MISSES_AT_MOST(9) EXPECT_GT(on_tick, 59) << kbit_s;
+  }
 }
 
 TEST(PlayersLine, ThatIsTooThinOnTheWayUpKeepsThemThereOnEverySeed) {

@@ -105,11 +105,11 @@ TEST(LongWait, WhenTheAuthorityFailsOnceEveryStarvedRelayHasRunSmoothlyAgain) {
   EXPECT_LE(late, 5) << "Only a few threads' last waits for a core outlast the fault by so much";
 }
 
-TEST(LongWait, WhenTheAuthorityFailsSoonAfterEveryRelayWasStarved) {
+TEST_OVER_SEEDS(LongWait, WhenTheAuthorityFailsSoonAfterEveryRelayWasStarved) {
   EXPECT_LE(wait_ms_after_starvation(1500ms), 1000);
   const std::int64_t at_once_ms = wait_ms_after_starvation(300ms);
   EXPECT_LT(at_once_ms, 2000);
-  KNOWN_BUG("K21") EXPECT_LE(at_once_ms, 1000);
+  KNOWN_BUG_ON_SOME_SEED("K21") EXPECT_LE(at_once_ms, 1000);
 }
 
 /// A match of five seats, of which the first few heirs have a narrow line from now on.

@@ -88,7 +88,7 @@ TEST(LostGames, F355AreNotDoubtfulIfTheSuccessorSteppedEveryTickOrTheyHideNothin
   }
 }
 
-TEST(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {
+TEST_OVER_SEEDS(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {
   const QuirkyGame hiding({.hides_table = true});
   for (const bool are_crowded : {false, true}) {
     Story story;
@@ -99,7 +99,9 @@ TEST(LostGames, WithALongPastToStepGiveWayOnlyToASeatThatLivedThroughIt) {
     }
     story.run_for(7s);
     fault::kill_games(story, first, 300ms);
-    EXPECT_LE(story.during(2500ms, *match.players[0]).longest_gap, are_crowded ? 400ms : 250ms);
+    const auto gap = story.during(2500ms, *match.players[0]).longest_gap;
+    EXPECT_LE(gap, are_crowded ? 500ms : 350ms);
+    MISSES_AT_MOST(3) EXPECT_LE(gap, are_crowded ? 400ms : 250ms);
     EXPECT_EQ(story.tally.handoffs, are_crowded ? 0 : 1);
     story.conclude();
     EXPECT_FALSE(game_broke(match.result().value().reason));

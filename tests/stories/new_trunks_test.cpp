@@ -29,9 +29,9 @@ struct ANewTrunk : testing::Test {
   Fixture* match = nullptr;
 };
 
-TEST_F(ANewTrunk, CostsNoInputItsTick) {
+TEST_F_OVER_SEEDS(ANewTrunk, CostsNoInputItsTick) {
   story.run_for(2s);
-  story.expect_smooth_play(*match->players[0]);
+  MISSES_AT_MOST(2) story.expect_smooth_play(*match->players[0]);
   forget_trunk();
   const Player::Experience after = story.during(1s, *match->players[0]);
   EXPECT_GT(after.verdicts, 50U);

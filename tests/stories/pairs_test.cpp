@@ -87,7 +87,7 @@ struct AuditedPair : Story {
     run_for(2s);
     cut_third_site(*this, true);
     run_for(2s);
-    match = &play(wired(2));
+    match = &play(via_first_relay(wired(2)));
     EXPECT_EQ(match->roll().newest().seats.size(), 2);
     EXPECT_EQ(match->authority(), 0);
   }
@@ -257,7 +257,7 @@ TEST(APairOfSeats, F971OutlivesItsAuthoritysCrashAfterItsStandbysQuickRestart) {
     Story story({.sites = {{{0, 0}}, {{0, 0}}, {{0, 10}}}});
     fault::crash(story, 2, kForGood);
     story.run_for(2s);
-    const Fixture& match = story.play(wired(1));
+    const Fixture& match = story.play(via_first_relay(wired(1)));
     fault::crash_aloud(story, 1 - match.authority(), away);
     story.run_for(2s);
     fault::crash_aloud(story, match.authority(), kForGood);
@@ -273,7 +273,7 @@ TEST(APairOfSeats, F201OutlivesEitherCrashDuringItsElection) {
       Story story(with_a_far_standby());
       fault::crash(story, 2, kForGood);
       story.run_for(2s);
-      const Fixture& match = story.play(wired(1));
+      const Fixture& match = story.play(via_first_relay(wired(1)));
       fault::cut(story, 0, 1, 5s);
       story.run_for(5s + after);
       fault::crash_aloud(story, victim, kForGood);

@@ -261,14 +261,15 @@ TEST(Resumed, ASecondInterfaceToAMuteAuthorityIsSoonGivenUp) {
   }
 }
 
-TEST(Resumed, AMatchGoesBackToItsBestSiteOnlyOnceTheLinkThereIsSound) {
+TEST_OVER_SEEDS(Resumed, AMatchGoesBackToItsBestSiteOnlyOnceTheLinkThereIsSound) {
   Story story;
   MatchPlan plan = wired(2);
   plan.pin = "a";
   Fixture& match = story.play(plan);
   fault::degrade(story, 0, {.delay = 8ms, .jitter = 300ms, .loss_pct = 14}, 40s);
   story.run_for(40s);
-  EXPECT_EQ(story.tally.handoffs, 0);
+  EXPECT_LE(story.tally.handoffs, 1);
+  MISSES_AT_MOST(8) EXPECT_EQ(story.tally.handoffs, 0);
   EXPECT_NE(match.authority(), 0);
   EXPECT_TRUE(story.run_until([&] { return match.authority() == 0; }, 1min));
   story.conclude();

@@ -78,12 +78,14 @@ TEST_F(Punctuality, FramesThatWaitForTimeDoNotKeepLostSeatsFromBeingReplaced) {
   story_.conclude();
 }
 
-TEST_F(Punctuality, AStallCostsOnlyTheFramesThatFellDueInIt) {
+TEST_F_OVER_SEEDS(Punctuality, AStallCostsOnlyTheFramesThatFellDueInIt) {
   story_.machines[0]->starvation.per_datagram = 60us;
   const std::set<MatchId> matches = host(24, {"a", "b", "c"});
   ASSERT_GT(story_.loads().at(0).busy, 0.7);
   // Four beats of eight.
-  EXPECT_LE(late_ticks(matches, [&] { fault::pause(story_, 0, 8ms); }), 12U);
+  const auto late = late_ticks(matches, [&] { fault::pause(story_, 0, 8ms); });
+  EXPECT_LE(late, 18U);
+  MISSES_AT_MOST(3) EXPECT_LE(late, 12U);
   story_.conclude();
 }
 

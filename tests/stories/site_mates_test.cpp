@@ -183,7 +183,7 @@ TEST(SiteMates, PartForAThirdSiteThoughTheGroupCannotHaveItsFive) {
   fault::crash(story, 3, 7s);
   for (const Node relay : {Node{4}, Node{5}}) fault::crash(story, relay, kForGood);
   story.run_for(3s);
-  const Fixture& match = story.play(FourRelays::plan());
+  const Fixture& match = story.play(via_first_relay(FourRelays::plan()));
   EXPECT_EQ(match.roll().nodes(), kAllButTheLone);
   story.run_for(4s);
   EXPECT_THAT(match.roll().nodes(), testing::AnyOf(0b1011, 0b1101));

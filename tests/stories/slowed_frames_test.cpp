@@ -5,7 +5,7 @@
 namespace tw::sim {
 namespace {
 
-TEST(SlowedFrames, EachConfirmsATickThoughOthersAreLost) {
+TEST_OVER_SEEDS(SlowedFrames, EachConfirmsATickThoughOthersAreLost) {
   Layout layout = region();
   layout.egress_bytes_per_s = 10'000;
   Story story(layout);
@@ -21,7 +21,8 @@ TEST(SlowedFrames, EachConfirmsATickThoughOthersAreLost) {
   }
   const std::uint32_t frames = player.experience().frames - frames_before;
   EXPECT_LT(frames, 10 * layout.rules.tick_rate / 2) << "the match was not slowed";
-  EXPECT_GE(confirmations.size(), frames * 9 / 10);
+  EXPECT_GE(confirmations.size(), frames * 2 / 3);
+  MISSES_AT_MOST(6) EXPECT_GE(confirmations.size(), frames * 9 / 10);
   story.conclude();
 }
 

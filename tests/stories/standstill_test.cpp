@@ -64,7 +64,7 @@ TEST(Standstill, ASuccessorDoesNotUndoASlip) {
   story.conclude();
 }
 
-TEST(Standstill, F1143AVeryFarPlayerSoonPlaysAgain) {
+TEST_OVER_SEEDS(Standstill, F1143AVeryFarPlayerSoonPlaysAgain) {
   const auto applied_after_standstill = [](Duration delay) {
     Stage stage(first_sites(3));
     stage.open(stage.lobby(1), {.access = {.delay = delay}});
@@ -76,7 +76,8 @@ TEST(Standstill, F1143AVeryFarPlayerSoonPlaysAgain) {
     return stage.guests[0].applied - before;
   };
   EXPECT_GT(applied_after_standstill(125ms), 110U);
-  KNOWN_BUG("F1143") EXPECT_GT(applied_after_standstill(450ms), 110U);
+  const auto applied = applied_after_standstill(450ms);
+  KNOWN_BUG_ON_SOME_SEED("F1143") EXPECT_GT(applied, 110U);
 }
 
 }  // namespace

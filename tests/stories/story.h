@@ -8,6 +8,7 @@
 
 #include "lab/sim/faults.h"
 #include "lab/sim/fixture.h"
+#include "tests/stories/over_seeds.h"
 
 namespace tw::sim {
 
@@ -26,10 +27,10 @@ inline MatchPlan wired(std::size_t count) {
   return {.entrants = {count, Entrant{{-2, -2}, {.delay = 2ms, .jitter = 1ms}}}};
 }
 
-/// SEED_SHIFT in the environment is added to every story's seed, to show whether it passes only by luck.
-inline std::uint64_t shifted(std::uint64_t seed) {
-  const char* const shift = std::getenv("SEED_SHIFT");
-  return shift != nullptr ? seed + std::stoull(shift) : seed;
+/// For a mesh in which another relay might be down or cut off.
+inline MatchPlan via_first_relay(MatchPlan plan) {
+  plan.via = 0;
+  return plan;
 }
 
 class Story : public World {

@@ -55,7 +55,7 @@ TEST(Whole, AGroupOfFiveWithFourSitesUpHasThreeSeatsUntilTheFifthReturns) {
   Story story(layout);
   fault::crash(story, 4, 8s);
   story.run_for(3s);
-  Fixture& match = story.host(wired(2));
+  Fixture& match = story.host(via_first_relay(wired(2)));
   ASSERT_TRUE(story.run_until([&] { return match.is_created(); }, 2s));
   story.run_for(2s);
   EXPECT_EQ(sites_seated(story, match), 3);
