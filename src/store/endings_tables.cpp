@@ -13,6 +13,8 @@ std::int64_t stored(std::uint64_t word) {
 constexpr std::int64_t kPartial = -1;
 /// Likewise: the date of our first pull from any log. It stands for those that have yet to give us a row.
 constexpr std::int64_t kFirstPull = -2;
+/// Likewise: the last Skip that counted, with its log in place of a position.
+constexpr std::int64_t kLastSkip = -3;
 
 constexpr std::uint64_t kDateMask = 0xffff'ffff;
 
@@ -82,18 +84,33 @@ void EndingsTables::begin_with_gap() {
   if (newest().position == 0) add_gap(store::kUndated);
 }
 
+void EndingsTables::note_skip(const store::LogEndings::Stretch& stretch, std::int64_t now_s) {
+  const auto pulled_at = [&](RelayId log) {
+    sqlite::Rows rows =
+        database_.query("SELECT pulled_at FROM pulled WHERE relay IN (?, ?) ORDER BY relay = ?",
+                        static_cast<std::int64_t>(log), kFirstPull, kFirstPull);
+    return rows.next() ? std::optional(date_in(rows.integer(0))) : std::nullopt;
+  };
+  std::optional<Skip> last;
+  if (sqlite::Rows rows =
+          database_.query("SELECT position, pulled_at FROM pulled WHERE relay = ?", kLastSkip);
+      rows.next())
+    last = {static_cast<RelayId>(rows.integer(0)), date_in(rows.integer(1))};
+  if (leaves_gap({stretch.after.relay, now_s}, stretch.second_copies, pulled_at, last)) add_gap(now_s);
+  if (last) {
+    database_.run("REPLACE INTO pulled VALUES(?, ?, 0, ?)", kLastSkip, static_cast<std::int64_t>(last->log),
+                  checked_date(last->at_s));
+  }
+}
+
 LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
   if (task.stretch) {
-    const auto& [after, end, partial, skips] = *task.stretch;
+    const auto& [after, end, partial, skips, second_copies] = *task.stretch;
     if (partial) database_.run("INSERT OR IGNORE INTO pulled VALUES(?, 0, 0, 0)", kPartial);
     if (const LogMark held = pulled_from(after.relay).value_or(LogMark{after.relay}); held != after)
       return held;
     const auto source = static_cast<std::int64_t>(after.relay);
-    if (sqlite::Rows last =
-            database_.query("SELECT pulled_at FROM pulled WHERE relay IN (?, ?) ORDER BY relay = ?", source,
-                            kFirstPull, kFirstPull);
-        last.next() && task.stretch->leaves_gap(date_in(last.integer(0)), now_s))
-      add_gap(now_s);
+    if (skips) note_skip(*task.stretch, now_s);
     if (now_s != store::kUndated)
       database_.run("INSERT OR IGNORE INTO pulled VALUES(?, 0, 0, ?)", kFirstPull, checked_date(now_s));
     database_.run("REPLACE INTO pulled VALUES(?, ?, ?, ?)", source, stored(end.position), stored(end.chain),

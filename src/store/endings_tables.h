@@ -24,6 +24,7 @@ class EndingsTables {
 
  private:
   void append(ByteView id, bool lost, ByteView ending, std::int64_t now_s);
+  void note_skip(const store::LogEndings::Stretch& stretch, std::int64_t now_s);
   void add_gap(std::int64_t now_s);
   LogMark mark_from(sqlite::Rows rows);
   LogMark newest();

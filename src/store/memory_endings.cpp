@@ -14,16 +14,24 @@ void MemoryEndings::append(const std::optional<MatchEnding>& ending, std::int64_
   rows_.push_back({{kNoRelay, last.position + 1, chain}, now_s, ending});
 }
 
+void MemoryEndings::note_skip(const store::LogEndings::Stretch& stretch, std::int64_t now_s) {
+  const auto pulled_at = [&](RelayId log) {
+    const auto found = pulled_.find(log);
+    return found != pulled_.end() ? found->second.at_s : first_pull_s_;
+  };
+  if (leaves_gap({stretch.after.relay, now_s}, stretch.second_copies, pulled_at, last_skip_))
+    append({}, now_s);
+}
+
 LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
   if (task.stretch) {
-    const auto& [after, end, partial, skips] = *task.stretch;
+    const auto& [after, end, partial, skips, second_copies] = *task.stretch;
     partial_ |= partial;
     const auto found = pulled_.find(after.relay);
     if (const LogMark held = found != pulled_.end() ? found->second.mark : LogMark{after.relay};
         held != after)
       return held;
-    const std::optional<std::int64_t> last_s = found != pulled_.end() ? found->second.at_s : first_pull_s_;
-    if (last_s && task.stretch->leaves_gap(*last_s, now_s)) append({}, now_s);
+    if (skips) note_skip(*task.stretch, now_s);
     if (!first_pull_s_ && now_s != store::kUndated) first_pull_s_ = now_s;
     pulled_[after.relay] = {end, now_s};
   }

@@ -28,12 +28,14 @@ class MemoryEndings {
     std::int64_t at_s = store::kUndated;
   };
 
+  void note_skip(const store::LogEndings::Stretch& stretch, std::int64_t now_s);
   void append(const std::optional<MatchEnding>& ending, std::int64_t now_s);
 
   std::deque<Row> rows_{Row{}};  ///< The first stands for all that was trimmed.
   std::set<std::pair<MatchId, bool>> known_;
   std::map<RelayId, Pulled> pulled_;
   std::optional<std::int64_t> first_pull_s_;
+  std::optional<Skip> last_skip_;
   bool partial_ = false;
 };
 

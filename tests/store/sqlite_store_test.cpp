@@ -1080,8 +1080,33 @@ TEST_F(SqliteStore, F1203ALogThatWasOnlyDownForFourDaysLeavesNoGap) {
   run(store::LogEndings{{}, store::LogEndings::Stretch{{RelayId{3}}, pulled}});
   now_s += kEndingsKeptMinS * 4 / 7;
   run(store::LogEndings{{}, store::LogEndings::Stretch{{RelayId{2}}, {RelayId{2}, 1, 1}}});
-  run(store::LogEndings{{}, store::LogEndings::Stretch{pulled, {RelayId{3}, 1, 2}, true, true}});
-  KNOWN_BUG("F1203") EXPECT_FALSE(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).gap);
+  const SecondCopies elsewhere{.mates = {RelayId{3}}, .unread = {RelayId{2}}};
+  run(store::LogEndings{{}, store::LogEndings::Stretch{pulled, {RelayId{3}, 1, 2}, true, true, elsewhere}});
+  EXPECT_FALSE(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).gap);
+}
+
+TEST_F(SqliteStore, F1203LogsOfTwoSitesThatSkipTheSameDaysLeaveAGap) {
+  const auto skip = [&](RelayId log, const SecondCopies& copies) {
+    run(store::LogEndings{{}, store::LogEndings::Stretch{{log, 1, 1}, {log, 1, 2}, true, true, copies}});
+    reopen();
+    return std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).gap;
+  };
+  for (const RelayId log : {RelayId{2}, RelayId{3}, RelayId{4}})
+    run(store::LogEndings{{}, store::LogEndings::Stretch{{log}, {log, 1, 1}}});
+  now_s += kEndingsKeptMinS * 4 / 7;
+  const SecondCopies of_one_site{.mates = {RelayId{2}, RelayId{3}}};
+  EXPECT_FALSE(skip(RelayId{2}, of_one_site));
+  EXPECT_FALSE(skip(RelayId{3}, of_one_site));
+  EXPECT_TRUE(skip(RelayId{4}, {.mates = {RelayId{4}}}));
+}
+
+TEST_F(SqliteStore, F1203ALogThatSkipsWhileAnotherSitesIsLongUnreadLeavesAGap) {
+  const LogMark pulled{RelayId{3}, 1, 1};
+  run(store::LogEndings{{}, store::LogEndings::Stretch{{RelayId{3}}, pulled}});
+  now_s += kEndingsKeptMinS * 4 / 7;
+  const SecondCopies elsewhere{.mates = {RelayId{3}}, .unread = {RelayId{2}}};
+  run(store::LogEndings{{}, store::LogEndings::Stretch{pulled, {RelayId{3}, 1, 2}, true, true, elsewhere}});
+  EXPECT_TRUE(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).gap);
 }
 
 TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {

@@ -106,7 +106,27 @@ void EndingsFeed::on(RelayId from, const ReadLog& read) {
   });
 }
 
+std::optional<SecondCopies> EndingsFeed::second_copies_for(RelayId source, const EndingsPage& page) const {
+  SecondCopies copies{.mates = {source}};
+  bool has_third = false;
+  for (const Relay& relay : context_.mesh->listed()) {
+    if (relay.entry || relay.id == context_.self || relay.id == source) continue;
+    if (holds_results(*context_.mesh, source) && !context_.homes.are_apart(source, relay.id)) {
+      copies.mates.push_back(relay.id);
+      continue;
+    }
+    has_third = true;
+    const auto read = read_through_at_.find(relay.id);
+    if (read == read_through_at_.end() || context_.now - read->second >= std::chrono::seconds(kLongUnreadS))
+      copies.unread.push_back(relay.id);
+  }
+  // Our own log had the second copies. If that one has trimmed what we never took, ours is from a backup.
+  if (!has_third && page.trimmed) return std::nullopt;
+  return copies;
+}
+
 void EndingsFeed::reached_end(RelayId source, Question question) {
+  read_through_at_[source] = context_.now;
   read_through_.insert(source);
   if (needs_log_of(source) && question > taking_.at(source)) taking_.erase(source);
 }
@@ -136,22 +156,23 @@ void EndingsFeed::on(RelayId from, LogRead read) {
 
   entry->second.give_up_at = kNever;
   const bool skips = page.trimmed || (page.rewound && page.partial);
-  context_.on_disk(
-      store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end, partial, skips}},
-      [this, from, partial, question = read.question, again = page.more,
-       end = page.end](const store::Answer& answer) {
-        pulls_.erase(from);
-        const auto* const mark = std::get_if<LogMark>(&answer);
-        if (mark == nullptr) return;
-        marks_[from] = *mark;
-        sampled_.insert(from);
-        partial_ |= partial;
-        if (!again && *mark == end) {
-          reached_end(from, question);
-        } else if (!is_refilling()) {
-          pull(from);
-        }
-      });
+  store::LogEndings::Stretch stretch{after, page.end, partial, skips};
+  if (skips) stretch.second_copies = second_copies_for(from, page);
+  context_.on_disk(store::LogEndings{std::move(page.endings), std::move(stretch)},
+                   [this, from, partial, question = read.question, again = page.more,
+                    end = page.end](const store::Answer& answer) {
+                     pulls_.erase(from);
+                     const auto* const mark = std::get_if<LogMark>(&answer);
+                     if (mark == nullptr) return;
+                     marks_[from] = *mark;
+                     sampled_.insert(from);
+                     partial_ |= partial;
+                     if (!again && *mark == end) {
+                       reached_end(from, question);
+                     } else if (!is_refilling()) {
+                       pull(from);
+                     }
+                   });
 }
 
 void EndingsFeed::beat() {

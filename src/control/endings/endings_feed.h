@@ -56,6 +56,7 @@ class EndingsFeed {
   };
 
   void pull(RelayId source);
+  [[nodiscard]] std::optional<SecondCopies> second_copies_for(RelayId source, const EndingsPage& page) const;
   void reached_end(RelayId source, Question question);
   [[nodiscard]] bool keeps_feed() const;
   [[nodiscard]] bool leaves_readers_to_others() const;
@@ -76,12 +77,13 @@ class EndingsFeed {
   const Watch& watch_;
   std::map<RelayId, LogMark> marks_;  ///< As our disk last gave them. It refuses a page from any other.
   std::map<RelayId, Pull> pulls_;
-  std::map<RelayId, Question> taking_;  ///< Only a pull with a later question will do.
-  std::set<RelayId> read_through_;      ///< Since the homes last changed.
-  std::set<RelayId> whole_keepers_;     ///< As each last said.
-  std::set<RelayId> sampled_;           ///< Our disk knows whether their logs lack older endings.
-  bool partial_ = false;                ///< Our disk has been told so.
-  std::size_t turn_ = 0;                ///< In the mesh's relays.
+  std::map<RelayId, Question> taking_;          ///< Only a pull with a later question will do.
+  std::set<RelayId> read_through_;              ///< Since the homes last changed.
+  std::map<RelayId, Instant> read_through_at_;  ///< The last time.
+  std::set<RelayId> whole_keepers_;             ///< As each last said.
+  std::set<RelayId> sampled_;                   ///< Our disk knows whether their logs lack older endings.
+  bool partial_ = false;                        ///< Our disk has been told so.
+  std::size_t turn_ = 0;                        ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;
 };
 

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "control/endings/endings.h"
+#include "control/endings/skips.h"
 #include "control/repair/id_range.h"
 #include "control/results/game_tag.h"
 #include "control/results/witnesses.h"
@@ -174,11 +175,8 @@ struct LogEndings {
     LogMark end;
     bool partial = false;  ///< That log lacks older endings, so ours may too.
     bool skips = false;    ///< And those may have come after `after`.
-
-    /// Whether we may now lack them for good: we last took from that log before they could have gone.
-    [[nodiscard]] bool leaves_gap(std::int64_t pulled_at_s, std::int64_t now_s) const {
-      return skips && (now_s == kUndated || pulled_at_s <= now_s - kEndingsKeptMinS / 2);
-    }
+    /// If it skips. Without it, no other log is known to have had those endings.
+    std::optional<SecondCopies> second_copies{};
   };
 
   std::vector<MatchEnding> endings;
