@@ -26,3 +26,24 @@ The price is one round trip after a hang, or 0.65 s if a relay is down or the me
 **Cost.** Up to 12 small datagrams a second while a listed relay is silent. A relay that one other's file lacks by mistake is no home until that is mended. A relay that has restarted admits nobody and keeps no result until it has tried every peer, which takes 0.65 s if one is down. Without that wait, two removed relays saved a result in their first 250 ms.
 
 **Tests.** Both `RemovedRelays.F762...` failed without the fix. `MidChange.SoDoesOneWhoseOtherFellowWasCutOffAfterItHadReloaded` needs a removed relay to save results, so it now keeps the news from that relay. Its assertions are unchanged.
+
+## Going back takes a majority
+
+What was left above rested on a wrong guess: that a removed relay has nothing but datagrams to go by. It has its disk. Two sites are removed by two edits, with a comparison of all relays in between, so the later of them has run a file without the earlier.
+
+`layout` now keeps the ids that a relay has dropped (`control/custody/departures.h`). Under a file that lists one again, the relay saves, denies, votes and admits nothing until most sites of its last roster run that file, each in no doubt or going back from the same roster.
+Of the relays in that roster, those that are still present run another file, and those that left later go back from another roster. So only the earliest removed site is free of doubt, and one site saves nothing.
+
+| Also weighed | Why not |
+|---|---|
+| Refuse such a file outright | Putting the last file back is the documented way out of several refusals. |
+| No doubt at a reload, if most of the last roster was in touch a moment ago | It and the removed relay would save results by a file that the rest never take. If it then died, the guard would let it go. |
+| Count a drop only once another relay has been heard with the new file | That fact would have to be durable before the other relay could finish comparing, which is F1224 again. |
+| Report such a relay as not ready | A rolling restart that waits for readiness would stop at the first relay, and never reach the majority. It logs `going_back`. |
+
+**Cost.** While an edit is taken back, the relays that have the old file again save nothing until most sites do. A mesh of two sites that replaced one of them cannot take that back under the same id. Beacons grow only during the doubt.
+
+**Left, and impossible.** Two sites that were given up in one step by deleting `layout`, or whose disks went back to before the first removal, have the disks and datagrams of a partition, in which they must save. So have sites that were removed before this record was kept.
+The first removed site can still admit joined relays, whose results it cannot save.
+
+**Tests.** `F762SaveNoneThoughTheyReachNoPresentRelay` was expected to fail until now. `F762SaveNoneHoweverManyWereReplacedInTurn` and `AnEditThatIsTakenBack.*` are new.

@@ -53,7 +53,7 @@ class Context {
   [[nodiscard]] std::string name_of(RelayId id) const;
   [[nodiscard]] std::vector<reply::Seat> seats_of(std::span<const RelayId> ids) const;
   /// With another such relay, we could save, deny and found matches by a mesh file that the rest have left.
-  [[nodiscard]] bool may_be_removed() const { return removed || listing_in_doubt; }
+  [[nodiscard]] bool may_be_removed() const { return removed || listing_in_doubt || custody.is_going_back(); }
   [[nodiscard]] const std::string& store_trouble() const { return store_trouble_; }
 
   const RelayId self;

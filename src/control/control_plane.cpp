@@ -92,29 +92,41 @@ Instant ControlPlane::run(Instant now) {
   return at(now).run();
 }
 
-std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
-                                            bool given_up) {
+std::optional<std::string> ControlPlane::loss_under(const Mesh& mesh) const {
+  const Custody& custody = parts_->context.custody;
+  std::optional<std::string> loss = custody.objection_to(mesh);
+  return loss ? loss : custody.objection_for_old_marks(mesh, drained_in(*view()));
+}
+
+std::optional<Refusal> ControlPlane::objection_to(const Mesh& mesh, Instant now, bool given_up) {
   const Relay& before = parts_->context.me();
-  const Relay* const after = mesh->find(before.id);
+  const Relay* const after = mesh.find(before.id);
   if (after == nullptr)
     return Refusal{fmt::format("relay \"{}\" is not in the new mesh file: drain it instead", before.name)};
   if (after->threads != before.threads) {
     return Refusal{fmt::format("relay \"{}\" runs {} threads, and needs a restart to run {}", before.name,
                                before.threads, after->threads)};
   }
-  if (auto why = parts_->directory.rotation().objection_to(*mesh, *parts_->context.mesh, now);
+  if (auto why = parts_->directory.rotation().objection_to(mesh, *parts_->context.mesh, now);
       why && !given_up)
     return Refusal{*std::move(why)};
-  Custody& custody = parts_->context.custody;
-  std::optional<Refusal> refusal = at(now).check_retention(*mesh, given_up);
-  std::optional<std::string> loss = custody.objection_to(*mesh);
-  if (!loss) loss = custody.objection_for_old_marks(*mesh, drained_in(*view()));
+  std::optional<Refusal> refusal = at(now).check_retention(mesh, given_up);
+  const std::optional<std::string> loss = loss_under(mesh);
   // One deletion of `layout` overrules both, so the operator must hear of both.
   if (loss && !given_up)
     return Refusal{refusal ? fmt::format("{}. Also, {}", refusal->why, *loss) : *loss, true};
-  if (refusal) return refusal;
-  if (loss) custody.give_up_for(*mesh);
-  parts_->note_file_taken();
+  return refusal;
+}
+
+std::optional<Lineage> ControlPlane::record_for(const Mesh& mesh) const {
+  return parts_->context.custody.record_for(mesh, parts_->context.mesh->retention_s);
+}
+
+std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
+                                            bool given_up) {
+  if (std::optional<Refusal> refusal = objection_to(*mesh, now, given_up)) return refusal;
+  if (given_up && loss_under(*mesh)) parts_->context.custody.give_up_for(*mesh);
+  parts_->note_file_taken(*mesh);
   at(now).reload(std::move(mesh), std::move(games));
   return std::nullopt;
 }

@@ -93,6 +93,11 @@ class ControlPlane {
   /// retention applies until a file is taken.
   [[nodiscard]] std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
                                               bool given_up = false);
+  /// Why reload() would refuse it. It takes nothing but that longer retention.
+  [[nodiscard]] std::optional<Refusal> objection_to(const Mesh& mesh, Instant now, bool given_up = false);
+  /// What the host must make durable before it calls reload(), if anything. Until then it must not replace
+  /// that by what it is told to remember().
+  [[nodiscard]] std::optional<Lineage> record_for(const Mesh& mesh) const;
   /// The file that it has, whose names now resolve otherwise.
   void use_addresses(std::shared_ptr<const Mesh> mesh, GameList games, Instant now);
 
@@ -116,6 +121,7 @@ class ControlPlane {
 
  private:
   control::Parts& at(Instant now);
+  [[nodiscard]] std::optional<std::string> loss_under(const Mesh& mesh) const;
 
   std::unique_ptr<control::Parts> parts_;
 };

@@ -46,7 +46,7 @@ class Parts {
   void damaged();
   Instant run();
   void reload(std::shared_ptr<const Mesh> mesh, GameList games);
-  void note_file_taken() { upkeep_.note_file_taken(); }
+  void note_file_taken(const Mesh& next) { upkeep_.note_file_taken(next); }
   std::optional<Refusal> check_retention(const Mesh& next, bool given_up) {
     return upkeep_.check_retention(next, given_up);
   }

@@ -23,6 +23,9 @@ constexpr Duration kLogPeriod = 1s;
 /// A container's CPUs and quota can change while it runs.
 constexpr Duration kCountingPeriod = 5s;
 
+/// For a write of `layout` that is under way and the one for a reload, each of two or three syncs.
+constexpr Duration kRecordPatience = 5s;
+
 constexpr const char* kStopped = "this relay has stopped";
 
 Reply unavailable(const char* why) {
@@ -77,14 +80,31 @@ void ControlThread::ask(Request request, std::function<void(Reply)> done) {
   });
 }
 
-std::optional<Refusal> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameList games,
-                                             bool given_up) {
+std::optional<Refusal> ControlThread::decide(const std::function<std::optional<Refusal>()>& step) {
   const auto refusal = std::make_shared<std::promise<std::optional<Refusal>>>();
   auto answer = refusal->get_future();
-  post([this, refusal, given_up, mesh = std::move(mesh), games = std::move(games)](bool running) {
-    refusal->set_value(running ? plane_.reload(mesh, games, net::now(), given_up) : Refusal{kStopped});
-  });
+  post([refusal, &step](bool running) { refusal->set_value(running ? step() : Refusal{kStopped}); });
   return answer.get();
+}
+
+std::optional<Refusal> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameList games,
+                                             bool given_up) {
+  const auto take = [&] { return plane_.reload(std::move(mesh), std::move(games), net::now(), given_up); };
+  std::shared_future<bool> written;
+  std::optional<Refusal> refusal = decide([&] {
+    std::optional<Lineage> record = layout_ ? plane_.record_for(*mesh) : std::nullopt;
+    if (!record) return take();
+    std::optional<Refusal> objection = plane_.objection_to(*mesh, net::now(), given_up);
+    if (!objection) written = layout_->write_ahead(*std::move(record));
+    return objection;
+  });
+  if (!written.valid()) return refusal;
+  const bool durable = written.wait_for(kRecordPatience) == std::future_status::ready && written.get();
+  return decide([&] {
+    std::optional<Refusal> last_word = durable ? take() : Refusal{LayoutRecord::kUnwritable};
+    layout_->resume(!last_word);
+    return last_word;
+  });
 }
 
 void ControlThread::use_addresses(std::shared_ptr<const Mesh> mesh, GameList games) {

@@ -41,6 +41,7 @@ class ControlThread final : private ControlHost {
   ~ControlThread() override { stop(); }
 
   void ask(Request request, std::function<void(Reply)> done);
+  /// It waits for the disk if the file must be recorded first. One call at a time.
   std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, bool given_up = false);
   void use_addresses(std::shared_ptr<const Mesh> mesh, GameList games);
   void write_layout_again();
@@ -75,6 +76,8 @@ class ControlThread final : private ControlHost {
   void log(Severity severity, std::string_view line) override;
 
   void post(Task task);
+  /// Runs it on the thread, and waits.
+  std::optional<Refusal> decide(const std::function<std::optional<Refusal>()>& step);
   void run(const std::stop_token& stop);
   void turn();
   void hear_shards(Instant now);

@@ -13,6 +13,8 @@
 //   end
 //   build 5aaf3b25...           each of Lineage::builds
 //   used 9c41d07e...            each of Lineage::secrets
+//   dropped 3                   each of Departures::dropped
+//   left 2                      Departures::going_back_from, if any, as a roster is written
 #include "relay/layout_record.h"
 
 #include <fmt/format.h>
@@ -50,6 +52,15 @@ std::optional<Roster> read_roster(std::istream& words, const std::function<bool(
   return roster.sites.empty() ? std::nullopt : std::optional(std::move(roster));
 }
 
+/// After its heading's first word.
+std::optional<Roster> read_headed_roster(std::istream& words) {
+  int copies = 0;
+  if (!(words >> copies) || copies < 1 || copies > 2) return std::nullopt;
+  std::optional<Roster> roster = read_roster(words, [](RelayId /*id*/) { return true; });
+  if (roster) roster->copies = static_cast<std::uint8_t>(copies);
+  return roster;
+}
+
 std::optional<Lineage> read_format_1(std::istream& words, const Mesh& mesh) {
   std::optional<Roster> roster =
       read_roster(words, [&](RelayId id) { return mesh.find(id) == nullptr || holds_results(mesh, id); });
@@ -79,16 +90,26 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   for (std::uint16_t id = 0; word == "absence" && words >> id; words >> word)
     words >> lineage.absences.counts[RelayId{id}];
   std::vector<Roster> rosters;
-  for (int copies = 0; word == "roster" && words >> copies; words >> word) {
-    std::optional<Roster> roster = read_roster(words, [](RelayId /*id*/) { return true; });
-    if (!roster || copies < 1 || copies > 2) return std::nullopt;
-    roster->copies = static_cast<std::uint8_t>(copies);
+  for (; words && word == "roster"; words >> word) {
+    std::optional<Roster> roster = read_headed_roster(words);
+    if (!roster) return std::nullopt;
     rosters.push_back(std::move(*roster));
   }
   if (word != "end" || rosters.empty()) return std::nullopt;
   lineage.current = rosters.front();
   lineage.former = {rosters.begin() + 1, rosters.end()};
-  for (std::string digits; words >> word >> digits;) {
+  for (std::string digits; words >> word;) {
+    if (std::uint16_t id = 0; word == "dropped") {
+      if (!(words >> id)) return std::nullopt;
+      lineage.departures.dropped.insert(RelayId{id});
+      continue;
+    }
+    if (word == "left") {
+      lineage.departures.going_back_from = read_headed_roster(words);
+      if (!lineage.departures.going_back_from) return std::nullopt;
+      continue;
+    }
+    if (!(words >> digits)) break;
     const Bytes bytes = from_hex(digits).value_or(Bytes{});
     if (const auto version = decode<GameVersion>(bytes); version && word == "build")
       lineage.builds.push_back(*version);
@@ -104,8 +125,8 @@ bool has_results(const fs::path& folder) {
   return word == "SQLite" && !may_be_outdated(results_in(folder));
 }
 
-std::string text_of(const Roster& roster) {
-  std::string text = fmt::format("roster {}\n", unsigned{roster.copies});
+std::string text_of(const Roster& roster, std::string_view heading = "roster") {
+  std::string text = fmt::format("{} {}\n", heading, unsigned{roster.copies});
   for (const Roster::Site& site : roster.sites) {
     for (const auto& [id, name] : site.relays)
       text += fmt::format("{} {} {}\n", static_cast<unsigned>(id), name, site.name);
@@ -134,7 +155,7 @@ Lineage LayoutRecord::read(const Mesh& mesh) const {
   const std::optional<Lineage> lineage = parse(mesh);
   if (!lineage || lineage->past == Lineage::Past::kUnreadable) {
     spdlog::warn("layout_unreadable file={} advice=\"if no other relay has its own, delete it and restart\"",
-                 file_.string());
+                 name());
   }
   return lineage.value_or(Lineage{.past = Lineage::Past::kUnreadable});
 }
@@ -156,6 +177,9 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   text += "end\n";
   for (const GameVersion& version : lineage.builds) text += fmt::format("build {}\n", to_hex(version));
   for (const Secret& name : lineage.secrets) text += fmt::format("used {}\n", to_hex(name));
+  for (const RelayId id : lineage.departures.dropped)
+    text += fmt::format("dropped {}\n", static_cast<unsigned>(id));
+  if (lineage.departures.going_back_from) text += text_of(*lineage.departures.going_back_from, "left");
 
   if (folder_.claim()) return false;
   const fs::path draft = file_.string() + ".new";
@@ -169,8 +193,13 @@ bool LayoutRecord::write(const Lineage& lineage) const {
       return false;
   }
   leave_trace();
-  Directory(file_.parent_path()).sync();
-  return true;
+  return Directory(folder_.path()).sync();
+}
+
+std::optional<fs::path> LayoutRecord::new_place() const {
+  std::error_code error;
+  if (folder_.is_gone() || fs::equivalent(folder_.path(), folder_.given_path(), error)) return std::nullopt;
+  return folder_.place();
 }
 
 void LayoutRecord::leave_trace() const {
@@ -199,11 +228,12 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
   const Relay& me = *mesh.find(self);
   std::error_code error;
   // Only the default folder follows the name.
-  if (me.entry || file_.parent_path().filename() != me.name || fs::exists(file_, error)) return std::nullopt;
-  for (const fs::path& folder : fs::directory_iterator(file_.parent_path().parent_path(), error)) {
+  if (me.entry || folder_.given_path().filename() != me.name || fs::exists(file_, error)) return std::nullopt;
+  for (const fs::path& folder : fs::directory_iterator(folder_.given_path().parent_path(), error)) {
     const std::string name = folder.filename();
-    if (!fs::is_regular_file(LayoutRecord(folder).file_, error)) continue;
-    const Lineage lineage = LayoutRecord(folder).parse(mesh).value_or(Lineage{});
+    const LayoutRecord record(folder);
+    if (!fs::is_regular_file(record.file_, error)) continue;
+    const Lineage lineage = record.parse(mesh).value_or(Lineage{});
     for (const Roster::Site& site : lineage.current.sites) {
       if (std::ranges::count(site.relays, Roster::Member{self, name}) != 0) return folder;
     }
@@ -212,7 +242,7 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
 }
 
 std::string LayoutRecord::refusal_for(std::string_view objection) const {
-  return fmt::format("{}. To give those results up instead, delete {}", objection, file_.string());
+  return fmt::format("{}. To give those results up instead, delete {}", objection, name());
 }
 
 /// A relay cannot know of its own removal, nor that the mesh caught up with the edits that followed.
@@ -222,12 +252,12 @@ std::string LayoutRecord::refusal_to_start(std::string_view objection) const {
       "missed edits: add it with a new `id`, and keep its disk. If it was not, {}{}. For relays that are "
       "gone "
       "for good, see \"Removing relays\" in operations.md",
-      file_.string(), objection, doubt_about_entries());
+      name(), objection, doubt_about_entries());
 }
 
 std::string LayoutRecord::refusal_for_expiry(std::string_view objection) const {
   return fmt::format("{} (but if nothing up to that date has expired in this mesh, delete {})", objection,
-                     file_.string());
+                     name());
 }
 
 std::string LayoutRecord::doubt_about_entries() const {
@@ -250,22 +280,49 @@ void LayoutWriter::write_again() {
   worker_->submitted.notify_one();
 }
 
+std::shared_future<bool> LayoutWriter::write_ahead(Lineage lineage) {
+  const std::scoped_lock lock(worker_->mutex);
+  worker_->ahead = std::move(lineage);
+  worker_->submitted.notify_one();
+  return worker_->ahead_written.emplace().get_future();
+}
+
+void LayoutWriter::resume(bool taken) {
+  const std::scoped_lock lock(worker_->mutex);
+  std::optional<Lineage> ahead = std::exchange(worker_->ahead, std::nullopt);
+  if (!ahead) return;
+  if (auto promise = std::exchange(worker_->ahead_written, std::nullopt)) promise->set_value(false);
+  if (taken) worker_->newest = std::move(ahead);
+  worker_->waiting = taken ? std::nullopt : worker_->newest;
+  worker_->submitted.notify_one();
+}
+
 void LayoutWriter::run(DiskWorker<State>::Shared& state, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-layout");
-  const auto is_waiting = [&] { return state.waiting.has_value(); };
+  const auto has_work = [&] {
+    return state.ahead ? state.ahead_written.has_value() : state.waiting.has_value();
+  };
   std::unique_lock lock(state.mutex);
   Lineage last;
-  for (bool failing = false; state.submitted.wait(lock, stop, is_waiting);) {
-    Lineage lineage = *std::exchange(state.waiting, std::nullopt);
-    if (std::exchange(state.forced, false)) last = {};
+  for (bool failing = false; state.submitted.wait(lock, stop, has_work);) {
+    std::optional<std::promise<bool>> awaited = std::exchange(state.ahead_written, std::nullopt);
+    Lineage lineage = (awaited ? state.ahead : std::exchange(state.waiting, std::nullopt)).value();
+    if (std::exchange(state.forced, false) || awaited) last = {};
     lock.unlock();
     // The expiry moves all the time, and the operator needs a moment between deleting the file and reloading.
     const bool expiry_alone = std::exchange(last.expiry, lineage.expiry) != lineage.expiry && last == lineage;
     const bool written = (expiry_alone && state.record.is_deleted()) || state.record.write(lineage);
+    if (awaited) awaited->set_value(written);
+    const std::optional<fs::path> place = expiry_alone ? std::nullopt : state.record.new_place();
     if (written) last = lineage;
     lock.lock();
+    if (place && !state.abandoned) {
+      spdlog::warn("data_folder_moved now_at={:?} advice=\"make `data` lead to it again before a restart\"",
+                   place->string());
+    }
     if (!std::exchange(failing, !written) && failing && !state.abandoned) spdlog::warn("layout_not_recorded");
-    if (failing && !state.submitted.wait_for(lock, stop, kRetryPeriod, is_waiting) && !stop.stop_requested())
+    if (failing && !awaited && !state.submitted.wait_for(lock, stop, kRetryPeriod, has_work) &&
+        !stop.stop_requested())
       state.waiting = std::move(lineage);
   }
 }

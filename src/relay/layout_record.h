@@ -14,13 +14,19 @@ namespace tw {
 
 class LayoutRecord {
  public:
+  static constexpr const char* kUnwritable =
+      "the mesh file changes the homes or shortens the retention, and the file `layout` that records this "
+      "cannot be written in the relay's data folder. Free or mend that disk, and try again";
+
   explicit LayoutRecord(const DataFolder& folder)
       : folder_(folder), file_(folder.path() / "layout"), trace_(folder.path() / "layout-written") {}
 
   /// `mesh` tells which relays are entry relays, which the first format does not.
   [[nodiscard]] Lineage read(const Mesh& mesh) const;
-  /// Returns whether it is durable. If not, the last one stays.
+  /// Returns whether it is durable. If not, either it or the last one is there.
   [[nodiscard]] bool write(const Lineage& lineage) const;
+  /// Where the folder is, if the path by which the next start will look for it has come to lead elsewhere.
+  [[nodiscard]] std::optional<std::filesystem::path> new_place() const;
   /// By the operator.
   [[nodiscard]] bool is_deleted() const;
   /// Before the store is opened, which makes a file of results if there is none. If any may be gone, the
@@ -40,6 +46,7 @@ class LayoutRecord {
   [[nodiscard]] std::optional<Lineage> parse(const Mesh& mesh) const;
   [[nodiscard]] bool is_absent() const;
   void leave_trace() const;
+  [[nodiscard]] std::string name() const { return folder_.place() / "layout"; }
 
   DataFolder folder_;
   std::filesystem::path file_;
@@ -50,10 +57,17 @@ class LayoutRecord {
 class LayoutWriter {
  public:
   explicit LayoutWriter(const LayoutRecord& record) : worker_(run, record) {}
+  LayoutWriter(const LayoutWriter&) = delete;
+  LayoutWriter& operator=(const LayoutWriter&) = delete;
+  ~LayoutWriter() { resume(false); }
 
   void submit(Lineage lineage);
   /// Undoes a deletion of the file.
   void write_again();
+  /// Tries once to write what a reload will make true, and then writes nothing until resume().
+  [[nodiscard]] std::shared_future<bool> write_ahead(Lineage lineage);
+  /// If the reload was not `taken`, the newest submitted lineage is written back.
+  void resume(bool taken);
 
  private:
   struct State {
@@ -63,6 +77,8 @@ class LayoutWriter {
     std::optional<Lineage> newest;
     std::optional<Lineage> waiting;
     bool forced = false;
+    std::optional<Lineage> ahead;
+    std::optional<std::promise<bool>> ahead_written;  ///< Until the thread takes it on.
   };
 
   static void run(DiskWorker<State>::Shared& state, const std::stop_token& stop);

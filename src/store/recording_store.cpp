@@ -54,6 +54,7 @@ TaskDone RecordingStore::execute(std::span<const Task> tasks, const TaskTime& ti
   } catch (const std::runtime_error& error) {
     usage_.trouble = error.what();
   }
+  usage_.trouble = folder_.for_operator(std::move(usage_.trouble));
   TaskDone refused{.usage = usage_};
   std::ranges::transform(tasks, std::back_inserter(refused.answers), refusal_of);
   return refused;

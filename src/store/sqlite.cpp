@@ -6,6 +6,10 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include <utility>
+
+#include "store/data_folder.h"
+
 namespace tw::sqlite {
 namespace {
 
@@ -38,8 +42,22 @@ void* map_with_room(void* address, std::size_t bytes, int protection, int flags,
   return MAP_FAILED;
 }
 
-int map_only_with_room() {
+decltype(sqlite3_vfs::xFullPathname) resolve_links = nullptr;
+
+/// SQLite opens a file and its log by the path that is left when all links are resolved, which may lead
+/// elsewhere by then, or already does if the folder is mounted over. A file that is itself a link has its log
+/// beside its target, so that one must be resolved.
+int keep_way_through_folder(sqlite3_vfs* files, const char* path, int size, char* full) {
+  std::error_code absent;
+  if (!std::string_view(path).starts_with(kOpenFiles) || std::filesystem::is_symlink(path, absent))
+    return resolve_links(files, path, size, full);
+  sqlite3_snprintf(size, full, "%s", path);
+  return SQLITE_OK;
+}
+
+int adapt_file_system() {
   sqlite3_vfs* const files = sqlite3_vfs_find(nullptr);
+  resolve_links = std::exchange(files->xFullPathname, &keep_way_through_folder);
   return files->xSetSystemCall(files, "mmap", reinterpret_cast<sqlite3_syscall_ptr>(&map_with_room));
 }
 
@@ -130,7 +148,7 @@ void Rows::bind(int index, ByteView value) {
 }
 
 Database::Database(const std::filesystem::path& file, int open_flags) {
-  [[maybe_unused]] static const int once = map_only_with_room();
+  [[maybe_unused]] static const int once = adapt_file_system();
   if ((open_flags & SQLITE_OPEN_CREATE) != 0) make_private(file);
   sqlite3* handle = nullptr;
   const int code = sqlite3_open_v2(file.c_str(), &handle, open_flags | SQLITE_OPEN_NOMUTEX, nullptr);

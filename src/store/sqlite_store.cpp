@@ -99,7 +99,7 @@ void SqliteStore::open(bool takes_writes) {
     if (is_low(disk.available, disk) && file_->gives_up_index()) file_.reset();
   }
   if (!file_) {
-    create_private_directory(path_.parent_path());
+    if (folder_.is_gone()) create_private_directory(folder_.given_path());
     if (const std::optional<std::string> why = folder_.claim()) throw std::runtime_error(*why);
     // A salvage must not take what it brings for saved.
     open_file(takes_writes || salvager_.has_work());
@@ -155,7 +155,7 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
     try {
       outcomes = attempt(jobs, refusal);
     } catch (const std::runtime_error& error) {
-      failure.why = error.what();
+      failure.why = folder_.for_operator(error.what());
       const auto* const from_sqlite = dynamic_cast<const sqlite::Error*>(&error);
       if (from_sqlite != nullptr && salvager_.note(*from_sqlite)) {
         file_.reset();
@@ -179,7 +179,7 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
 std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const DataFolder& folder,
                                                                     MeasureDisk measure,
                                                                     Duration read_patience) {
-  const fs::path& directory = folder.path();
+  const fs::path& directory = folder.given_path();
   std::error_code error;
   try {
     create_private_directory(directory);
@@ -191,7 +191,7 @@ std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const DataFo
   if (error) return fmt::format("{}: cannot keep results there: {}", directory.string(), error.message());
 
   auto store = std::make_unique<SqliteStore>(folder, std::move(measure), read_patience);
-  if (std::optional<std::string> why = store->start()) return std::move(*why);
+  if (std::optional<std::string> why = store->start()) return folder.for_operator(*std::move(why));
   return store;
 }
 

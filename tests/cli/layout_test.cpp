@@ -1,6 +1,5 @@
 // The file `layout` speaks for the operator and for the results beside it only when it can.
 #include "store/sqlite_store.h"
-#include "tests/base/known_bug.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -27,11 +26,31 @@ TEST_F(Program, F1224AReloadThatCannotBeRecordedIsRefused) {
       return fs::create_directory(data / draft, error);
     }));
   }
+  const RelayEntry last = file_.relays.back();
   file_.relays.pop_back();
-  file_.sites = {"paris", "london"};
+  file_.sites.pop_back();
   write_mesh_file(file_, path_, IfExists::kReplace);
-  const std::string answer = reload("paris-1");
-  KNOWN_BUG("F1224") EXPECT_THAT(answer, HasSubstr("cannot be written"));
+  EXPECT_THAT(reload("paris-1"), HasSubstr("cannot be written"));
+  EXPECT_EQ(client("paris-1").status().body["peers"].size(), 3);
+
+  file_.relays.push_back(last);
+  file_.sites.push_back(last.site);
+  file_.retention_days = 30;
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  EXPECT_THAT(reload("paris-1"), HasSubstr("cannot be written"));
+
+  // Other changes need no disk.
+  file_.retention_days.reset();
+  file_.origins = {"https://example.com"};
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  EXPECT_EQ(reload("paris-1"), "");
+
+  fs::remove(data / "layout.new");
+  file_.relays.pop_back();
+  file_.sites.pop_back();
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  EXPECT_EQ(reload("paris-1"), "");
+  EXPECT_THAT(contents(data / "layout"), HasSubstr("dropped 3"));
 }
 
 TEST_F(Program, ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom) {

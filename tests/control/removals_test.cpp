@@ -1,6 +1,5 @@
 // Relays that the mesh has gone on without: removed ones, those with an older file, and those with an older
 // disk.
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -134,7 +133,63 @@ TEST(RemovedRelays, F762SaveNoneThoughTheyReachNoPresentRelay) {
   }
   const bool saved = world.shards().saved().contains(match);
   const bool denied = is<reply::NoSuchMatch>(world.ask(present, request::ReadResult{match}));
-  KNOWN_BUG("F762") EXPECT_FALSE(saved && denied);
+  EXPECT_FALSE(saved && denied);
+}
+
+/// The first `removed` cities' relays run again by the file of the first `listed`, and reach only each other.
+bool save_by_old_file(Operator& world, std::size_t listed, std::size_t removed) {
+  const std::vector<RelayId> present = world.running();
+  world.rewrite_mesh(cities(0, listed));
+  for (const char* city : std::span(kCities).first(removed)) {
+    world.machine(world.relay_at(city)).out_of_reach = {present.begin(), present.end()};
+    world.start(world.relay_at(city));
+  }
+  for (int repeat = 0; repeat < 50; ++repeat) {
+    world.finish(world.relay_at("london"), numbered_match(1));
+    world.run_for(100ms);
+    if (repeat != 25) continue;
+    world.kill(world.relay_at("amsterdam"));
+    world.start(world.relay_at("amsterdam"));
+  }
+  return world.shards().saved().contains(numbered_match(1));
+}
+
+TEST(RemovedRelays, F762SaveNoneHoweverManyWereReplacedInTurn) {
+  for (std::size_t sites = 2; sites <= 5; ++sites) {
+    for (std::size_t removed = 2; removed <= sites; ++removed) {
+      SCOPED_TRACE(testing::Message() << removed << " of " << sites);
+      Operator world(cities(0, sites));
+      for (std::size_t dead = 0; dead < removed; ++dead) {
+        ASSERT_TRUE(world.all_catch_up());
+        world.stop({kCities.at(dead)});
+        ASSERT_EQ(world.roll_out(cities(dead + 1, dead + 1 + sites)), 0);
+      }
+      ASSERT_TRUE(world.all_catch_up());
+      EXPECT_FALSE(save_by_old_file(world, sites, removed));
+    }
+  }
+}
+
+TEST(AnEditThatIsTakenBack, F762CountsOnceMostSitesOfTheLastFileHaveIt) {
+  Operator world(cities(0, 4));
+  ASSERT_TRUE(world.all_catch_up());
+  world.stop({"frankfurt"});
+  ASSERT_EQ(world.roll_out(cities(0, 3)), 0);
+  ASSERT_TRUE(world.all_catch_up());
+  world.stop({"amsterdam", "paris"});
+  world.rewrite_mesh(cities(0, 4));
+  const RelayId first = world.relay_at("london");
+  world.reload(first);
+  world.start(world.relay_at("frankfurt"));
+  world.run_for(3s);
+  world.finish(first, numbered_match(1));
+  EXPECT_FALSE(world.is_saved_within(numbered_match(1), 3s));
+
+  world.start(world.relay_at("amsterdam"));
+  world.run_for(2s);
+  world.finish(first, numbered_match(2));
+  EXPECT_TRUE(world.is_saved_within(numbered_match(2), 2s));
+  EXPECT_EQ(world.machine(first).disk.lineage.departures, Departures{});
 }
 
 TEST(RemovedRelays, F762SendTheirJoinedRelaysToThePresentFileAndServeAgainOnceListed) {

@@ -114,6 +114,32 @@ TEST_F(LayoutFile, F1224IsWrittenAgainAndAgainThoughNoFileCanBeMade) {
   EXPECT_FALSE(record_.is_deleted());
 }
 
+TEST_F(LayoutFile, F1224ThatWasWrittenAheadStaysUntilTheReloadIsRefused) {
+  Lineage before{Roster::of(sites_from(6))};
+  const Lineage after = record_for(sites_from(7), before, kSelf, 0).value();
+  const auto recorded = [&] { return record_.read(sites_from(6)); };
+  for (const bool taken : {false, true}) {
+    {
+      LayoutWriter writer(record_);
+      writer.submit(before);
+      ASSERT_TRUE(writer.write_ahead(after).get());
+      EXPECT_EQ(recorded(), after);
+      before.joined = !before.joined;
+      writer.submit(before);
+      writer.resume(taken);
+    }
+    EXPECT_TRUE(eventually([&] { return recorded() == (taken ? after : before); }));
+  }
+}
+
+TEST_F(LayoutFile, F762RemembersWhomItDroppedAndWhatItIsGoingBackFrom) {
+  ASSERT_TRUE(record_.write({Roster::of(sites_from(5)), {}, Lineage::Past::kKnown, false}));
+  for (const int first : {6, 5, 5}) ASSERT_EQ(start_with(sites_from(first)), std::nullopt);
+  EXPECT_EQ(record_.read(sites_from(5)).departures, (Departures{{RelayId{5}}, Roster::of(sites_from(6))}));
+  ASSERT_EQ(start_with(sites_from(6)), std::nullopt);
+  EXPECT_EQ(record_.read(sites_from(6)).departures, (Departures{{RelayId{5}}, std::nullopt}));
+}
+
 TEST_F(LayoutFile, RemembersWhichRelaysAreAway) {
   Lineage lineage{Roster::of(sites_from(6))};
   lineage.absences.counts = {{RelayId{2}, 4}, {RelayId{3}, 2}};

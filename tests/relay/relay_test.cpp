@@ -128,6 +128,9 @@ TEST_F(Relays, OneWhoseFolderHasBecomeAnothersWritesNothingThere) {
   const Directory anothers(remade);
   ASSERT_TRUE(anothers.lock());
   ASSERT_EQ(::renameat2(AT_FDCWD, remade.c_str(), AT_FDCWD, data.c_str(), RENAME_EXCHANGE), 0);
+  // It would go on with its own, under the other name.
+  for (std::error_code refilled; std::filesystem::exists(remade);)
+    std::filesystem::remove_all(remade, refilled);
   ask_until<reply::Status>(relay, request::Status{},
                            [](const reply::Status& status) { return !status.store_trouble.empty(); });
   ASSERT_EQ(relay.reload(mesh, games), std::nullopt);

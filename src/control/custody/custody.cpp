@@ -4,8 +4,6 @@
 
 #include "control/custody/seal.h"
 
-#include "game/module.h"
-
 namespace tw::control {
 namespace {
 
@@ -43,6 +41,9 @@ void Custody::give_up_for(const Mesh& next) {
   lineage_.joined = before.joined;
   lineage_.builds = before.builds;
   lineage_.secrets = before.secrets;
+  lineage_.departures = before.departures;
+  lineage_.departures.note(before.current, lineage_.current, self_);
+  lineage_.departures.accept(lineage_.current);
   formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
   homes_ = Homes(next);
   stranded_without_.clear();
@@ -50,17 +51,9 @@ void Custody::give_up_for(const Mesh& next) {
 }
 
 void Custody::take_up(const Mesh& mesh) {
-  for (const GameVersion& version : mesh.games) {
-    std::erase(lineage_.builds, version);
-    lineage_.builds.push_back(version);
-    if (lineage_.builds.size() > kLoadedModulesMax) lineage_.builds.erase(lineage_.builds.begin());
-  }
-  if (!mesh.other_secret && std::ranges::count(lineage_.secrets, name_of_secret(mesh.secret)) == 0)
-    lineage_.secrets.push_back(name_of_secret(mesh.secret));
-  Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
-  if (last.sites.empty() || last.key() == lineage_.current.key()) return;
-  add_former(std::move(last));
+  if (!lineage_.take_up(mesh, self_)) return;
+  if (formers_.size() < lineage_.former.size()) formers_.emplace_back(lineage_.former.back());
   homes_ = Homes(mesh);
   refilled_ = false;
   if (lineage_.stranded) review_stranding();
@@ -126,13 +119,28 @@ void Custody::set_refilling(bool refilling) {
   unwritten_ |= std::exchange(lineage_.refilling, refilling) != refilling;
 }
 
+void Custody::review_going_back() {
+  const std::uint64_t ours = standing().going_back_from;
+  const auto backs = [&](RelayId id) {
+    const auto holder = holders_.find(id);
+    if (holder == holders_.end()) return id == self_;
+    const std::uint64_t its = holder->second.standing.going_back_from;
+    return holder->second.layout == homes_.layout() && (its == 0 || its == ours);
+  };
+  if (!lineage_.departures.has_majority(backs)) return;
+  lineage_.departures.accept(lineage_.current);
+  unwritten_ = true;
+}
+
 Custody::Standing Custody::standing() const {
+  const std::optional<Roster>& left = lineage_.departures.going_back_from;
   return {stint_,
           is_thorough() ? digest_ : 0,
           lineage_.past == Past::kUnknown && lineage_.current.includes(self_),
           lineage_.stranded,
           lineage_.absences.count_of(self_),
-          lineage_.joined};
+          lineage_.joined,
+          left ? left->key() : 0};
 }
 
 bool Custody::has_had_joined() const {
@@ -280,6 +288,7 @@ std::vector<RelayId> Custody::homes_away_from(Slot slot) const {
 }
 
 std::optional<Lineage> Custody::review() {
+  if (is_going_back()) review_going_back();
   if (lineage_.past == Past::kUnknown && is_thorough()) {
     lineage_.past = Past::kKnown;
     unwritten_ = true;

@@ -13,6 +13,7 @@
 #include "control/custody/lineage.h"
 #include "control/results/homes.h"
 #include "control/results/store.h"
+#include "spec/marked_parts.h"
 
 namespace tw::control {
 
@@ -36,9 +37,13 @@ class Custody {
     bool newcomer = false;       ///< It holds results, and has yet to learn the mesh's past.
     bool stranded = false;       ///< As in its Lineage.
     Absences::Count absence = 0;
-    bool joined = false;  ///< As in its Lineage.
+    bool joined = false;                ///< As in its Lineage.
+    std::uint64_t going_back_from = 0;  ///< The key of that roster, if any. See Departures.
 
-    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded, absence, joined); }
+    void fields(auto& io) {
+      io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded, absence, joined);
+      marked_part(io, 10, going_back_from != 0, going_back_from);
+    }
   };
 
   /// What a relay tells one that compares with it.
@@ -59,6 +64,9 @@ class Custody {
   [[nodiscard]] std::optional<std::string> objection_for_old_marks(const Mesh& next,
                                                                    const std::set<RelayId>& drained) const {
     return tw::objection_for_old_marks(next, lineage_, drained);
+  }
+  [[nodiscard]] std::optional<Lineage> record_for(const Mesh& next, std::uint32_t retention_s) const {
+    return tw::record_for(next, lineage_, self_, retention_s);
   }
   void note_old_marks(bool any) { lineage_.old_marks = any; }
   void give_up_for(const Mesh& next);
@@ -124,6 +132,8 @@ class Custody {
   /// Once a beat. Returns the lineage if it is to be written to disk.
   std::optional<Lineage> review();
 
+  /// Our file lists a relay that we had dropped, and most sites have yet to agree. See Departures.
+  [[nodiscard]] bool is_going_back() const { return lineage_.departures.going_back_from.has_value(); }
   [[nodiscard]] bool is_refilling() const { return lineage_.refilling; }
   [[nodiscard]] bool knows_the_past() const { return lineage_.past == Lineage::Past::kKnown; }
   /// Every saved result is where the present roster would have put it.
@@ -176,6 +186,7 @@ class Custody {
   [[nodiscard]] bool has_heard_from_most() const;
   [[nodiscard]] bool may_anyone_be_stranded() const;
   void review_stranding();
+  void review_going_back();
   void set_refilling(bool refilling);
   void add_former(Roster roster);
   void begin_stint();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/results/homes.h"
+#include "game/module.h"
 
 namespace tw {
 namespace {
@@ -62,6 +63,30 @@ std::string still_only_on(const Names& names) {
 }
 
 }  // namespace
+
+bool Lineage::take_up(const Mesh& mesh, RelayId self) {
+  for (const GameVersion& version : mesh.games) {
+    std::erase(builds, version);
+    builds.push_back(version);
+    if (builds.size() > kLoadedModulesMax) builds.erase(builds.begin());
+  }
+  if (!mesh.other_secret && std::ranges::count(secrets, name_of_secret(mesh.secret)) == 0)
+    secrets.push_back(name_of_secret(mesh.secret));
+  Roster last = std::exchange(current, Roster::of(mesh));
+  if (last.sites.empty() || last.key() == current.key()) return false;
+  departures.note(last, current, self);
+  if (std::ranges::count(former, last.key(), &Roster::key) == 0) former.push_back(std::move(last));
+  return true;
+}
+
+std::optional<Lineage> record_for(const Mesh& next, Lineage lineage, RelayId self,
+                                  std::uint32_t retention_s) {
+  if (!holds_results(next, self)) return std::nullopt;
+  // The expiry itself waits until the sites agree on it, since one relay's file expires nothing.
+  const bool shorter = next.retention_s != 0 && (retention_s == 0 || next.retention_s < retention_s);
+  if (!lineage.take_up(next, self) && !shorter) return std::nullopt;
+  return lineage;
+}
 
 std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage, RelayId self,
                                         const std::set<RelayId>& compared) {

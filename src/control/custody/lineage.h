@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/custody/absences.h"
+#include "control/custody/departures.h"
 #include "control/custody/expiry.h"
 #include "control/custody/roster.h"
 
@@ -41,12 +42,21 @@ struct Lineage {
   std::vector<GameVersion> builds{};
   /// The names of the secrets that our mesh files have had alone. None of them is the new one of a rotation.
   std::vector<Secret> secrets{};
+  Departures departures{};
   /// Not stored. Each has the record written, so that its deletion overrules the guards of no later reload.
   std::uint64_t reloads = 0;
   bool old_marks = false;  ///< Not stored. As in store::Summary.
 
+  /// Returns whether the roster has changed.
+  bool take_up(const Mesh& mesh, RelayId self);
+
   bool operator==(const Lineage&) const = default;
 };
+
+/// What must be durable before `self` acts on `next`, if anything: the guards of its next start go by it.
+/// That is so if the homes change, or the retention becomes shorter than `retention_s`.
+[[nodiscard]] std::optional<Lineage> record_for(const Mesh& next, Lineage lineage, RelayId self,
+                                                std::uint32_t retention_s);
 
 /// Why taking up `next` could lose the last copy of a result, if it could. `compared`: the relays whose
 /// results `self` has fetched since they last started or changed their homes.

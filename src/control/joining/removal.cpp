@@ -52,7 +52,18 @@ bool Removal::is_silent(const Relay& relay) const {
   return !watch_.view()->of(relay).up || watch_.alive_at(relay.id) < woke_at_;
 }
 
+void Removal::log_going_back() {
+  if (std::exchange(going_back_, context_.custody.is_going_back()) == context_.custody.is_going_back())
+    return;
+  if (!going_back_) return context_.host.log(ControlHost::Severity::kInfo, "gone_back");
+  context_.host.log(
+      ControlHost::Severity::kWarning,
+      "going_back advice=\"the mesh file lists a relay that was removed, so this one saves nothing "
+      "until most sites of its last file run it too. If they cannot, give that relay a new id\"");
+}
+
 void Removal::beat() {
+  log_going_back();
   if (!context_.listing_in_doubt) return;
   const auto silent = [&](const Relay& relay) { return is_silent(relay); };
   if (doubt_left_ > 0s && std::ranges::any_of(watch_.view()->mesh->listed(), silent)) {

@@ -36,11 +36,13 @@ class Removal {
   [[nodiscard]] bool is_silent(const Relay& relay) const;
   /// Sets Context::removed.
   void review();
+  void log_going_back();
 
   Context& context_;
   const Watch& watch_;
   std::map<RelayId, Denial> denials_;
   bool all_had_us_ = context_.custody.is_in_every_roster();  ///< At some time in this run.
+  bool going_back_ = false;                                  ///< As last logged.
   std::size_t turn_ = 0;
   Instant woke_at_ = kLongAgo;
   Duration doubt_left_{};  ///< Since then. It runs down by beats, so that our own stalls do not count.

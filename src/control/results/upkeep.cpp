@@ -23,7 +23,9 @@ Calendar::Terms Upkeep::terms() const {
       Calendar::Terms{context_.mesh->retention_s, context_.mesh->expired_through_s});
 }
 
-void Upkeep::note_file_taken() {
+void Upkeep::note_file_taken(const Mesh& next) {
+  if (context_.custody.expiry().objection_to(next, context_.calendar.date_s(context_.now)))
+    context_.custody.forget_expiry();  // The operator has disowned it.
   longer_terms_.reset();
   context_.custody.note_reload();
 }
@@ -46,11 +48,7 @@ std::optional<Refusal> Upkeep::check_retention(const Mesh& next, bool given_up) 
     return Refusal{"expired_through is in the future"};
   const Expiry& expiry = context_.custody.expiry();
   std::optional<std::string> objection = expiry.objection_to(next, date_s);
-  if (!objection) return std::nullopt;
-  if (given_up) {
-    context_.custody.forget_expiry();
-    return std::nullopt;
-  }
+  if (!objection || given_up) return std::nullopt;
   // Or results would go on expiring against the operator's wish, and the line would be stale when it came.
   const auto [shorter_s, longer_s] = std::minmax({next.retention_s, terms().retention_s});
   longer_terms_ = {shorter_s == 0 ? 0 : longer_s,

@@ -15,7 +15,7 @@ class Upkeep {
   /// As in ControlPlane::reload().
   std::optional<Refusal> check_retention(const Mesh& next, bool given_up);
   /// By the operator's reload. The mesh changes for other reasons too.
-  void note_file_taken();
+  void note_file_taken(const Mesh& next);
   void mesh_changed();
   /// Returns whether our calendar has jumped.
   bool review_calendar();
