@@ -66,14 +66,19 @@ void add_trial(CLI::App& app, int& status) {
   const auto io = std::make_shared<std::string>("sockets");
   command->add_option("--io", *io, "xdp gives each relay a network namespace and a veth, and needs root")
       ->check(CLI::IsMember({"sockets", "xdp"}));
+  const auto medium = std::make_shared<std::string>("veth");
+  command->add_option("--medium", *medium, "With --io xdp: card delivers players' packets as bare frames")
+      ->check(CLI::IsMember({"veth", "card"}));
   const auto relay = std::make_shared<std::filesystem::path>();
   add_relay(*command, *relay);
-  command->callback([&status, io, relay, arguments = add_mesh_arguments(*command)] {
+  command->callback([&status, io, medium, relay, arguments = add_mesh_arguments(*command)] {
+    using enum VethNetwork::Delivery;
+    if (*medium == "card" && *io != "xdp") throw std::runtime_error("--medium card needs --io xdp");
     const Scenario scenario = arguments->read();
     std::optional<VethNetwork> network;
     std::vector<unsigned> threads;
     for (const RelayPlan& plan : scenario.relays) threads.push_back(plan.threads);
-    if (*io == "xdp") network.emplace(threads);
+    if (*io == "xdp") network.emplace(threads, *medium == "card" ? kCard : kVeth);
     Venue venue = network ? network->venue() : Venue{};
     venue.other_relay = *relay;
     const api::Json report = run_trial(scenario, {.out = arguments->out, .venue = venue});
@@ -238,7 +243,8 @@ void add_bench(CLI::App& app, int& status) {
   const auto options = std::make_shared<bench::BenchOptions>();
   command->option_defaults()->always_capture_default();
   command->add_option("--json", options->json, "The file for the medians and every run")->required();
-  command->add_option("--medium", options->media, "veth needs root")->check(CLI::IsMember(options->media));
+  command->add_option("--medium", options->media, "veth and card need root")
+      ->check(CLI::IsMember(options->media));
   command->add_option("--contender", options->contenders, "Those to run")
       ->check(CLI::IsMember(options->contenders));
   CLI::Option* const game =

@@ -114,7 +114,7 @@ class Contest {
   }
 
  private:
-  [[nodiscard]] Medium kind() const { return medium_ == "veth" ? Medium::kVeth : Medium::kLoopback; }
+  [[nodiscard]] Medium kind() const { return medium_named(medium_); }
 
   void enter(const std::string& name) {
     const std::size_t playable = stage_->cores().players.size() * kMatchesPerPlayersCore / kServers;

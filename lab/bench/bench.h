@@ -12,7 +12,7 @@ namespace tw::bench {
 
 struct BenchOptions {
   std::filesystem::path json;
-  std::vector<std::string> media{"loopback", "veth"};
+  std::vector<std::string> media{"loopback", "veth", "card"};
   /// Without Tidewater, the others send datagrams of the sizes that it usually does.
   std::vector<std::string> contenders{"tidewater", "enet", "floor"};
   GameChoice game;

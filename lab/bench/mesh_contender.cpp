@@ -100,6 +100,8 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
   std::string remark = fmt::format("{:.3f}% on time, {:.0f}% by exchange, {:.1f} standby steps a tick",
                                    frames.at("on_time_pct").get<double>(), exchanged_pct(report),
                                    frames.at("standby_steps_per_tick").get<double>());
+  const api::Json& dropped = report.at("lab").at("link_dropped");
+  if (dropped.at("up") != 0 || dropped.at("down") != 0) remark += "; the links dropped " + dropped.dump();
   for (const std::string& miss : missed) remark += "; " + miss;
   if (missed.empty()) {
     std::filesystem::remove_all(out);

@@ -9,7 +9,10 @@
 
 namespace tw::bench {
 
-enum class Medium : std::uint8_t { kLoopback, kVeth };
+enum class Medium : std::uint8_t { kLoopback, kVeth, kCard };
+
+/// Of "loopback", "veth" and "card".
+Medium medium_named(std::string_view name);
 
 struct Seating {
   std::size_t cores = 0;  ///< Kept for servers.
@@ -27,7 +30,7 @@ class Stage {
   ~Stage();
 
   [[nodiscard]] const Cores& cores() const { return cores_; }
-  /// Over veth, each host names its interface for AF_XDP.
+  /// But on loopback, each host names its interface for AF_XDP.
   [[nodiscard]] const lab::Venue& venue() const { return venue_; }
 
   /// Moves the calling thread to a server's cores and namespace.

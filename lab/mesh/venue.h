@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,12 @@ struct Venue {
     std::vector<pid_t> receive_threads;
   };
 
+  /// The ends of a veth pair. What bots send into the near one reaches a host as a card would deliver it.
+  struct Card {
+    std::string near;
+    std::string far;
+  };
+
   /// Holds `tidewater`, with the games in ../lib. Empty for the running program's own folder.
   std::filesystem::path programs;
   Address lab_ip = Address::from_v4({127, 0, 0, 1}, 0);
@@ -31,6 +38,7 @@ struct Venue {
   std::vector<Host> hosts;               ///< One for each relay, or none.
   /// Another release's `tidewater`, with its games in ../lib. Empty for the one among `programs`.
   std::filesystem::path other_relay{};
+  std::optional<Card> card{};
 
   [[nodiscard]] Host host(std::size_t relay) const { return hosts.empty() ? Host{} : hosts.at(relay); }
   [[nodiscard]] std::filesystem::path programs_folder() const {

@@ -1,5 +1,6 @@
 #include "lab/network/veth_network.h"
 
+#include <bpf/bpf.h>
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
@@ -11,13 +12,18 @@
 #include <fstream>
 
 #include "net/xdp/bpf_object.h"
+#include "net/xdp/divert.h"
 
 TW_EMBED_BPF(steer_object)
+TW_EMBED_BPF(card_object)
 
 namespace tw::lab {
 namespace {
 
 constexpr std::size_t kHostsMax = 255;
+/// A pair within the players' namespace, whose far end turns what they send into frames.
+constexpr const char* kCardNear = "to-card";
+constexpr const char* kCardFar = "card";
 
 /// How an end of a pair moderates its wake-ups, as a card does its interrupts.
 struct Moderation {
@@ -85,7 +91,7 @@ std::string unique_stem() {
 
 }  // namespace
 
-VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_stem()) {
+VethNetwork::VethNetwork(const std::vector<unsigned>& queues, Delivery delivery) : stem_(unique_stem()) {
   if (queues.size() > kHostsMax)
     throw std::runtime_error(fmt::format("veth takes up to {} hosts", kHostsMax));
   players_.run(R"(
@@ -98,6 +104,7 @@ VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_ste
     echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad
   )");
   for (const unsigned count : queues) add_host(count);
+  if (delivery == Delivery::kCard) add_card();
   // They stand in for interrupts, which wait for no thread. This is the kernel's own priority for those.
   const sched_param like_an_interrupt{.sched_priority = 50};
   for (const pid_t thread : polling_threads(stem_))
@@ -119,12 +126,12 @@ void VethNetwork::add_host(unsigned queues) {
                                .ipv6 = *Address::parse(fmt::format("[fd77:{}::2]:{}", number, kPort))});
   players_.run(fmt::format(R"(
     ip link add {0} numrxqueues {2} numtxqueues {2} type veth \
-      peer name {1} numrxqueues {2} numtxqueues {2} netns /proc/{3}/fd/{4}
+      peer name {1} numrxqueues {2} numtxqueues {2} address {6:02x} netns /proc/{3}/fd/{4}
     ip address add 10.91.{5}.1/24 dev {0}
     ip address add fd77:{5}::1/64 dev {0} nodad
   )",
                            host.players_interface, host.interface, queues, getpid(), host.space.descriptor(),
-                           number) +
+                           number, fmt::join(kServersMac, ":")) +
                like_a_card(host.players_interface, queues, kPlayersEnd));
   // A run of datagrams crosses apart, as on a wire.
   players_.run(fmt::format("ethtool -K {} tx-udp-segmentation off", host.players_interface));
@@ -139,8 +146,34 @@ void VethNetwork::add_host(unsigned queues) {
   if (queues > 1) players_.inside([&] { steer_by_port(host.players_interface); });
 }
 
+/// Trunks come from the lab's own address, and keep to the pairs, where they can wait.
+void VethNetwork::add_card() {
+  players_.run(fmt::format(R"(
+    ip link add {0} numrxqueues {2} numtxqueues {2} type veth peer name {1} numrxqueues {2} numtxqueues {2}
+    ethtool -K {0} tx off >/dev/null
+    ip link set {0} up
+    ip link set {1} up
+    ip neighbour add 10.91.0.1 lladdr {3:02x} dev {0} nud permanent
+    ip route add 10.91.0.0/16 via 10.91.0.1 dev {0} onlink src 10.78.0.1 table 7
+    ip rule add from 10.76.0.1 lookup main priority 5
+    ip rule add iif lo ipproto udp lookup 7 priority 6
+  )",
+                           kCardNear, kCardFar, TW_DIVERT_SHARDS_MAX, fmt::join(kServersMac, ":")));
+  players_.inside([&] {
+    std::array<std::uint32_t, kHostsMax + 1> interfaces{};
+    for (std::size_t host = 0; host < hosts_.size(); ++host)
+      interfaces[host + 1] = if_nametoindex(hosts_[host].players_interface.c_str());
+    const net::BpfObject object = net::load_bpf(card_object(), std::as_bytes(std::span(interfaces)));
+    const int program = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
+    card_.emplace(
+        net::checked(bpf_link_create(program, static_cast<int>(if_nametoindex(kCardFar)), BPF_XDP, nullptr),
+                     "cannot attach the card's program"));
+  });
+}
+
 Venue VethNetwork::venue() const {
   Venue venue{.lab_ip = lab_ipv4(), .bots_prefix = bots_prefix()};
+  if (card_) venue.card = {kCardNear, kCardFar};
   for (const Host& host : hosts_) {
     venue.bots_ends.push_back(host.players_interface);
     venue.hosts.push_back({.ip = host.ipv4,

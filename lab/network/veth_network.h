@@ -1,12 +1,14 @@
 // Servers and players on one machine, with something like a network card between them.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/address.h"
 #include "base/time.h"
 #include "lab/mesh/venue.h"
 #include "lab/network/namespace.h"
+#include "net/xdp/interface.h"
 
 namespace tw::lab {
 
@@ -18,6 +20,17 @@ class VethNetwork {
   /// A server's port `kPort + 1 + n` is steered to its queue `n`, as a relay's shards need.
   static constexpr std::uint16_t kPort = 7000;
 
+  /// Every server's interface has this address.
+  static constexpr net::Mac kServersMac{2, 0, 0, 0, 0, 2};
+
+  /// How players' packets reach a server's queues.
+  enum class Delivery : std::uint8_t {
+    kVeth,  ///< In socket buffers, which an XDP program pays to copy and free. They wait while a ring is
+            ///< full.
+    /// As bare frames, in the queue of their sender's core. A full ring drops them, and counts that.
+    kCard,
+  };
+
   struct Host {
     NetworkNamespace space;
     std::string interface;
@@ -28,7 +41,7 @@ class VethNetwork {
 
   /// Makes a host for each element, with that many queues. The calling thread is in the players'
   /// namespace until this is destroyed. Throws std::runtime_error.
-  explicit VethNetwork(const std::vector<unsigned>& queues);
+  explicit VethNetwork(const std::vector<unsigned>& queues, Delivery delivery = Delivery::kVeth);
   VethNetwork(const VethNetwork&) = delete;
   VethNetwork& operator=(const VethNetwork&) = delete;
   ~VethNetwork();
@@ -52,11 +65,13 @@ class VethNetwork {
 
  private:
   void add_host(unsigned queues);
+  void add_card();
 
   std::string stem_;  ///< Of the interfaces' names, by which their kernel threads are found.
   NetworkNamespace home_ = NetworkNamespace::current();
   NetworkNamespace players_ = NetworkNamespace::make();
   std::vector<Host> hosts_;
+  std::optional<net::Descriptor> card_;  ///< Keeps its program attached.
 };
 
 }  // namespace tw::lab

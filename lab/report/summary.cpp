@@ -95,6 +95,11 @@ void print_summary(const Json& report, std::ostream& out) {
                      number(cost, "trunk_bytes_per_match_s"));
   out << fmt::format("lab        bots late ms {}; trunks late ms {}\n", spread(lab.at("bots").at("late_ms")),
                      spread(lab.at("trunks").at("late_ms")));
+  if (const Json dropped = lab.value("link_dropped", Json{{"up", 0}, {"down", 0}});
+      dropped.at("up") != 0 || dropped.at("down") != 0) {
+    out << fmt::format("           its links dropped {} packets up and {} down\n", number(dropped, "up"),
+                       number(dropped, "down"));
+  }
   print_verdict(report, out);
   if (lab.at("kept_up") == false)
     out << "The lab itself fell behind, so this machine was too busy for the timings to be fair.\n";

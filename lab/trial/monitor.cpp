@@ -6,10 +6,12 @@
 
 namespace tw::lab {
 
-Monitor::Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals, bool meter_stalls)
+Monitor::Monitor(Circumstances& circumstances, Rig& rig, const Venue& venue, TrialTotals& totals,
+                 bool meter_stalls)
     : around_(circumstances),
       rig_(rig),
       totals_(totals),
+      link_drops_(venue),
       dice_(circumstances.scenario.seed + 1),
       latest_(circumstances.scenario.relays.size(), {.at = circumstances.timed.from, .ready = true}),
       ran_after_(latest_.size(), circumstances.timed.from) {
@@ -22,6 +24,7 @@ void Monitor::poll(Instant now) {
   rig_.mail.throw_any_error();
   around_.lapses = rig_.weather.lapses();
   if (stall_meter_) around_.long_stalls = stall_meter_->long_stalls();
+  if (now >= drops_read_ + 20ms) note_drops();
   for (RelayStatus& status : rig_.mail.statuses.take()) note(std::move(status));
   std::ranges::move(rig_.mesh.tend(), std::back_inserter(totals_.mishaps));
   if (now < next_weighing_) return;
@@ -35,6 +38,16 @@ void Monitor::poll(Instant now) {
     totals_.relays[relay].line_in = in.figures();
     around_.full_lines[relay] = out.full_times();
     std::ranges::copy(in.full_times(), std::back_inserter(around_.full_lines[relay]));
+  }
+}
+
+void Monitor::note_drops() {
+  const Instant since = std::exchange(drops_read_, net::now());
+  for (RelayNumber relay = 0; const LinkDrops::Drops& drops : link_drops_.take()) {
+    if (drops.up > 0) around_.overflows.push_back({relay, {since, net::now()}});
+    dropped_.up += drops.up;
+    dropped_.down += drops.down;
+    ++relay;
   }
 }
 

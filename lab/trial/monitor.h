@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/mesh/link_drops.h"
 #include "lab/mesh/rig.h"
 #include "lab/mesh/stall_meter.h"
 #include "lab/report/report.h"
@@ -11,7 +12,7 @@ namespace tw::lab {
 /// Follows the relays as wholes: their health, their load and what they cost.
 class Monitor final : public Directory {
  public:
-  Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals, bool meter_stalls);
+  Monitor(Circumstances& circumstances, Rig& rig, const Venue& venue, TrialTotals& totals, bool meter_stalls);
 
   void poll(Instant now);
   void start_timing();
@@ -24,13 +25,20 @@ class Monitor final : public Directory {
 
   [[nodiscard]] std::vector<double> busy_by_site() const override;
 
+  /// What the veth pairs have dropped.
+  [[nodiscard]] LinkDrops::Drops dropped() const { return dropped_; }
+
  private:
+  void note_drops();
   void note(RelayStatus status);
 
   Circumstances& around_;
   Rig& rig_;
   TrialTotals& totals_;
   std::optional<StallMeter> stall_meter_;
+  LinkDrops link_drops_;
+  LinkDrops::Drops dropped_;
+  Instant drops_read_ = net::now();
   Dice dice_;
   std::vector<RelayStatus> latest_;
   std::vector<Instant> ran_after_;  ///< By relay: its shards have reported work that they did since then.

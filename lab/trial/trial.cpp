@@ -8,6 +8,7 @@
 #include "lab/history/files.h"
 #include "lab/mesh/failed_runs.h"
 #include "lab/mesh/steal_meter.h"
+#include "lab/network/veth_network.h"
 #include "lab/report/page.h"
 #include "lab/trial/archive.h"
 #include "lab/trial/injector.h"
@@ -58,7 +59,7 @@ class Trial {
                most_matches(scenario) * game_.players),
         around_{scenario, timed_from(net::now() + scenario.warmup)},
         totals_{.tick_rate = game_.game->table().tick_rate},
-        monitor_(around_, rig_, totals_, options.meter_stalls),
+        monitor_(around_, rig_, options.venue, totals_, options.meter_stalls),
         archive_(around_, options.out),
         backend_(rig_.mesh.file()),
         usher_({scenario, rig_.mesh.file(), rig_.weather, options.venue.bots_prefix}, backend_, monitor_,
@@ -96,13 +97,16 @@ class Trial {
         match_seconds > 0 ? static_cast<double>(trunks.datagrams) / match_seconds : 0;
     report["lab"] = lab_json(bots, trunks);
     report["lab"]["lapses"] = around_.lapses.size();
-    if (!around_.lapses.empty()) report["lab"]["kept_up"] = false;
+    report["lab"]["link_dropped"] = {{"up", monitor_.dropped().up}, {"down", monitor_.dropped().down}};
+    if (!around_.lapses.empty() || monitor_.dropped().up > 0) report["lab"]["kept_up"] = false;
     return report;
   }
 
  private:
   std::unique_ptr<BotSockets> open_sockets(bool crowded) {
     const Address& prefix = options_.venue.bots_prefix;
+    if (const std::optional<Venue::Card>& card = options_.venue.card)
+      return bots_end_->open_queue(card->near, VethNetwork::kServersMac, prefix);
     return bots_end_ ? bots_end_->open_socket(prefix, crowded) : open_bot_sockets(prefix, crowded);
   }
 

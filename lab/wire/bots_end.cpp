@@ -6,6 +6,7 @@
 #include "lab/bots/ring_socket.h"
 #include "lab/bots/shared_socket.h"
 #include "net/xdp/packet.h"
+#include "net/xdp/send_queue.h"
 
 TW_EMBED_BPF(bots_end_object)
 
@@ -27,6 +28,35 @@ class KernelSender final : public BotsEnd::Socket {
 
  private:
   SharedSocket socket_;
+};
+
+class QueueSender final : public BotsEnd::Socket {
+ public:
+  QueueSender(BotsEnd& end, const std::string& interface, const net::Mac& to, const Address& prefix)
+      : Socket(end),
+        to_(to),
+        source_{prefix.ip, port()},
+        queue_({.name = interface, .index = if_nametoindex(interface.c_str())}, number(), false) {}
+
+  void send(HostNumber from, const Address& to, ByteView bytes) override {
+    const ByteSpan packet = queue_.add(net::kIpv4HeadersBytes + bytes.size(), kNever);
+    if (packet.empty()) return void(++refused_);
+    source_.ip[14] = static_cast<std::uint8_t>(from >> 8);
+    source_.ip[15] = static_cast<std::uint8_t>(from);
+    net::write_headers({BotsEnd::kMac, to_, source_, to}, packet);
+    copy_bytes(bytes, &packet[net::kIpv4HeadersBytes]);
+  }
+  void flush() override { queue_.flush(); }
+  [[nodiscard]] std::size_t room() const override { return SIZE_MAX; }
+  [[nodiscard]] std::uint64_t dropped() const override {
+    return Socket::dropped() + refused_ + queue_.counters().unsent;
+  }
+
+ private:
+  net::Mac to_;
+  Address source_;
+  net::SendQueue queue_;
+  std::uint64_t refused_ = 0;
 };
 
 }  // namespace
@@ -75,6 +105,12 @@ BotsEnd::BotsEnd(const std::vector<std::string>& interfaces)
 std::unique_ptr<BotSockets> BotsEnd::open_socket(const Address& prefix, bool crowded) {
   if (sockets_ == TW_DIVERT_SHARDS_MAX) return open_bot_sockets(prefix, crowded);
   return std::make_unique<KernelSender>(*this, prefix);
+}
+
+std::unique_ptr<BotSockets> BotsEnd::open_queue(const std::string& interface, const net::Mac& to,
+                                                const Address& prefix) {
+  if (sockets_ == TW_DIVERT_SHARDS_MAX) return open_bot_sockets(prefix);
+  return std::make_unique<QueueSender>(*this, interface, to, prefix);
 }
 
 int BotsEnd::map(const char* name) const {

@@ -4,6 +4,7 @@
 
 #include "lab/bots/bot_sockets.h"
 #include "net/xdp/bpf_object.h"
+#include "net/xdp/interface.h"
 #include "net/xdp/receive_ring.h"
 
 namespace tw::lab {
@@ -12,6 +13,8 @@ namespace tw::lab {
 /// does.
 class BotsEnd {
  public:
+  static constexpr net::Mac kMac{2, 0, 0, 0, 0, 1};
+
   /// Reads what is sent to one UDP port. It must not outlive its BotsEnd.
   class Socket : public BotSockets {
    public:
@@ -38,6 +41,9 @@ class BotsEnd {
 
   /// One that sends through the kernel, from addresses in the /16 `prefix`.
   std::unique_ptr<BotSockets> open_socket(const Address& prefix, bool crowded);
+  /// One that sends by AF_XDP, through a queue of its own on that interface. There may be up to 64.
+  std::unique_ptr<BotSockets> open_queue(const std::string& interface, const net::Mac& to,
+                                         const Address& prefix);
 
  private:
   [[nodiscard]] int map(const char* name) const;

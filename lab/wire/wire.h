@@ -29,10 +29,7 @@ class Wire {
   std::unique_ptr<BotSockets> open_socket();
 
  private:
-  class Socket;
-
   Kind kind_;
-  net::Interface bots_end_;
   net::Interface relays_end_;
   BotsEnd program_;
 };
