@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/bench/bench.h"
+#include "lab/bench/compare.h"
 #include "lab/check/check.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/machine.h"
@@ -237,6 +238,16 @@ void add_sim(CLI::App& app, int& status) {
   command->callback([&status, sweep] { status = sim::run_sweep(*sweep, std::cout); });
 }
 
+CLI::Option* add_game(CLI::App& command, bench::GameChoice& game) {
+  CLI::Option* const module =
+      command.add_option("--game", game.module, "A game module, in place of Skyline Brawl")
+          ->check(CLI::ExistingFile)
+          ->transform([](const std::string& path) { return std::filesystem::absolute(path).string(); });
+  command.add_option("--game-options", game.options, "The module's options")->needs(module);
+  command.add_option("--setup", game.setup, "Each match's setup");
+  return module;
+}
+
 void add_bench(CLI::App& app, int& status) {
   CLI::App* command =
       app.add_subcommand("bench", "Measure matches per core, beside ENet and bare packet I/O");
@@ -247,15 +258,10 @@ void add_bench(CLI::App& app, int& status) {
       ->check(CLI::IsMember(options->media));
   command->add_option("--contender", options->contenders, "Those to run")
       ->check(CLI::IsMember(options->contenders));
-  CLI::Option* const game =
-      command->add_option("--game", options->game.module, "A game module, in place of Skyline Brawl")
-          ->check(CLI::ExistingFile)
-          ->transform([](const std::string& path) { return std::filesystem::absolute(path).string(); });
-  command->add_option("--game-options", options->game.options, "The module's options")->needs(game);
+  CLI::Option* const game = add_game(*command, options->game);
   command->add_option("--enet-game-options", options->enet_game_options, "Other options for the plain server")
       ->needs(game);
   add_relay(*command, options->relay);
-  command->add_option("--setup", options->game.setup, "Each match's setup");
   command->add_option("--threads", options->threads, "Compare this many threads a relay with one, instead")
       ->check(CLI::Range(1, 64));
   command->add_option("--matches", options->matches, "On each core; 0 lets each contender find its load")
@@ -266,6 +272,26 @@ void add_bench(CLI::App& app, int& status) {
       ->check(CLI::Range(0, 2000));
   command->callback(
       [&status, options] { status = bench::run_bench(*options, std::cout) ? 0 : kCouldNotRun; });
+}
+
+void add_compare(CLI::App& app, int& status) {
+  CLI::App* command = app.add_subcommand("compare", "Measure what a tick costs two builds, side by side");
+  const auto options = std::make_shared<bench::CompareOptions>();
+  command->add_option("old", options->relays[0], "One build's tidewater")
+      ->required()
+      ->check(CLI::ExistingFile);
+  command->add_option("new", options->relays[1], "The other's")->required()->check(CLI::ExistingFile);
+  command->add_option("--json", options->json, "The file for the means and every round")->required();
+  command->option_defaults()->always_capture_default();
+  command->add_option("--medium", options->medium, "veth and card need root")
+      ->check(CLI::IsMember(bench::BenchOptions{}.media));
+  add_game(*command, options->game);
+  command->add_option("--matches", options->matches, "On each relay")->check(CLI::Range(1, 2000));
+  command->add_option("--rounds", options->rounds, "Runs of both builds")->check(CLI::Range(1, 99));
+  command->add_option("--seconds", options->seconds, "Timed in each round")->check(CLI::Range(1, 600));
+  command->add_flag("--apart", options->apart, "Give each build cores of its own");
+  command->callback(
+      [&status, options] { status = bench::run_compare(*options, std::cout) ? 0 : kCouldNotRun; });
 }
 
 int run(int argc, char** argv) {
@@ -279,6 +305,7 @@ int run(int argc, char** argv) {
   add_fleet(app, status);
   add_check(app, status);
   add_bench(app, status);
+  add_compare(app, status);
   add_sim(app, status);
   try {
     app.parse(argc, argv);

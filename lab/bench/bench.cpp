@@ -150,20 +150,12 @@ class Contest {
                         Series::at(options_.matches != 0 ? options_.matches : kScalingMatches)});
   }
 
-  /// Beside the results, where a run that fails leaves its record.
-  const std::filesystem::path& fresh_folder() {
-    const std::filesystem::path runs = std::filesystem::path(options_.json) += ".runs";
-    for (int number = 1; !std::filesystem::create_directories(folder_ = runs / std::to_string(number));)
-      ++number;
-    return folder_;
-  }
+  const std::filesystem::path& fresh_folder() { return folder_ = fresh_run_folder(options_.json); }
 
   bool run_once(Entry& entry, Duration duration) {
     const std::size_t matches = entry.series.matches();
     const Measurement measurement = entry.run(matches, duration);
-    std::error_code holds_a_record;
-    std::filesystem::remove(folder_, holds_a_record);
-    std::filesystem::remove(folder_.parent_path(), holds_a_record);
+    tidy_run_folder(folder_);
     const char* const outcome = measurement.held ? "held" : "MISSED";
     const char* const verdict = entry.series.sizing() ? "sizing" : measurement.is_void ? "VOID" : outcome;
     log_ << fmt::format("{:8} {:10} at {:3} matches {:6.0f} a core  {:6}  {}\n", medium_, entry.name, matches,

@@ -66,6 +66,19 @@ double exchanged_pct(const api::Json& report) {
 
 }  // namespace
 
+std::filesystem::path fresh_run_folder(const std::filesystem::path& results) {
+  const std::filesystem::path runs = std::filesystem::path(results) += ".runs";
+  int number = 1;
+  while (!std::filesystem::create_directories(runs / std::to_string(number))) ++number;
+  return runs / std::to_string(number);
+}
+
+void tidy_run_folder(const std::filesystem::path& folder) {
+  std::error_code holds_a_record;
+  std::filesystem::remove(folder, holds_a_record);
+  std::filesystem::remove(folder.parent_path(), holds_a_record);
+}
+
 MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration duration,
                               const std::filesystem::path& out) {
   lab::Scenario scenario = lab::parse_scenario(kScenario, "the benchmark", lab::Geography::modelled());
@@ -88,7 +101,7 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
   };
   lab::Venue venue = stage.venue();
   venue.other_relay = load.relay;
-  const api::Json report = lab::run_trial(scenario, {out, venue, &log, on_timing, false});
+  const api::Json report = lab::run_trial(scenario, {out, venue, &log, on_timing, false, load.on_ready});
   if (!report.at("violations").empty()) {
     throw std::runtime_error("a promise was broken: see " + (out / "report.json").string());
   }
@@ -114,7 +127,8 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
            .remark = remark,
            .host_steal_pct = report.at("cost").at("host_steal_pct"),
            .is_void = report.at("void")},
-          {mean_bytes(scenario, report, "up_bytes_per_s"), mean_bytes(scenario, report, "down_bytes_per_s")}};
+          {mean_bytes(scenario, report, "up_bytes_per_s"), mean_bytes(scenario, report, "down_bytes_per_s")},
+          report};
 }
 
 }  // namespace tw::bench

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
+#include "api/json.h"
 #include "lab/bench/measurement.h"
 #include "lab/bench/stage.h"
 
@@ -13,14 +15,21 @@ inline constexpr std::size_t kServers = 3;
 struct MeshMeasurement {
   Measurement measurement;
   DatagramSizes sizes;
+  api::Json report;
 };
 
 struct MeshLoad {
   std::size_t matches = 0;  ///< In all.
   bool one_leader = false;  ///< The first server leads every match, and the others only stand by.
   GameChoice game;
-  std::filesystem::path relay;  ///< As in Venue.
+  std::filesystem::path relay;       ///< As in Venue.
+  std::function<void()> on_ready{};  ///< As in TrialOptions.
 };
+
+/// Makes the first free folder of RESULTS.runs/N, in which a run that fails leaves its record.
+std::filesystem::path fresh_run_folder(const std::filesystem::path& results);
+/// Removes it and RESULTS.runs, if they are empty.
+void tidy_run_folder(const std::filesystem::path& folder);
 
 /// Runs a whole trial, checker included, on a stage of kServers.
 /// The trial's files stay in `out` unless it held. Throws if a promise was broken.

@@ -8,6 +8,26 @@
 
 namespace tw::lab::logic_cost {
 
+/// Counts the batches of jobs, each of which would be a trip to a relay's child process and back.
+class CountingGameHost final : public DirectHost {
+ public:
+  CountingGameHost()
+      : DirectHost([this] {
+          worked_ = true;
+          return Instant{};
+        }) {}
+
+  void run() override {
+    DirectHost::run();
+    trips += std::exchange(worked_, false) ? 1 : 0;
+  }
+
+  std::uint64_t trips = 0;
+
+ private:
+  bool worked_ = false;
+};
+
 class Host final : public ShardHost {
  public:
   Host(Network& network, std::size_t endpoint, const std::shared_ptr<const Mesh>& mesh, const GameList& games)
@@ -25,8 +45,8 @@ class Host final : public ShardHost {
     return sent_.emplace_back(endpoint_of(to), ByteSpan{out_}.subspan(offset, size)).second;
   }
   Instant now() override { return network_.now; }
-  GameHost& game_host() override { return DirectHost::of_this_thread(); }
-  void flush() override {}
+  GameHost& game_host() override { return game_child; }
+  void flush() override { sends += std::exchange(flushed_, sent_.size()) < sent_.size() ? 1 : 0; }
   void report(Report report) override {
     if (const auto* const load = std::get_if<report::Load>(&report)) counters = load->counters;
   }
@@ -57,7 +77,11 @@ class Host final : public ShardHost {
       network_.send(to < kRelays ? trunk_ : players[to - kRelays].down,
                     {endpoint_, to, {bytes.begin(), bytes.end()}});
     }
+    flush();
+    ++turns;
+    datagrams_out += sent_.size();
     sent_.clear();
+    flushed_ = 0;
   }
 
  private:
@@ -73,11 +97,16 @@ class Host final : public ShardHost {
   Bytes out_ = Bytes(64 << 20);
   std::vector<Received> batch_;
   std::vector<std::pair<std::size_t, ByteSpan>> sent_;
+  std::size_t flushed_ = 0;
 
  public:
   std::vector<Packet> inbox;
   Duration spent{};
   std::uint64_t trunk_datagrams = 0;
+  std::uint64_t datagrams_out = 0;
+  std::uint64_t sends = 0;  ///< Batches of those, each a system call.
+  std::uint64_t turns = 0;  ///< Each follows a sleep.
+  CountingGameHost game_child;
   ShardCounters counters;
   Shard shard;
 };

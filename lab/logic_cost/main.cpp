@@ -120,6 +120,10 @@ class Rig {
       add("bytes down", host.counters.player_bytes_out);
       add("trunk bytes", host.counters.trunk_bytes_out);
       add("trunk datagrams", host.trunk_datagrams);
+      add("datagrams out", host.datagrams_out);
+      add("sends", host.sends);
+      add("turns", host.turns);
+      add("child trips", host.game_child.trips);
       add("datagrams up", host.counters.player_datagrams_in);
       for (std::size_t steps = 0; steps < host.counters.ticks_by_steps.size(); ++steps) {
         add("steps", steps * host.counters.ticks_by_steps[steps]);
@@ -152,7 +156,7 @@ void measure(const Load& load) {
   std::map<std::string, double> after = rig.totals();
   const double ticks = after.extract("ticks").mapped() - before["ticks"];
   fmt::print("{:.0f} ticks of matches, and for each:", ticks);
-  for (const auto& [name, total] : after) fmt::print("  {:.2f} {}", (total - before[name]) / ticks, name);
+  for (const auto& [name, total] : after) fmt::print("  {:.3f} {}", (total - before[name]) / ticks, name);
   fmt::print("\n");
 }
 

@@ -57,13 +57,13 @@ Child::Child(std::vector<std::string> command, const std::filesystem::path& log,
 }
 
 void Child::signal(int number) const {
-  std::ignore = cpu_time();  // Its descendants' cannot be read once it has ended.
+  std::ignore = cpu_use();  // Its descendants' cannot be read once it has ended.
   if (!ending_) ::kill(pid_, number);
 }
 
 void Child::signal_all(int number) const {
   if (ending_) return;
-  std::ignore = cpu_time();
+  std::ignore = cpu_use();
   if (number == SIGKILL) ::kill(-pid_, SIGSTOP);
   ::kill(-pid_, number);
 }
@@ -88,14 +88,18 @@ void Child::reap(int options) {
                                 : fmt::format("exited with status {}", WEXITSTATUS(status));
 }
 
-Duration Child::cpu_time() const {
+CpuUse Child::cpu_use() const {
   clockid_t clock{};
   timespec time{};
-  if (ending_ || clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0) {
-    return final_cpu_time_ + descendants_cpu_time_;
+  Duration own = final_cpu_time_;
+  if (!ending_ && clock_getcpuclockid(pid_, &clock) == 0 && clock_gettime(clock, &time) == 0) {
+    own = net::to_duration(time);
+    descendants_cpu_time_ = std::max(descendants_cpu_time_, net::cpu_time_of_descendants(pid_));
+    shards_ = std::ranges::max(shards_, use_of_shards(pid_), {}, &CpuUse::shards);
   }
-  descendants_cpu_time_ = std::max(descendants_cpu_time_, net::cpu_time_of_descendants(pid_));
-  return net::to_duration(time) + descendants_cpu_time_;
+  CpuUse use = shards_;
+  use.add({.total = own + descendants_cpu_time_, .children = descendants_cpu_time_});
+  return use;
 }
 
 double Child::peak_rss_mib() {

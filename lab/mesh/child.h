@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "lab/mesh/cpu_use.h"
 
 namespace tw::lab {
 
@@ -29,8 +29,8 @@ class Child {
   /// How it ended, in words, if it has.
   const std::optional<std::string>& ending();
 
-  /// User and system, as the kernel counts it.
-  [[nodiscard]] Duration cpu_time() const;
+  /// With its descendants'.
+  [[nodiscard]] CpuUse cpu_use() const;
   /// The most that it has had resident, as of the last call made while it lived.
   double peak_rss_mib();
 
@@ -40,7 +40,8 @@ class Child {
   pid_t pid_ = 0;
   std::optional<std::string> ending_;
   Duration final_cpu_time_{};
-  mutable Duration descendants_cpu_time_{};  ///< As last read.
+  mutable Duration descendants_cpu_time_{};  ///< As last read,
+  mutable CpuUse shards_;                    ///< like these.
   double peak_rss_mib_ = 0;
 };
 

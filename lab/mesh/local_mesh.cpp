@@ -185,7 +185,7 @@ void LocalMesh::start(RelayNumber number) {
   const RelayEntry& entry = file_.relays[number];
   if (relay.next_disk == Fault::Disk::kEmpty) fs::remove_all(entry.data);
   if (relay.next_disk == Fault::Disk::kOld) copy_disk(folder_of(number) / "old-data", entry.data);
-  if (relay.process) relay.earlier_cpu_time += relay.process->cpu_time();
+  if (relay.process) relay.earlier_use.add(relay.process->cpu_use());
   const Confinement confinement(venue_.relays_cores);
   relay.process = std::make_unique<Child>(command_of(number), log_of(number), venue_.host(number).netns_fd);
   if (relay.pauses > 0) relay.process->signal_all(SIGSTOP);
@@ -260,10 +260,13 @@ bool LocalMesh::is_running(RelayNumber relay) const {
   return !relays_[relay].told_to_end && !relays_[relay].crashed && relays_[relay].pauses == 0;
 }
 
-Duration LocalMesh::cpu_time(RelayNumber relay) const {
+CpuUse LocalMesh::cpu_use(RelayNumber relay) const {
   if (!relays_[relay].process) return {};
-  return relays_[relay].earlier_cpu_time + relays_[relay].process->cpu_time() +
-         net::cpu_time_of(venue_.host(relay).receive_threads);
+  const Duration receivers = net::cpu_time_of(venue_.host(relay).receive_threads);
+  CpuUse use = relays_[relay].earlier_use;
+  use.add(relays_[relay].process->cpu_use());
+  use.add({.total = receivers, .receivers = receivers});
+  return use;
 }
 
 double LocalMesh::peak_rss_mib(RelayNumber relay) {

@@ -62,7 +62,7 @@ class LocalMesh {
   [[nodiscard]] bool is_running(RelayNumber relay) const;
 
   /// Both are over all the relay's runs.
-  [[nodiscard]] Duration cpu_time(RelayNumber relay) const;
+  [[nodiscard]] CpuUse cpu_use(RelayNumber relay) const;
   double peak_rss_mib(RelayNumber relay);
 
  private:
@@ -74,7 +74,7 @@ class LocalMesh {
     bool told_to_end = false;
     bool crashed = false;
     Fault::Disk next_disk = Fault::Disk::kKeep;
-    Duration earlier_cpu_time{};
+    CpuUse earlier_use{};
     double peak_rss_mib = 0;
   };
 

@@ -93,6 +93,13 @@ void print_summary(const Json& report, std::ostream& out) {
   out << fmt::format("cost       {:.0f} matches a core, {:.0f} MiB, {:.0f} trunk bytes a match-second\n",
                      number(cost, "matches_per_core"), number(cost, "rss_mib_max"),
                      number(cost, "trunk_bytes_per_match_s"));
+  if (cost.contains("tick_us")) {
+    const Json& us = cost.at("tick_us");
+    out << fmt::format(
+        "a tick     {:.1f} us: shard {:.1f}, child {:.1f}, kernel {:.1f}, other threads {:.1f}\n",
+        number(us, "total"), number(us, "shard"), number(us, "child"), number(us, "kernel"),
+        number(us, "other"));
+  }
   out << fmt::format("lab        bots late ms {}; trunks late ms {}\n", spread(lab.at("bots").at("late_ms")),
                      spread(lab.at("trunks").at("late_ms")));
   if (const Json dropped = lab.value("link_dropped", Json{{"up", 0}, {"down", 0}});

@@ -76,14 +76,12 @@ void Monitor::note(RelayStatus status) {
   latest_[status.relay] = std::move(status);
 }
 
-void Monitor::start_timing() {
-  for (RelayNumber relay = 0; relay < latest_.size(); ++relay)
-    totals_.relays[relay].cpu_time -= rig_.mesh.cpu_time(relay);
-}
-
-void Monitor::stop_timing() {
-  for (RelayNumber relay = 0; relay < latest_.size(); ++relay)
-    totals_.relays[relay].cpu_time += rig_.mesh.cpu_time(relay);
+void Monitor::read_cpu(int sign) {
+  for (RelayNumber relay = 0; relay < latest_.size(); ++relay) {
+    const CpuUse use = rig_.mesh.cpu_use(relay);
+    totals_.relays[relay].cpu_time += sign * use.total;
+    cpu_use_.add(use, sign);
+  }
 }
 
 std::vector<RelayNumber> Monitor::healthy() const {

@@ -15,8 +15,10 @@ class Monitor final : public Directory {
   Monitor(Circumstances& circumstances, Rig& rig, const Venue& venue, TrialTotals& totals, bool meter_stalls);
 
   void poll(Instant now);
-  void start_timing();
-  void stop_timing();
+  void start_timing() { read_cpu(-1); }
+  void stop_timing() { read_cpu(1); }
+  /// Of all the relays, between those two calls.
+  [[nodiscard]] const CpuUse& cpu_use() const { return cpu_use_; }
 
   /// The relays that a backend's health checks would pass, or all of them if none would.
   [[nodiscard]] std::vector<RelayNumber> healthy() const;
@@ -30,6 +32,7 @@ class Monitor final : public Directory {
 
  private:
   void note_drops();
+  void read_cpu(int sign);
   void note(RelayStatus status);
 
   Circumstances& around_;
@@ -39,6 +42,7 @@ class Monitor final : public Directory {
   LinkDrops link_drops_;
   LinkDrops::Drops dropped_;
   Instant drops_read_ = net::now();
+  CpuUse cpu_use_;
   Dice dice_;
   std::vector<RelayStatus> latest_;
   std::vector<Instant> ran_after_;  ///< By relay: its shards have reported work that they did since then.

@@ -44,6 +44,15 @@ api::Json lab_json(const CarrierFigures& bots, const CarrierFigures& trunks) {
   return lab;
 }
 
+api::Json tick_us_json(const CpuUse& use, double ticks) {
+  const auto each = [&](Duration time) { return ticks > 0 ? 1e6 * to_seconds(time) / ticks : 0; };
+  return {{"total", each(use.total)},
+          {"shard", each(use.shards_in_user())},
+          {"child", each(use.children)},
+          {"kernel", each(use.shards - use.shards_in_user() + use.receivers)},
+          {"other", each(use.total - use.shards - use.children - use.receivers)}};
+}
+
 class Trial {
  public:
   Trial(const Scenario& scenario, const TrialOptions& options)
@@ -57,7 +66,7 @@ class Trial {
         swarm_({scenario, rig_.mesh.file(), rig_.weather, game_.game->table(),
                 std::bind_front(&Trial::open_sockets, this)},
                most_matches(scenario) * game_.players),
-        around_{scenario, timed_from(net::now() + scenario.warmup)},
+        around_{scenario, begin()},
         totals_{.tick_rate = game_.game->table().tick_rate},
         monitor_(around_, rig_, options.venue, totals_, options.meter_stalls),
         archive_(around_, options.out),
@@ -92,6 +101,7 @@ class Trial {
     report["matches"]["checked_pct"] = checked_results_.pct(0);
     report["cost"]["host_steal_pct"] = host_steal_pct_;
     report["void"] = host_steal_pct_ > kHostStealPctMax;
+    report["cost"]["tick_us"] = tick_us_json(monitor_.cpu_use(), match_seconds * totals_.tick_rate);
     report["cost"]["peers_per_thread_max"] = trunks.peers.most();
     report["cost"]["trunk_datagrams_per_match_s"] =
         match_seconds > 0 ? static_cast<double>(trunks.datagrams) / match_seconds : 0;
@@ -110,7 +120,12 @@ class Trial {
     return bots_end_ ? bots_end_->open_socket(prefix, crowded) : open_bot_sockets(prefix, crowded);
   }
 
-  [[nodiscard]] Interval timed_from(Instant start) const { return {start, start + scenario_.duration}; }
+  /// Returns the timed part.
+  [[nodiscard]] Interval begin() const {
+    if (options_.on_ready) options_.on_ready();
+    const Instant start = net::now() + scenario_.warmup;
+    return {start, start + scenario_.duration};
+  }
 
   void play() {
     turn_until([&] { return net::now() + kTurn >= around_.timed.from; });

@@ -19,6 +19,8 @@ struct TrialOptions {
   std::function<void(bool)> on_timing;
   /// The meter wakes on every core, which a benchmark does without. Every late tick is then a relay's own.
   bool meter_stalls = true;
+  /// Called when the mesh and the bots are ready. The warm-up starts as it returns.
+  std::function<void()> on_ready{};
 };
 
 /// Returns what it wrote to report.json. Throws if the trial could not run. No process outlives the call.
