@@ -2,6 +2,7 @@
 #include "protocol/link.h"
 
 #include "fuzz/fuzz.h"
+#include "protocol/unlinked.h"
 
 namespace tw {
 namespace {
@@ -23,6 +24,8 @@ void fuzz(FuzzedDataProvider& input) {
   TW_CHECK(!hello_is_authentic(datagram, kKey) && !read_welcome(datagram, {}, kKey));
   try_to_open<UpHeader>(datagram);
   try_to_open<DownHeader>(datagram);
+  TW_CHECK(!open_unlinked(datagram, kKey));
+  TW_CHECK(open_unlinked(write_unlinked({}, datagram, kKey), kKey) == datagram);
   if (const std::optional<Hello> hello = peek_hello(datagram)) {
     const Bytes answer = write_welcome({}, *hello, kKey);
     TW_CHECK(answer.size() <= datagram.size() && read_welcome(answer, *hello, kKey));

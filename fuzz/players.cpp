@@ -11,6 +11,7 @@ constexpr int kActsMax = 200;
 
 enum class Act : std::uint8_t {
   kSay,
+  kSayUnlinked,
   kPlay,
   kRun,
   kConnect,
@@ -28,6 +29,8 @@ void act(SmallMesh& mesh, FuzzedDataProvider& input) {
   switch (take_enum<Act>(input)) {
     case Act::kSay:
       return mesh.send_up(link, take_encoded<up::Message>(input));
+    case Act::kSayUnlinked:
+      return mesh.send_unlinked(link, take_encoded<up::Message>(input));
     case Act::kPlay: {
       const int ticks_ahead = input.ConsumeIntegralInRange(-24, 24);
       const auto if_late = take_enum<IfLate>(input);

@@ -6,6 +6,7 @@
 #include "protocol/input_coding.h"
 #include "protocol/spectating.h"
 #include "protocol/ticket.h"
+#include "protocol/unlinked.h"
 #include "protocol/up.h"
 
 namespace tw {
@@ -147,6 +148,11 @@ void SmallMesh::send_up(std::size_t link, ByteView payload) {
   Link& via = *links_[link];
   if (via.sealer)
     in_flight_.push_back({via.from, via.to, sealed<UpHeader>(via.handle, *via.sealer, payload)});
+}
+
+void SmallMesh::send_unlinked(std::size_t link, ByteView payload) {
+  const Link& via = *links_[link];
+  in_flight_.push_back({via.from, via.to, write_unlinked(via.hello, payload, via.key)});
 }
 
 void SmallMesh::send_inputs(std::size_t link, int ticks_ahead, IfLate if_late, ByteView bytes) {

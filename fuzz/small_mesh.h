@@ -37,6 +37,8 @@ class SmallMesh {
   void connect(PlayerIndex player, ConnectionId connection, RelayId relay);
   [[nodiscard]] std::size_t link_count() const { return links_.size(); }
   void send_up(std::size_t link, ByteView payload);
+  /// From that link's client, to its relay.
+  void send_unlinked(std::size_t link, ByteView payload);
   /// One input, next in order, stamped relative to the last head that came down the link.
   void send_inputs(std::size_t link, int ticks_ahead, IfLate if_late, ByteView bytes);
   void change_address(std::size_t link);

@@ -17,6 +17,7 @@ using View = std::span<const uint8_t>;
 constexpr uint8_t kHello = 0x10;
 constexpr uint8_t kWelcome = 0x11;
 constexpr uint8_t kDown = 0x13;
+constexpr uint8_t kUnlinked = 0x15;
 constexpr uint8_t kInputs = 2;
 constexpr uint8_t kRoute = 2;
 constexpr size_t kTicketKeyAt = 18;
@@ -25,12 +26,31 @@ constexpr size_t kHelloLinkAt = 25;
 constexpr size_t kWelcomeBytes = 21;
 constexpr size_t kUpHeaderBytes = 9;
 constexpr size_t kDownHeaderBytes = 6;
+constexpr size_t kUnlinkedConnectionAt = 18;
+constexpr size_t kUnlinkedHeaderBytes = 34;
 constexpr size_t kTagBytes = 16;
 
 uint32_t le32(View bytes) {
   uint32_t value = 0;
   std::memcpy(&value, bytes.data(), sizeof value);
   return value;
+}
+
+// The header ends with the number.
+std::optional<std::vector<uint8_t>> decrypt(View datagram, size_t header_bytes, size_t number_bytes,
+                                            View key) {
+  std::vector<uint8_t> message(datagram.size() - header_bytes - kTagBytes);
+  std::array<uint8_t, GCM_IV_SIZE> nonce{};
+  std::ranges::copy(datagram.first(header_bytes).last(number_bytes), nonce.begin());
+  gcm_aes128_ctx cipher;
+  std::array<uint8_t, kTagBytes> tag{};
+  gcm_aes128_set_key(&cipher, key.data());
+  gcm_aes128_set_iv(&cipher, nonce.size(), nonce.data());
+  gcm_aes128_update(&cipher, header_bytes, datagram.data());
+  gcm_aes128_decrypt(&cipher, message.size(), message.data(), datagram.data() + header_bytes);
+  gcm_aes128_digest(&cipher, tag.size(), tag.data());
+  if (!std::ranges::equal(tag, datagram.last(kTagBytes))) return std::nullopt;
+  return message;
 }
 
 struct Run {
@@ -120,22 +140,22 @@ std::optional<Wiretap::Bytes> Wiretap::open(View datagram) const {
   const bool is_up = datagram.front() == kUp;
   const size_t header_bytes = is_up ? kUpHeaderBytes : kDownHeaderBytes;
   if (datagram.size() <= header_bytes + kTagBytes) return std::nullopt;
-  Bytes message(datagram.size() - header_bytes - kTagBytes);
-  std::array<uint8_t, GCM_IV_SIZE> nonce{};
-  std::ranges::copy(datagram.first(header_bytes).last(4), nonce.begin());
   auto [key, end] =
       is_up ? up_keys_.equal_range(le32(datagram.subspan(1))) : down_keys_.equal_range(datagram[1]);
   for (; key != end; ++key) {
-    gcm_aes128_ctx cipher;
-    std::array<uint8_t, kTagBytes> tag{};
-    gcm_aes128_set_key(&cipher, key->second.data());
-    gcm_aes128_set_iv(&cipher, nonce.size(), nonce.data());
-    gcm_aes128_update(&cipher, header_bytes, datagram.data());
-    gcm_aes128_decrypt(&cipher, message.size(), message.data(), datagram.data() + header_bytes);
-    gcm_aes128_digest(&cipher, tag.size(), tag.data());
-    if (std::ranges::equal(tag, datagram.last(kTagBytes))) return message;
+    if (auto message = decrypt(datagram, header_bytes, 4, key->second)) return message;
   }
   return std::nullopt;
+}
+
+std::optional<Wiretap::Bytes> Wiretap::open_unlinked(View datagram) const {
+  if (datagram.size() <= kUnlinkedHeaderBytes + kTagBytes || datagram.front() != kUnlinked)
+    return std::nullopt;
+  Bytes text{8, 'u', 'n', 'l', 'i', 'n', 'k', 'e', 'd'};
+  std::ranges::copy(datagram.subspan(kUnlinkedConnectionAt, 8), std::back_inserter(text));
+  Key key{};
+  crypto_generichash(key.data(), key.size(), text.data(), text.size(), secret_.data(), secret_.size());
+  return decrypt(datagram, kUnlinkedHeaderBytes, 8, key);
 }
 
 void Wiretap::note_sent(View datagram, uint32_t relay, Connection& log) {
@@ -145,7 +165,7 @@ void Wiretap::note_sent(View datagram, uint32_t relay, Connection& log) {
       hellos_.emplace(hello[kHelloLinkAt], hello);
     return;
   }
-  const auto message = datagram.front() == kUp ? open(datagram) : std::nullopt;
+  const auto message = datagram.front() == kUp ? open(datagram) : open_unlinked(datagram);
   if (!message) log.oddities.emplace_back("it sent a datagram that is not as documented");
   if (!message || message->front() != kInputs) return;
 

@@ -33,6 +33,7 @@ class Wiretap {
 
   // An Up or a Down.
   std::optional<Bytes> open(std::span<const uint8_t> datagram) const;
+  std::optional<Bytes> open_unlinked(std::span<const uint8_t> datagram) const;
   void note_route(const Bytes& route);
 
   Key secret_{};

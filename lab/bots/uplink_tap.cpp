@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/input_run.h"
+#include "protocol/unlinked.h"
 
 namespace tw::lab {
 namespace {
@@ -32,6 +33,7 @@ void UplinkTap::came_down(ByteView datagram) {
 std::optional<UplinkTap::Run> UplinkTap::goes_up(ByteView datagram) {
   const std::optional<UpHeader> header = UpHeader::peek(datagram);
   if (!header) {
+    if (const std::optional<Bytes> payload = open_unlinked(datagram, player_key_)) return run_in(*payload);
     if (const std::optional<Hello> hello = peek_hello(datagram)) {
       std::erase_if(unanswered_, [&](const Hello& earlier) { return earlier.tag == hello->tag; });
       unanswered_.push_back(*hello);

@@ -30,8 +30,8 @@ void KnownLinks::sent_down(Node relay, const Hello& link, Instant clock) {
 }
 
 bool KnownLinks::was_held(const Hello& link, Instant arrival) const {
-  const State& state = links_.at(&link);
-  return !state.may_be_closed || state.used >= arrival;
+  const auto found = links_.find(&link);
+  return found == links_.end() || !found->second.may_be_closed || found->second.used >= arrival;
 }
 
 }  // namespace tw::sim

@@ -18,6 +18,7 @@ class KnownLinks {
   void sent_down(Node relay, const Hello& link, Instant clock);
 
   /// Whether the relay held the link when a datagram came up it then. Ask once the relay has read that.
+  /// The sender of unlinked inputs was never welcomed, and needs no holding.
   [[nodiscard]] bool was_held(const Hello& link, Instant arrival) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "lab/sim/wiretap.h"
 
 #include "protocol/ticket.h"
+#include "protocol/unlinked.h"
 #include "shard/peers/brief_forms.h"
 
 namespace tw::sim {
@@ -30,6 +31,8 @@ void Wiretap::sent(const Datagram& datagram, Instant now) {
       return;
     case DatagramType::kDown:
       return read_down(datagram);
+    case DatagramType::kUnlinked:
+      return check_unlinked(datagram);
     case DatagramType::kTrunk:
       return read_trunk(datagram);
     default:
@@ -129,6 +132,28 @@ bool Wiretap::learn_keys(const Datagram& datagram, TicketNumber tickets_tried, I
   return false;
 }
 
+std::optional<up::Inputs> Wiretap::read_unlinked(const Datagram& datagram) {
+  const std::optional<UnlinkedHeader> header = UnlinkedHeader::peek(datagram.bytes);
+  for (TicketNumber ticket = 0; header && ticket < kTicketsPerPlayerMax; ++ticket) {
+    std::optional<Bytes> payload =
+        open_unlinked(datagram.bytes, player_key(mesh_->secret, header->match, header->player, ticket));
+    if (!payload) continue;
+    opened_ = std::move(*payload);
+    const std::optional<up::Message> message = decode<up::Message>(opened_);
+    if (!message || !std::holds_alternative<up::Inputs>(*message)) break;
+    return std::get<up::Inputs>(*message);
+  }
+  return std::nullopt;
+}
+
+void Wiretap::check_unlinked(const Datagram& datagram) {
+  const std::optional<UnlinkedHeader> header = UnlinkedHeader::peek(datagram.bytes);
+  if (!header || !read_unlinked(datagram))
+    return listener_.misbehaved("a client sent malformed unlinked inputs");
+  const auto first = unlinked_.try_emplace({header->connection, header->number}, datagram.bytes).first;
+  if (first->second != datagram.bytes) listener_.misbehaved("a client used a key and a nonce twice");
+}
+
 void Wiretap::read_down(const Datagram& datagram) {
   const std::optional<DownHeader> header = DownHeader::peek(datagram.bytes);
   std::deque<Link>& links = links_[node_of(datagram.to)];
@@ -182,6 +207,14 @@ void Wiretap::forget_trunks(const std::shared_ptr<const Mesh>& smaller) {
 }
 
 void Wiretap::queued(const Datagram& datagram, Instant process_started) {
+  if (const std::optional<UnlinkedHeader> from = UnlinkedHeader::peek(datagram.bytes)) {
+    const Hello& sender =
+        unlinked_senders_.try_emplace(from->connection, Hello{from->match, from->player, from->connection})
+            .first->second;
+    if (const std::optional<up::Inputs> inputs = read_unlinked(datagram))
+      listener_.came_unlinked(node_of(datagram.to), sender, *inputs);
+    return;
+  }
   const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];

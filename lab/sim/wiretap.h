@@ -25,6 +25,8 @@ class Wiretap : Outlet {
     virtual void sent_down(Node relay, const Hello& link, const down::Message& message) = 0;
     /// Once for each datagram, however often the network repeats it.
     virtual void came_up(Node relay, const Hello& link, const up::Message& message) = 0;
+    /// The same without a link, as often as it comes. Each connection's `sender` stays at one address.
+    virtual void came_unlinked(Node relay, const Hello& sender, const up::Inputs& inputs) = 0;
     /// The same, as it reaches the end of a trunk.
     virtual void passed_up(Node from, Node relay, const between::Up& up) = 0;
     /// Likewise, a seat's dismissal.
@@ -73,6 +75,9 @@ class Wiretap : Outlet {
   void read_trunk(const Datagram& datagram);
   void read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down);
   bool learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now);
+  /// Nothing unless it is an authentic Inputs.
+  std::optional<up::Inputs> read_unlinked(const Datagram& datagram);
+  void check_unlinked(const Datagram& datagram);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);
 
@@ -81,7 +86,9 @@ class Wiretap : Outlet {
   /// By the player's node, oldest first.
   std::map<Node, std::vector<Hello>> hellos_;
   std::map<Node, std::deque<Link>> links_;
-  std::map<Peer, Trunks> trunks_;  ///< By receiver.
+  std::map<ConnectionId, Hello> unlinked_senders_;
+  std::map<std::pair<ConnectionId, std::uint64_t>, Bytes> unlinked_;  ///< By key and nonce.
+  std::map<Peer, Trunks> trunks_;                                     ///< By receiver.
   /// The same, but these hear only what arrives, and only for one life.
   std::map<std::pair<Peer, Life>, Trunks> trunk_ends_;
   std::map<Bytes, Cargo> under_way_;  ///< By datagram.

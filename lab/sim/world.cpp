@@ -352,6 +352,14 @@ void World::passed_up(Node from, Node relay, const between::Up& up) {
     fixture->auditor().passed_up(post_of(relay), up.player, up.connection, *inputs);
 }
 
+/// Only a seat takes them.
+void World::came_unlinked(Node relay, const Hello& sender, const up::Inputs& inputs) {
+  narrate(timeline, mesh->relays[relay].name + " unlinked", sender, up::Message{inputs});
+  Fixture* const fixture = fixture_of(sender.match);
+  if (fixture != nullptr && (rolls_.holders(sender.match, machines) >> relay & 1) != 0)
+    fixture->auditor().came_up(post_of(relay), sender, inputs);
+}
+
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {
   known_links.came_up(link, machines[relay]->now());
   narrate(timeline, mesh->relays[relay].name, link, message);

@@ -122,6 +122,7 @@ class World : MachineObserver, Wiretap::Listener {
   void welcomed(Node relay, const Hello& link) override;
   void sent_down(Node relay, const Hello& link, const down::Message& message) override;
   void came_up(Node relay, const Hello& link, const up::Message& message) override;
+  void came_unlinked(Node relay, const Hello& sender, const up::Inputs& inputs) override;
   void passed_up(Node from, Node relay, const between::Up& up) override;
   void dismissal_came(SeatToken seat) override { rolls_.dismissal_came(seat); }
   void sent_between(Node from, Node to, const between::Message& message) override;

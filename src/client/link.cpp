@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/unlinked.h"
 
 namespace tw::client {
 namespace {
@@ -77,6 +78,10 @@ void Link::send(ByteView payload, Instant now) {
   sent_at_ = now;
 }
 
+void Link::send_unlinked(ByteView payload) {
+  context_.network.send(via_, address_, write_unlinked(hello_, payload, context_.key));
+}
+
 Link::Welcomed Link::take_welcome(ByteView datagram, Instant arrived) {
   const std::optional<Welcome> welcome = read_welcome(datagram, hello_, context_.key);
   if (!welcome) return Welcomed::kNo;
@@ -91,7 +96,7 @@ Link::Welcomed Link::take_welcome(ByteView datagram, Instant arrived) {
   sealer_.emplace(up_key(context_.key, hello_, *welcome));
   opener_.emplace(down_key(context_.key, hello_, *welcome));
   rtt_ = std::clamp<Duration>(arrived - greeted_at_, 0s, kSlowGreetingGap);
-  welcomed_at_ = arrived;
+  welcomed_at_ = heard_at_ = arrived;
   asked_at_ = kNever;
   greetings_ = 0;
   return Welcomed::kOpened;
@@ -114,6 +119,7 @@ std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datag
   if (!opener_) return std::nullopt;
   const std::optional<ByteView> payload = opener_->open(header.number, datagram, DownHeader::kBytes);
   if (!payload) return std::nullopt;
+  heard_at_ = arrived;
   asked_at_ = kNever;
   greetings_ = 0;
   spread_ = {};

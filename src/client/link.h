@@ -38,6 +38,10 @@ class Link {
   /// shortened rtt(), as it does if the Hello had waited in a relay that stood still.
   bool bound_rtt(Instant answered);
   [[nodiscard]] Instant sent_at() const { return sent_at_; }
+  /// Nothing shows that the relay still had it after `time`.
+  [[nodiscard]] bool may_be_forgotten_since(Instant time) const {
+    return !is_open() || is_doubted() || heard_at_ < time;
+  }
 
   /// Greets the relay if the link is not open, or if a question has gone unanswered for so long that the
   /// relay may have forgotten it. Returns when to call again.
@@ -48,6 +52,8 @@ class Link {
 
   /// Dropped unless the link is open.
   void send(ByteView payload, Instant now);
+  /// To the same relay, whether or not it has the link.
+  void send_unlinked(ByteView payload);
   /// Notes that what was just sent should be answered by this relay itself.
   void expect_answer(Instant now) { asked_at_ = std::min(asked_at_, now); }
 
@@ -88,6 +94,7 @@ class Link {
   std::uint32_t via_;
   std::uint32_t handle_ = 0;
   Instant sent_at_ = kLongAgo;
+  Instant heard_at_ = kLongAgo;
   Instant asked_at_ = kNever;  ///< The oldest question since anything came down.
   Instant greeted_at_ = kLongAgo;
   unsigned greetings_ = 0;  ///< Since anything came down.

@@ -69,6 +69,9 @@ class Paths {
   /// The standard transport has more while it tunnels.
   void set_interface_count(std::uint32_t count);
   [[nodiscard]] RelayId authority() const { return route_.authority; }
+  [[nodiscard]] bool is_entry(const Path& path) const {
+    return std::ranges::count(entries_, path.relay, &down::SeatAddress::relay) != 0;
+  }
   /// Frames have come from a newer authority than the one that is known.
   [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }

@@ -1,5 +1,7 @@
 #include "client/uplink.h"
 
+#include "protocol/unlinked.h"
+
 namespace tw::client {
 namespace {
 
@@ -229,8 +231,9 @@ void Uplink::copy_to_seats(const Path& primary, Instant now) {
   if (now < seats_sent_at_ + (copies_.allows() ? gap : spent_gap)) return;
   seats_sent_at_ = now;
   for (const auto& path : paths_.all()) {
-    if (path.get() == &primary || !path->link.is_open() || !path->to_seat) continue;
+    if (path.get() == &primary || !path->to_seat) continue;
     const std::size_t bytes = transmit(*path, play_.inputs().first(), now);
+    if (!path->link.is_open()) continue;
     ++duplicates_;
     if (path->link.via() != primary.link.via()) {
       second_path_.spend(bytes);
@@ -258,10 +261,23 @@ void Uplink::copy_to_second_path(const Path& primary, Instant now) {
   ++duplicates_;
 }
 
+/// A relay that has restarted looks the same until it answers. It can lead only after frames have stopped, or
+/// by a handoff.
+bool Uplink::needs_unlinked(const Path& path) const {
+  const bool is_alarmed = alarmed_at_ != kNever;
+  if (!is_alarmed && &path != paths_.primary()) return false;
+  const bool leads = path.relay == paths_.authority();
+  if (!is_alarmed && !leads) return false;
+  return path.link.may_be_forgotten_since(leads ? paths_.authority_changed_at() : alarmed_at_) &&
+         !paths_.is_entry(path);
+}
+
 std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
   const OpenInputs& open = play_.inputs();
   const std::size_t size = now < small_until_ ? up::kDatagramSteps.back() : paths_.datagram_bytes_max();
-  const std::size_t room = size - UpHeader::datagram_bytes(kAcknowledgementBytesMax);
+  const bool unlinked = from < open.end() && needs_unlinked(path);
+  const std::size_t room = size - kAcknowledgementBytesMax -
+                           (unlinked ? UnlinkedHeader::datagram_bytes(0) : UpHeader::datagram_bytes(0));
   up::Inputs inputs = play_.acknowledgement(now);
   inputs.primary = &path == paths_.primary();
   std::size_t bytes = 0;
@@ -271,6 +287,7 @@ std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
     inputs.run = run;
     const ByteView payload = encoder(up::Message{inputs});
     path.link.send(payload, now);
+    if (unlinked) path.link.send_unlinked(payload);
     bytes += UpHeader::datagram_bytes(payload.size()) + kPacketHeaderBytes;
     if (from < open.end() && inputs.primary && size < paths_.datagram_bytes_max()) test_size(now);
   } while (from < open.end());

@@ -47,6 +47,8 @@ class Uplink {
   [[nodiscard]] InputSeq first_wanted(Instant now) const;
   void copy_to_seats(const Path& primary, Instant now);
   void copy_to_second_path(const Path& primary, Instant now);
+  /// Its relay might come to judge inputs that it could not read on that link.
+  [[nodiscard]] bool needs_unlinked(const Path& path) const;
   /// Sends the open inputs from `from` on, and returns what that put on the wire.
   std::size_t transmit(Path& path, InputSeq from, Instant now);
 

@@ -30,6 +30,11 @@ bool has_type(ByteView datagram, DatagramType type) {
   return !datagram.empty() && datagram[0] == static_cast<std::uint8_t>(type);
 }
 
+bool is_from_a_player(ByteView datagram) {
+  return has_type(datagram, DatagramType::kUp) || has_type(datagram, DatagramType::kHello) ||
+         has_type(datagram, DatagramType::kUnlinked);
+}
+
 }  // namespace
 
 Connection::Connection(Connections& all, const Address& from)
@@ -82,8 +87,7 @@ void Connection::take(ByteView message) {
 void Connection::pass_up(const tunnel::ToRelay& message) {
   ByteView datagram = message.datagram;
   const Address* const port = shared().directory.find(message.destination);
-  if (port == nullptr || !(has_type(datagram, DatagramType::kUp) || has_type(datagram, DatagramType::kHello)))
-    return;
+  if (port == nullptr || !is_from_a_player(datagram)) return;
   Bytes marked;
   if (const std::optional<Hello> hello = peek_hello(datagram);
       hello && hello->player < TW_PLAYERS_MAX && !all_.may_greet(from_, message.destination))

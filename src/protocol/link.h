@@ -29,6 +29,7 @@ enum class DatagramType : std::uint8_t {
   kWelcome,
   kUp,
   kDown,
+  kUnlinked = kProtocolVersion << 4 | 5,  ///< See unlinked.h.
   kTrunk = kTrunkVersion << 4 | 4,
 };
 

@@ -67,9 +67,10 @@ void KeptInputs::keep(const Origin& from, const up::Inputs& message) {
 void KeptInputs::keep_run(const Origin& from, const up::Inputs& message) {
   if (from.player >= TW_PLAYERS_MAX) return;
   Offers& inputs = of(from.player).inputs;
+  const auto newness = [](const Referee::Offer& offer) { return std::pair{offer.ticket, offer.seq}; };
   for_each_input(message, [&](InputSeq seq, const Input& input) {
-    if (inputs.size() >= kUnprovenMax) return false;
     add(inputs, {from.player, from.ticket, from.connection, seq, input, from.arrival});
+    if (inputs.size() > kUnprovenMax) inputs.erase(std::ranges::min_element(inputs, {}, newness));
     return true;
   });
 }

@@ -22,7 +22,7 @@ class KeptInputs {
   };
 
   void keep(const Origin& from, const up::Inputs& message);
-  /// Only the inputs, of a message that may be a recording. It displaces nothing.
+  /// Only the inputs, of a message that may be a recording. When there are too many, the oldest goes.
   void keep_run(const Origin& from, const up::Inputs& message);
   /// What an authority had judged, as it leaves office.
   void keep(std::span<const Referee::Offer> uncommitted);

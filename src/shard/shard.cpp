@@ -8,6 +8,7 @@
 #include "shard/players/handshakes.h"
 #include "shard/players/ingress.h"
 #include "shard/players/spectators.h"
+#include "shard/players/unlinked_inputs.h"
 #include "shard/schedule/blank_watch.h"
 #include "shard/schedule/scheduler.h"
 
@@ -64,6 +65,7 @@ class Shard::Parts {
         directions_(context_, matches_, ways_in_, moment_),
         forwarder_(context_, matches_, directions_, moment_),
         ingress_(context_, matches_, directions_, forwarder_, moment_),
+        unlinked_(context_, matches_, ingress_, Random(derive(settings.seed, "unlinked"))()),
         scheduler_(context_, matches_, ingress_, directions_, moment_),
         governor_(context_, matches_, {settings.egress_bytes_per_s, settings.datagrams_per_s}, moment_.now),
         spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
@@ -123,6 +125,7 @@ class Shard::Parts {
   Directions directions_;
   Forwarder forwarder_;
   Ingress ingress_;
+  UnlinkedInputs unlinked_;
   Scheduler scheduler_;
   Governor governor_;
   ShardSpectators spectators_;
@@ -263,6 +266,9 @@ void Shard::Parts::receive(std::span<const Received> batch) {
         break;
       case DatagramType::kHello:
         handshakes_.receive_hello(datagram.bytes, datagram.from, datagram.arrival);
+        break;
+      case DatagramType::kUnlinked:
+        unlinked_.receive(datagram);
         break;
       default:
         ++context_.counters.bad_datagrams;

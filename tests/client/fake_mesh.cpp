@@ -157,7 +157,8 @@ void FakeMesh::greet(std::size_t relay, const std::shared_ptr<Endpoint>& from, s
 void FakeMesh::receive(std::size_t index, const std::shared_ptr<Endpoint>& from, std::uint32_t address,
                        std::uint32_t via, Bytes datagram) {
   Relay& relay = relays[index];
-  if (!relay.up) return;
+  // Like a relay of release 0.7, it knows nothing of unlinked inputs.
+  if (!relay.up || DatagramType{datagram[0]} == DatagramType::kUnlinked) return;
   const std::optional<UpHeader> header = UpHeader::peek(datagram);
   if (!header) return greet(index, from, via, datagram);
   const auto found = std::ranges::find_if(

@@ -11,6 +11,7 @@
 #include "protocol/input_coding.h"
 #include "protocol/spectating.h"
 #include "protocol/ticket.h"
+#include "protocol/unlinked.h"
 #include "protocol/up.h"
 
 namespace tw {
@@ -105,6 +106,7 @@ Vectors computed() {
       {"down_key", to_hex(down_key(key, hello, welcome))},
       {"inputs", to_hex(inputs_message())},
       {"up", to_hex(sealed<UpHeader>(welcome.handle, up_key(key, hello, welcome), 5, inputs_message()))},
+      {"unlinked", to_hex(write_unlinked(hello, inputs_message(), key))},
       {"delta", to_hex(delta())},
       {"frame", to_hex(frame_message())},
       {"down", to_hex(sealed<DownHeader>(hello.tag, down_key(key, hello, welcome), 6, frame_message()))},

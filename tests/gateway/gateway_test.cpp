@@ -197,6 +197,8 @@ TEST_F(GatewayTest, PassesOnlyPlayersDatagramsAndOnlyToAndFromPublicRelays) {
   stranger->send(play(caller), datagram_of(DatagramType::kDown));
   stranger->flush();
   play(caller);
+  caller.send(relay->address(), datagram_of(DatagramType::kUnlinked));
+  EXPECT_EQ(at_relay().first, datagram_of(DatagramType::kUnlinked));
   EXPECT_FALSE(becomes_readable(stranger->descriptor(), 0));
   EXPECT_FALSE(becomes_readable(private_relay->descriptor(), 0));
 }

@@ -12,14 +12,19 @@ class Kept : public testing::Test {
   /// A run of the inputs from `first_open + skipped` up to `end`.
   void receive(std::uint32_t first_open, std::uint8_t skipped, std::uint32_t end,
                ConnectionId connection = ConnectionId{1}) {
+    const Bytes run = run_of(first_open + skipped, end);
+    kept_.keep({.connection = connection}, {.first_open = {first_open}, .skipped = skipped, .run = run});
+  }
+
+  static Bytes run_of(std::uint32_t first, std::uint32_t end) {
     Bytes run;
     Input previous;
-    for (std::uint32_t seq = first_open + skipped; seq < end; ++seq) {
+    for (std::uint32_t seq = first; seq < end; ++seq) {
       const Input input{Tick{100 + seq}};
       Writer writer(run);
       write_input(writer, std::exchange(previous, input), input);
     }
-    kept_.keep({.connection = connection}, {.first_open = {first_open}, .skipped = skipped, .run = run});
+    return run;
   }
 
   [[nodiscard]] std::vector<std::uint32_t> seqs() const {
@@ -41,6 +46,14 @@ TEST_F(Kept, RunsThatSkipWhatTheAuthorityHasHeardAreKeptInOrder) {
   EXPECT_THAT(seqs(), ElementsAre(5, 6, 7, 8));
   receive(7, 0, 10);
   EXPECT_THAT(seqs(), ElementsAre(7, 8, 9));
+}
+
+TEST_F(Kept, RecordingsOfOldRunsLeaveRoomForANewOne) {
+  for (const std::uint32_t first : {0, 60, 120, 500, 180, 0, 60})
+    kept_.keep_run({.connection = ConnectionId{1}},
+                   {.first_open = {first}, .run = run_of(first, first + 60)});
+  EXPECT_EQ(seqs().size(), 2 * kOpenInputsMax);
+  EXPECT_EQ(std::ranges::count_if(seqs(), [](std::uint32_t seq) { return seq >= 500; }), 60);
 }
 
 TEST_F(Kept, ARunThatWasOvertakenStillFillsItsGap) {

@@ -270,8 +270,7 @@ int refused_by_a_restarted_heir(Duration seated_for) {
 
 TEST(TimelyInputs, F641OutliveATakeoverThatOnlyARestartedHeirCanMake) {
   ASSERT_EQ(refused_by_a_restarted_heir(5s), 0);
-  const int refused = refused_by_a_restarted_heir(0s);
-  KNOWN_BUG("F641") EXPECT_EQ(refused, 0);
+  EXPECT_EQ(refused_by_a_restarted_heir(0s), 0);
 }
 
 /// How many inputs are refused after a handoff whose heir dies at once. Its first record reaches only one

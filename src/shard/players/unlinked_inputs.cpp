@@ -1,0 +1,48 @@
+#include "shard/players/unlinked_inputs.h"
+
+#include "protocol/ticket.h"
+#include "protocol/unlinked.h"
+
+namespace tw {
+namespace {
+
+/// A few hundredths of the thread's time. It is not the handshakes' own budget, which the same players need
+/// at the same moment.
+constexpr Rate kUnlinkedRate{10'000, 400};
+constexpr Rate kUnlinkedShare{50, 40};
+
+}  // namespace
+
+UnlinkedInputs::UnlinkedInputs(ShardContext& context, MatchTable& matches, Ingress& ingress,
+                               std::uint64_t salt)
+    : context_(context), matches_(matches), ingress_(ingress), needed_(kUnlinkedRate, kUnlinkedShare, salt) {}
+
+/// As with a Hello, a forgery costs one try for each secret, and takes nothing from those who need the
+/// budget.
+void UnlinkedInputs::receive(const Received& datagram) {
+  ShardCounters& counters = context_.counters;
+  const std::optional<UnlinkedHeader> header = UnlinkedHeader::peek(datagram.bytes);
+  if (!header || header->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
+  const LocalMatch* const local = matches_.find(header->match);
+  if (local == nullptr || !local->seat) return;
+  const bool is_twin = std::ranges::any_of(local->links, [&](const Link* link) {
+    return link->proven && link->hello.player == header->player &&
+           link->hello.connection == header->connection;
+  });
+  if (is_twin && !twins_.take(kUnlinkedRate, datagram.arrival)) return void(++counters.duplicate_datagrams);
+
+  const Mesh& mesh = context_.mesh();
+  const TicketNumber ticket = local->seat->pass(header->player).ticket;
+  for (const std::optional<Secret>& secret : {std::optional(mesh.secret), mesh.other_secret}) {
+    if (!secret) continue;
+    const Secret key = player_key(*secret, header->match, header->player, ticket);
+    const std::optional<Bytes> message = open_unlinked(datagram.bytes, key);
+    if (!message) continue;
+    if (!is_twin && !needed_.take(key, datagram.arrival)) return void(++counters.throttled_datagrams);
+    return ingress_.receive_unproven({header->match, header->player, ticket, header->connection, 0, *message},
+                                     datagram.arrival);
+  }
+  ++counters.bad_datagrams;
+}
+
+}  // namespace tw
