@@ -13,6 +13,7 @@ void fuzz(FuzzedDataProvider& input) {
     TW_CHECK(Address::parse(address->to_string()) == address);
   }
 
+  (void)decode_stable<MatchBuild>(bytes);
   const std::optional<Ticket> expected = decode_stable<Ticket>(bytes);
   bytes.insert(bytes.begin(), kProtocolVersion);
   const Secret checksum = keyed_hash({}, bytes);

@@ -23,5 +23,15 @@ TEST(SpectatorTickets, AreRefusedIfNoPublicRelayMayShowTheMatch) {
   EXPECT_THAT(answer_for({"paris"}).body, testing::HasSubstr("not_watchable"));
 }
 
+TEST(SpectatorTickets, F1311NameTheMatchsBuild) {
+  const MeshFile file = test_mesh_file();
+  const Context context = test_context(file);
+  const HttpRequest http{.method = "POST", .path = "/v1/matches/" + kMatch + "/spectator-tickets"};
+  const reply::Live live{{.game_name = "tug", .version = {7}, .dialect = 3}};
+  const HttpResponse answer = std::get<Question>(spectator_tickets({http, context})).render(live, context);
+  const auto text = Json::parse(answer.body).at("tickets").at(0).get<std::string>();
+  EXPECT_EQ(std::get<Ticket>(ticket_from_text(text)).build, (MatchBuild{"tug", {7}, 3}));
+}
+
 }  // namespace
 }  // namespace tw::api

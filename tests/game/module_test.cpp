@@ -184,5 +184,13 @@ TEST(SharedWorld, IsRefusedForAGameWhoseViewsHideThings) {
   EXPECT_EQ(adopt_game(table).game->table().shares_world, 0U);
 }
 
+TEST(Dialect, IsNotReadFromThePaddingOfAnEarlierTable) {
+  tw_game table = brawl::table();
+  table.dialect = 7;
+  EXPECT_EQ(adopt_game(table).game->table().dialect, 7U);
+  table.abi = 4;
+  EXPECT_EQ(adopt_game(table).game->table().dialect, 0U);
+}
+
 }  // namespace
 }  // namespace tw

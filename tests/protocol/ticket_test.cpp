@@ -62,6 +62,18 @@ TEST(Ticket, ItsExtensionComesBackAndShowsOlderClientsTheSameRelaysAndSites) {
   }
 }
 
+TEST(Ticket, F1311NamesItsBuildAndOnlyALaterDialectShutsOlderClientsOut) {
+  Ticket ticket = good_ticket();
+  EXPECT_EQ(std::get<Ticket>(ticket_from_text(ticket_to_text(ticket))).build, MatchBuild{});
+  for (const std::uint32_t dialect : {0U, 1U, UINT32_MAX}) {
+    ticket.build = {"tug", {1, 2, 3}, dialect};
+    const std::string text = ticket_to_text(ticket);
+    EXPECT_EQ(std::get<Ticket>(ticket_from_text(text)).build, ticket.build);
+    EXPECT_EQ(from_base64(text).value()[0], dialect == 0 ? 1 : 2);
+    EXPECT_STREQ(without_extension(text).relays[1].site.c_str(), "lima");
+  }
+}
+
 TEST(Ticket, AnyDamageIsNoticedAndNamed) {
   const std::string text = ticket_to_text(good_ticket());
   for (std::size_t size = 0; size < text.size(); ++size) {
@@ -88,6 +100,7 @@ TEST(Ticket, RefusesFieldsThatAClientCouldNotUse) {
       [](Ticket& ticket) { ticket.tick_rate = TW_TICK_RATE_MIN - 1; },
       [](Ticket& ticket) { ticket.tick_rate = TW_TICK_RATE_MAX + 1; },
       [](Ticket& ticket) { ticket.view_bytes = TW_VIEW_BYTES_MAX + 1; },
+      [](Ticket& ticket) { ticket.build.game.assign(33, 'a'); },
       [](Ticket& ticket) { ticket.detour_count = 255; },
       [](Ticket& ticket) { ticket = {.player = kPingPlayer}; },
   };

@@ -121,9 +121,15 @@ TEST(EventStreams, F1142LikewiseIfItsClientNeverAsks) {
   guest.filter = [first = WithoutReceipts<up::Message>{ticket.key},
                   second = WithoutReceipts<up::Message, up::EventsApart>{ticket.key}](
                      ByteView datagram) mutable { return first(datagram) && second(datagram); };
+  std::uint32_t newest = 0;
+  guest.on_event = [&](const tw_event& event) {
+    EXPECT_NE(event.kind, TW_EVENT_GAP);
+    if (event.kind == TW_EVENT_MATCH) newest = event.match.tick;
+  };
   stage.run_for(5s);
-  ASSERT_GT(guest.frames, 0U);
-  KNOWN_BUG("F1142") EXPECT_GT(guest.frames, 150U);
+  EXPECT_GT(guest.frames, 150U);
+  stage.run_for(25s);
+  EXPECT_GT(newest, 30U * 60);
 }
 
 TEST_OVER_SEEDS(EventStreams, F1144LeaveTheFramesSmallEnoughForANarrowPath) {

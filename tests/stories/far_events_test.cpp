@@ -39,24 +39,36 @@ TEST(FarEvents, F1260ReachAPlayerWhosePathDropsFullBatches) {
   expect_the_end_from_afar(false, {.delay = 500ms, .mtu = 928});
 }
 
-TEST(FarEvents, F1263ReachAPlayerWhoJoinsABusyGameLateFromVeryFar) {
-  const QuirkyGame game({.events_per_tick = 8, .event_bytes = 40});
-  int gaps = 0;
+/// Of six players who join late, how many have a gap after their first event. All must catch up.
+int far_latecomers_with_gaps(std::uint32_t events_per_tick, Duration late_by, Duration delay) {
+  const QuirkyGame game({.events_per_tick = events_per_tick, .event_bytes = 40});
+  int with_gaps = 0;
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     Stage stage(region(), seed);
     const reply::Created created = stage.create(stage.lobby(2));
     const Guest first(stage, created.tickets[0]);
-    stage.run_for(3s);
-    Guest late(stage, created.tickets[1], {.access = {.delay = 550ms, .loss_pct = 5, .mtu = 588}});
-    bool has_events = false;
+    stage.run_for(late_by);
+    Guest late(stage, created.tickets[1], {.access = {.delay = delay, .loss_pct = 5, .mtu = 588}});
+    std::uint32_t newest = 0;
+    bool has_gap = false;
     late.on_event = [&](const tw_event& event) {
-      gaps += has_events && event.kind == TW_EVENT_GAP ? 1 : 0;
-      has_events = has_events || event.kind == TW_EVENT_MATCH;
+      has_gap = has_gap || (newest != 0 && event.kind == TW_EVENT_GAP);
+      if (event.kind == TW_EVENT_MATCH) newest = event.match.tick;
     };
     stage.run_for(20s);
-    EXPECT_TRUE(has_events) << seed;
+    EXPECT_NE(newest, 0U) << seed;
+    EXPECT_TRUE(stage.run_until([&] { return newest + 8 * 60 > first.head; }, 60s)) << seed;
+    with_gaps += has_gap ? 1 : 0;
   }
-  KNOWN_BUG("F1263") EXPECT_EQ(gaps, 0);
+  return with_gaps;
+}
+
+TEST(FarEvents, F1263ReachAPlayerWhoJoinsABusyGameLateFromVeryFar) {
+  EXPECT_EQ(far_latecomers_with_gaps(8, 3s, 550ms), 0);
+}
+
+TEST(FarEvents, F1263LikewiseInAGameThatHasFewerThanAreKeptForAll) {
+  EXPECT_EQ(far_latecomers_with_gaps(1, 12s, 550ms), 0);
 }
 
 TEST_OVER_SEEDS(FarEvents, F1262LeaveASpectatorItsStatesOnAWideLineWithJitterAndLoss) {

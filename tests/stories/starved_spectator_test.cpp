@@ -13,8 +13,13 @@ class BareViewer : public Visitor {
   BareViewer(World& world, const Ticket& ticket, const lab::Link& line)
       : Visitor(world, ticket, {.access = line}), spectator_(ticket, *options_.transport, {}) {}
 
-  void arrive(Datagram datagram) override { spectator_.receive(datagram.bytes, Instant{Duration{now_ns()}}); }
+  void arrive(Datagram datagram) override {
+    has_heard = true;
+    if (!filter || filter(datagram.bytes)) spectator_.receive(datagram.bytes, Instant{Duration{now_ns()}});
+  }
+  [[nodiscard]] bool is_lost() const { return spectator_.is_lost(); }
 
+  bool has_heard = false;
   bool has_starved = false;
 
  private:
@@ -27,13 +32,16 @@ class BareViewer : public Visitor {
   client::Spectator spectator_;
 };
 
+Ticket ticket_for(Stage& stage, const MatchId& match) {
+  return spectate::issue_ticket(*stage.mesh, match, {}, stage.roll(match).newest().seats);
+}
+
 /// With `stands_still`, the match stops after the first 2 s.
 bool spectator_starves(std::uint32_t view_bytes, const lab::Link& line, Duration span,
                        bool stands_still = false) {
   Stage stage(prop_region({.view_bytes = view_bytes}, 2));
   const MatchId match = stage.open(stage.lobby(1, {.churn_bytes = 16}));
-  BareViewer viewer(stage, spectate::issue_ticket(*stage.mesh, match, {}, stage.roll(match).newest().seats),
-                    line);
+  BareViewer viewer(stage, ticket_for(stage, match), line);
   stage.run_for(2s);
   if (stands_still) fault::cut(stage, 0, 1, span);
   stage.run_for(span - 2s);
@@ -46,12 +54,26 @@ TEST(Starving, F872IsFoundBehindAFirewallThatPassesLittleMoreThanAGreeting) {
 }
 
 TEST(Starving, F872SoItIsWhereNotEvenTheAnswersToItsWatchesPass) {
-  EXPECT_TRUE(spectator_starves(300, {.delay = 25ms, .mtu = 76}, 20s));
+  Stage stage(prop_region({}, 2));
+  BareViewer viewer(stage, ticket_for(stage, stage.open(stage.lobby(1))), {.delay = 25ms});
+  viewer.filter = [](ByteView datagram) {
+    return !DownHeader::peek(datagram) ||
+           datagram.size() < DownHeader::datagram_bytes(encode(down::Programme{}).size());
+  };
+  stage.run_for(20s);
+  EXPECT_TRUE(viewer.has_starved);
+}
+
+/// The standard transport turns to a gateway for that too, since its own greetings go unanswered.
+TEST(Starving, WhereNotEvenAGreetingPassesItIsLostInstead) {
+  Stage stage(prop_region({}, 2));
+  const BareViewer viewer(stage, ticket_for(stage, stage.open(stage.lobby(1))), {.delay = 25ms, .mtu = 86});
+  EXPECT_FALSE(stage.run_until([&] { return viewer.has_heard || !viewer.is_lost(); }, 20s));
 }
 
 TEST(Starving, F872SoItIsWhateverTheSizeOfTheScenes) {
   for (std::uint32_t view_bytes = 400; view_bytes < 800; view_bytes += 50) {
-    for (const std::uint32_t mtu : {110U, 228U, 283U})
+    for (const std::uint32_t mtu : {87U, 110U, 228U, 283U})
       EXPECT_TRUE(spectator_starves(view_bytes, {.delay = 25ms, .mtu = mtu}, 10s))
           << view_bytes << ' ' << mtu;
   }
@@ -61,8 +83,7 @@ TEST(Starving, F872SoItIsWhereTheStatesPassAndOnlyTheEventsDoNot) {
   const QuirkyGame game({.events_per_tick = 4, .event_bytes = TW_EVENT_BYTES_MAX});
   Stage stage(region());
   const MatchId match = stage.open(stage.lobby(1));
-  BareViewer viewer(stage, spectate::issue_ticket(*stage.mesh, match, {}, stage.roll(match).newest().seats),
-                    {.delay = 25ms, .mtu = 228});
+  BareViewer viewer(stage, ticket_for(stage, match), {.delay = 25ms, .mtu = 228});
   stage.run_for(10s);
   EXPECT_TRUE(viewer.has_starved);
 }
