@@ -17,7 +17,7 @@ struct Mailbag : Outlet {
 
 void fuzz(FuzzedDataProvider& input) {
   const Address listed = Address::from_v4({10, 0, 0, 1}, 1);
-  joining::Applicant applicant({{}, "a"}, {}, {});
+  joining::Applicant applicant({{}, "a"}, {Secret{}}, {});
   joining::EnvelopeReader reader;
   joining::Members members;
   Random random({});

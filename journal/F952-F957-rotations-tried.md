@@ -16,7 +16,23 @@ Removing the old secret now cuts off whoever still plays or watches by its ticke
 
 **Not covered.** A joined relay that has been forgotten, and whose file was not updated, is deaf after the swap until it is.
 
-## Open: F952 at a relay that never had the old secret
+## F952 at a relay that never had the old secret
 
-To a new relay, or one with an emptied disk, "present secret, and the removed one as `other_secret`" is byte for byte a rotation's first step. Its peers cannot be asked, since the thief's secret is accepted again and can speak for them.
-Never sending the old secret would end this, but then nobody could join during the first step, when the mesh still sends with it. `Secrets.F952*` is marked as a known bug.
+To a new relay, or one with an emptied disk, "present secret, and the removed one as `other_secret`" is byte for byte a rotation's first step. Up to 0.7.0 it then sent the
+"old" secret, which was the present one, to any applicant that held the "new" one.
+
+| Option | Verdict |
+|---|---|
+| Ask the peers which is older | The thief's secret is accepted again, and can speak for them. |
+| Admit a relay with one of the two | With only the one that the mesh does not send with, it hears nobody. With only the other, it cannot open the tickets of older matches that it inherits. |
+| A second option, `--other-secret-file` | Every unit and pod would restart for each rotation, to gain and lose the option. |
+| **Send no secret. The one file holds both** | Built. The file is watched already, and its order does not matter. |
+
+`SignedTerms::old_secret` and `Rotation::is_newest` are gone, and with them the rule that a listed relay with a new disk admits nobody during a rotation.
+An applicant asks under each of its secrets, and gives up on a relay only once both have been refused. So the file may gain the new secret before the first step, and keep the old one after the last.
+
+The listed relay no longer refuses the holder of one secret. That protected nothing but the other secret: the same holder always got the terms by a poll. The applicant itself refuses to start without both.
+
+**Cost.** A file with only the new secret, as 0.7.0's manual had it, still serves a running relay, but starts none until the last step. The message says what to add.
+
+**Tests.** `Secrets.F952TheHolderOfOneIsNeverToldTheOther` found the secret in the answer before the change. It replaces a test of `is_newest`.

@@ -32,7 +32,7 @@ listed:
 joined:
   threads: 7
   memory: 16Gi
-  # The key of the Secret that they take the mesh's secret from. Name the new one at a rotation's first step.
+  # The key of the Secret that they take the mesh's secret from. During a rotation it must hold both, a line each.
   secretKey: secret
   # As a listed relay logs it. If it is empty, each trusts the first answer that it gets.
   publicKey: ""

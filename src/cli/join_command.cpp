@@ -72,7 +72,7 @@ std::string why_not_admitted(const JoinOptions& options, const std::vector<Addre
 /// The mesh, with this relay last. Throws if no listed relay admits it.
 Mesh apply_to_join(const JoinOptions& options, const JoinAddresses& addresses) {
   const auto port = net::open_socket_port(options.relay.trunk_bind.value_or(options.relay.bind));
-  joining::Applicant applicant({addresses.own(), options.relay.site}, options.secret, fresh_secret(),
+  joining::Applicant applicant({addresses.own(), options.relay.site}, options.secrets, fresh_secret(),
                                options.public_key);
   const auto has_refused = [&](const Address& address) { return applicant.refusal_by(address).has_value(); };
   std::vector<Address> listed = addresses.listed();
@@ -126,7 +126,10 @@ class JoinedRelay {
     if (net::now() < secret_read_at_ + kSecretReadingPeriod) return;
     secret_read_at_ = net::now();
     try {
-      const Secret secret = options_.read_secret();
+      // It has no need of one that it holds already.
+      const Secret secret = std::ranges::min(options_.read_secrets(), {}, [&](const Secret& each) {
+        return relay_.view()->mesh->accepts(each);
+      });
       if (std::exchange(secret_, secret) != secret) relay_.take_secret(secret);
     } catch (const ConfigError& error) {
       if (std::exchange(secret_, std::nullopt))
@@ -171,7 +174,7 @@ class JoinedRelay {
   }
 
   const JoinOptions& options_;
-  std::optional<Secret> secret_ = options_.secret;  ///< As last read, if it could be.
+  std::optional<Secret> secret_ = Secret{};  ///< As last taken, if the file can be read.
   Instant secret_read_at_ = kLongAgo;
   RelayEntry self_;
   JoinAddresses& addresses_;

@@ -104,7 +104,7 @@ void add_join_options(CLI::App& relay, toml::table& options) {
   join =
       add("--join", std::vector<std::string>{}, "The trunk addresses of one or more relays of the mesh file")
           ->delimiter(',');
-  add("--secret-file", text, "A file with the mesh's secret. It is watched for a new one");
+  add("--secret-file", text, "A file with the mesh's secret, or during a rotation both. It is watched");
   add("--public-key", text, "That of the mesh's signing key [whichever the first answer has]");
   add("--site", text, "The name of its site, as in the mesh file");
   add("--address", text, "Where players reach it. It uses threads + 1 ports");

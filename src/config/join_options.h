@@ -9,8 +9,8 @@
 namespace tw {
 
 struct JoinOptions {
-  Secret secret{};
-  std::function<Secret()> read_secret;  ///< From its file, anew. Throws ConfigError.
+  std::vector<Secret> secrets;                        ///< One, or two for a rotation.
+  std::function<std::vector<Secret>()> read_secrets;  ///< From their file, anew. Throws ConfigError.
   /// With no id or folder. Its name is empty, and its API has port 0, unless they were given.
   RelayEntry relay;
   std::vector<Endpoint> listed{};

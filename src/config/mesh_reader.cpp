@@ -382,8 +382,8 @@ MeshFile read_mesh(const TomlTable& top) {
 JoinOptions read_join_options(const TomlTable& options) {
   if (!options.has("secret_file"))
     options.fail("secret_file", "is missing; it names a file with the mesh's secret");
-  const auto read_secret = [options] { return SecretSource(options, "secret").as_secret(); };
-  JoinOptions join{read_secret(), read_secret, read_machine(options)};
+  const auto read_anew = [options] { return SecretSource(options, "secret").as_secrets(); };
+  JoinOptions join{read_anew(), read_anew, read_machine(options)};
   if (options.has("public_key")) {
     join.public_key = decode<PublicKey>(from_hex(options.text("public_key")).value_or(Bytes{}));
     if (!join.public_key)

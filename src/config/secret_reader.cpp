@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <fstream>
 #include <set>
+#include <sstream>
 
 namespace tw {
 namespace {
@@ -64,13 +65,34 @@ std::string SecretSource::read_file() const {
   text.erase(0, text.find_first_not_of(kBlanks));
   if (text.empty()) fail(fmt::format("is empty; {}", kHowToMakeOne));
   text.erase(text.find_last_not_of(kBlanks) + 1);
-  if (text.find_first_of("\r\n") != std::string::npos)
-    fail("has several lines; it must hold the value alone");
   return text;
 }
 
+void SecretSource::require_one_line() const {
+  if (text_.find_first_of("\r\n") != std::string::npos)
+    fail("has several lines; it must hold the value alone");
+}
+
 Secret SecretSource::as_secret() const {
-  const std::optional<Bytes> bytes = from_hex(text_);
+  require_one_line();
+  return secret_in(text_);
+}
+
+std::vector<Secret> SecretSource::as_secrets() const {
+  std::vector<Secret> secrets;
+  std::istringstream words(text_);
+  for (std::string word; words >> word;) {
+    // Two files may have been joined by `cat`.
+    if (word.starts_with(kByteOrderMark)) word.erase(0, kByteOrderMark.size());
+    if (word.size() == 4 * sizeof(Secret)) fail("has two secrets run together; give each a line");
+    secrets.push_back(secret_in(word));
+  }
+  if (secrets.empty() || secrets.size() > 2) fail("must hold one secret, or a rotation's two");
+  return secrets;
+}
+
+Secret SecretSource::secret_in(std::string_view digits) const {
+  const std::optional<Bytes> bytes = from_hex(digits);
   Secret secret{};
   if (!bytes || bytes->size() != secret.size())
     fail(fmt::format("must be 64 hexadecimal digits; {}", kHowToMakeOne));
@@ -80,6 +102,7 @@ Secret SecretSource::as_secret() const {
 }
 
 std::string SecretSource::as_token(const MeshFile& mesh) const {
+  require_one_line();
   if (text_.size() < kTokenBytesMin || text_.size() > kTokenBytesMax ||
       !std::ranges::all_of(text_, [](char c) { return c > ' ' && c <= '~'; })) {
     fail(fmt::format("must be {} to {} printable characters without spaces; {}", kTokenBytesMin,

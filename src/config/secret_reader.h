@@ -13,6 +13,8 @@ class SecretSource {
   SecretSource(TomlTable table, const std::string& key);
 
   [[nodiscard]] Secret as_secret() const;
+  /// One, or two on a line each.
+  [[nodiscard]] std::vector<Secret> as_secrets() const;
   /// It must not be one of the secrets of `mesh`.
   [[nodiscard]] std::string as_token(const MeshFile& mesh) const;
 
@@ -23,6 +25,8 @@ class SecretSource {
 
  private:
   [[nodiscard]] std::string read_file() const;
+  [[nodiscard]] Secret secret_in(std::string_view digits) const;
+  void require_one_line() const;
   void require_random(ByteView value) const;
   [[noreturn]] void fail(std::string_view complaint) const;
 

@@ -141,7 +141,7 @@ TEST_F(Joining, F952TheOldSecretAdmitsNobodyThoughARestartedRelayGetsItBack) {
   start_relays();
   file_.other_secret = old;
   reload_all();
-  EXPECT_THAT(run(words_to_join("london", old), false).output, HasSubstr("only the new one admits"));
+  EXPECT_THAT(run(words_to_join("london", old), false).output, HasSubstr("must hold both"));
 }
 
 TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {
@@ -165,12 +165,13 @@ TEST_F(Joining, ARelayFollowsTokensSecretsAndBuilds) {
   ASSERT_TRUE(follows());
   EXPECT_FALSE(api::Client({.url = "http://" + apis_["paris"], .token = old_token}).status().ok());
 
-  EXPECT_THAT(run(words_to_join("london", file_.secret), false).output, HasSubstr("only the new one admits"));
+  EXPECT_THAT(run(words_to_join("london", file_.secret), false).output, HasSubstr("must hold both"));
   const auto is_named = [&] {
     return run({"mesh", "check"}).output.find("lack the new secret") != std::string::npos;
   };
   ASSERT_TRUE(eventually(is_named));
-  std::ofstream(file_of(file_.secret)) << to_hex(*file_.other_secret);
+  const std::string both = to_hex(file_.secret) + "\r\n" + to_hex(*file_.other_secret) + "\r\n";
+  for (const Secret& secret : {file_.secret, *file_.other_secret}) std::ofstream(file_of(secret)) << both;
   for (const RelayEntry& relay : file_.relays) {
     ASSERT_TRUE(eventually([&] {
       return client(relay.name).status().body.dump().find("lacks the new secret") == std::string::npos;

@@ -2,7 +2,7 @@
 #include <sys/stat.h>
 
 #include "config/mesh_file.h"
-#include "config/toml_reader.h"
+#include "config/secret_reader.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -84,6 +84,24 @@ TEST_F(SecretFiles, MistakesAreNamedAndNothingIsQuoted) {
   save("secret", secret);
   save("reader", token);
   EXPECT_THAT(complaint(), HasSubstr(":4: tokens.token_file is the same as on line 3"));
+}
+
+TEST_F(SecretFiles, AJoinedRelaysMayHoldTwo) {
+  const auto read = [&](const std::string& text) {
+    save("secret", text);
+    const toml::table options{{"secret_file", (folder.path / "secret").string()}};
+    return SecretSource(TomlTable::of_options(options), "secret").as_secrets();
+  };
+  const Secret second = fresh_secret();
+  for (const char* const gap : {"\n", "\r\n", " \n\n", " ", "\r\n\xef\xbb\xbf"})
+    EXPECT_EQ(read(secret + gap + to_hex(second) + "\n"), (std::vector{read(secret).at(0), second}));
+  const std::map<std::string, std::string> complaints{
+      {secret + secret, "give each a line"},
+      {secret + "\n" + secret + "\n" + secret, "rotation's two"},
+      {secret + "\nnext", "64 hexadecimal digits"}};
+  for (const auto& mistake : complaints)
+    EXPECT_THAT([&] { read(mistake.first); },
+                ::testing::ThrowsMessage<ConfigError>(HasSubstr(mistake.second)));
 }
 
 TEST_F(SecretFiles, StayOutOfAMeshFileThatIsWritten) {

@@ -289,8 +289,8 @@ struct Posted : Outlet {
 
 TEST(Applicant, NamesAnotherReleaseAndTakesNoAnswerToAnothersQuestion) {
   const Address listed = Address::from_v4({10, 0, 0, 1}, 1);
-  joining::Applicant applicant({{}, "london"}, {}, derive({}, "one"));
-  joining::Applicant other({{}, "london"}, {}, derive({}, "other"));
+  joining::Applicant applicant({{}, "london"}, {Secret{}}, derive({}, "one"));
+  joining::Applicant other({{}, "london"}, {Secret{}}, derive({}, "other"));
   Posted posted;
   applicant.ask(listed, posted);
   other.ask(listed, posted);

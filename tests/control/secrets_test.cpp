@@ -1,7 +1,6 @@
 // What a holder of the mesh's secret cannot do, and how joined relays follow new secrets and signing keys.
 #include "control/joining/applicant.h"
 #include "control/joining/rotation.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -173,17 +172,74 @@ TEST_F(Secrets, OneReloadMayEndARotationAndBeginTheNext) {
   joining::Rotation rotation(file_, {}, world_.now());
   const Secret third = derive({}, "third");
   const std::vector used{name_of_secret(old_)};
-  for (const auto& [secret, other] : {std::pair(old_, new_), {new_, old_}, {new_, third}})
-    rotation.follow({.secret = secret, .other_secret = other}, used, world_.now());
-  EXPECT_TRUE(rotation.is_newest(third));
-  EXPECT_FALSE(rotation.is_newest(new_));
+  for (const auto& [secret, other] : {std::pair(old_, new_), {new_, old_}, {new_, third}}) {
+    std::tie(file_.secret, file_.other_secret) = std::pair(secret, other);
+    rotation.follow(file_, used, world_.now());
+  }
+  EXPECT_EQ(rotation.retirement(), joining::proof_of_retirement(old_));
+  EXPECT_NE(rotation.objection_to({.secret = third}, file_, world_.now()), std::nullopt);
 }
 
-TEST_F(Secrets, F952ARelayThatNeverHadARemovedOneDoesNotTakeItForNew) {
-  const std::vector used{name_of_secret(new_)};
-  joining::Rotation rotation({.secret = new_}, used, world_.now());
-  rotation.follow({.secret = new_, .other_secret = old_}, used, world_.now());
-  KNOWN_BUG("F952") EXPECT_FALSE(rotation.is_newest(old_));
+/// To relays that never had it, a removed secret that is put back looks just like a new one.
+TEST_F(Secrets, F952TheHolderOfOneIsNeverToldTheOther) {
+  add_new_secret();
+  Random random({});
+  for (const auto& [held, hidden] : {std::pair(new_, old_), {old_, new_}}) {
+    int answers = 0;
+    world_.on_send = [&, &held = held, &hidden = hidden](ByteView datagram) {
+      const auto outcome = reader_.read(datagram, held);
+      const auto* const envelope = std::get_if<joining::Envelope>(&outcome);
+      if (envelope == nullptr) return;
+      answers += envelope->question == 77 ? 1 : 0;
+      EXPECT_EQ(text_of(encode(envelope->message)).find(text_of(hidden)), std::string_view::npos);
+    };
+    joining::Member applicant{*file_.find(joined_), "paris"};
+    applicant.relay.id = joining::draw_id(random);
+    joining::post({77, held, joining::Application{applicant}}, file_.find(listed_)->trunk_address, random,
+                  *this);
+    deliver(listed_);
+    world_.run_for(100ms);
+    world_.on_send = nullptr;
+    EXPECT_EQ(answers, 1);
+  }
+}
+
+TEST_F(Secrets, F952ARelayJoinsWithAllThatTheMeshAcceptsInEitherOrder) {
+  const Address listed = file_.find(listed_)->trunk_address;
+  std::uint64_t seed = 0;
+  const auto outcome_with = [&](const std::vector<Secret>& held) -> std::string {
+    joining::Applicant applicant({*file_.find(joined_), "paris"}, held, derive({}, "seed", ++seed));
+    world_.on_send = [&](ByteView datagram) { applicant.receive(datagram); };
+    applicant.ask(listed, *this);
+    for (Bytes& datagram : std::exchange(posted_, {}))
+      plane(listed_).receive(datagram, world_.now(), world_.now(), applicant.relay().trunk_address);
+    world_.run_for(100ms);
+    world_.on_send = nullptr;
+    if (!applicant.mesh()) return applicant.refusal_by(listed).value_or("silence");
+    EXPECT_EQ(applicant.mesh()->secret, file_.secret);
+    EXPECT_EQ(applicant.mesh()->other_secret, file_.other_secret);
+    return "";
+  };
+  const auto expect_either_order_to_join = [&] {
+    EXPECT_EQ(outcome_with({old_, new_}), "");
+    EXPECT_EQ(outcome_with({new_, old_}), "");
+  };
+  const auto expect_one_to_be_too_few = [&] {
+    const Secret stale = derive({}, "stale");
+    for (const std::vector<Secret>& held : {std::vector{old_}, {new_}, {stale, new_}, {old_, stale}})
+      EXPECT_THAT(outcome_with(held), HasSubstr("must hold both"));
+  };
+  update_secret_files();
+  expect_either_order_to_join();
+  add_new_secret();
+  expect_either_order_to_join();
+  expect_one_to_be_too_few();
+  ASSERT_EQ(swap_secrets(), "");
+  expect_either_order_to_join();
+  expect_one_to_be_too_few();
+  remove_old_secret();
+  expect_either_order_to_join();
+  EXPECT_THAT(outcome_with({old_}), HasSubstr("not that of its mesh"));
 }
 
 TEST_F(Secrets, F953TakingTheLastStepBackEndsNoJoinedRelay) {

@@ -15,9 +15,9 @@ std::shared_ptr<const Mesh> first_mesh_of(RelayId self, std::shared_ptr<const Me
   return std::make_shared<const Mesh>(std::move(first));
 }
 
-Applicant::Applicant(Member member, const Secret& secret, const Secret& seed,
+Applicant::Applicant(Member member, std::vector<Secret> secrets, const Secret& seed,
                      const std::optional<PublicKey>& trusted)
-    : member_(std::move(member)), secret_(secret), trusted_(trusted), random_(seed) {
+    : member_(std::move(member)), secrets_(std::move(secrets)), trusted_(trusted), random_(seed) {
   draw_identity();
 }
 
@@ -28,12 +28,15 @@ void Applicant::draw_identity() {
 }
 
 void Applicant::ask(const Address& listed, Outlet& outlet) {
-  asked_.push_back({random_() | 1, listed});
-  post({asked_.back().question, secret_, Application{member_}}, listed, random_, outlet);
+  for (const Secret& secret : secrets_) {
+    asked_.push_back({random_() | 1, listed, secret});
+    post({asked_.back().question, secret, Application{member_}}, listed, random_, outlet);
+  }
 }
 
 void Applicant::receive(ByteView datagram) {
-  EnvelopeReader::Outcome outcome = reader_.read(datagram, secret_);
+  EnvelopeReader::Outcome outcome = reader_.read(datagram, secrets_.front(), secrets_.back());
+  const bool has_bounced = std::holds_alternative<Bounce>(outcome);
   if (auto* const bounced = std::get_if<Bounce>(&outcome))
     outcome = Envelope{bounced->question, {}, Refused{std::move(bounced->why)}};
   auto* const envelope = std::get_if<Envelope>(&outcome);
@@ -41,6 +44,7 @@ void Applicant::receive(ByteView datagram) {
   const auto asked = std::ranges::find(asked_, envelope->question, &Asked::question);
   if (asked == asked_.end()) return;
 
+  asked->bounced = has_bounced;
   if (auto* const refused = std::get_if<Refused>(&envelope->message)) {
     asked->refusal = std::move(refused->why);
   } else if (std::holds_alternative<NumberTaken>(envelope->message)) {
@@ -55,8 +59,11 @@ std::optional<std::string> Applicant::take(SignedTerms told, std::uint64_t quest
   Mesh& mesh = told.terms.mesh;
   if (trusted_ && !is_signed(*trusted_, told.terms.statement(question), told.signature))
     return "the public key is not that of its mesh";
-  if (!told.terms.names(secret_) || !told.terms.fill_in({{secret_, told.old_secret.value_or(secret_)}}))
+  if (std::ranges::none_of(secrets_, [&](const Secret& secret) { return told.terms.names(secret); }))
     return "its mesh has another secret";
+  if (!told.terms.fill_in(secrets_))
+    return "the secret is being rotated, so the --secret-file must hold both the old and the new one, a line "
+           "each";
   Member admitted = member_;
   if (std::optional<std::string> objection = admitted.apply_to(mesh)) return objection;
   mesh.relays.push_back(admitted.relay_in(mesh));
@@ -65,9 +72,15 @@ std::optional<std::string> Applicant::take(SignedTerms told, std::uint64_t quest
 }
 
 std::optional<std::string> Applicant::refusal_by(const Address& listed) const {
-  const auto found = std::ranges::find_if(
-      asked_, [&](const Asked& asked) { return asked.address == listed && asked.refusal; });
-  return found != asked_.end() ? found->refusal : std::nullopt;
+  const Asked* telling = nullptr;
+  for (const Secret& secret : secrets_) {
+    const auto found = std::ranges::find_if(asked_, [&](const Asked& asked) {
+      return asked.address == listed && asked.secret == secret && asked.refusal;
+    });
+    if (found == asked_.end()) return std::nullopt;
+    if (telling == nullptr || telling->bounced) telling = &*found;
+  }
+  return telling != nullptr ? telling->refusal : std::nullopt;
 }
 
 }  // namespace tw::joining

@@ -12,7 +12,8 @@ class Applicant {
  public:
   /// It draws the id, and the name if there is none. Answers come to the member's trunk address, which shows
   /// that the mesh can reach it there. With no `trusted` key, it trusts whoever has seen its random question.
-  Applicant(Member member, const Secret& secret, const Secret& seed,
+  /// Amid a rotation it needs both `secrets`, in either order.
+  Applicant(Member member, std::vector<Secret> secrets, const Secret& seed,
             const std::optional<PublicKey>& trusted = {});
 
   /// Repeat it for as long as there is no answer.
@@ -22,14 +23,16 @@ class Applicant {
   [[nodiscard]] const Relay& relay() const { return member_.relay; }
   /// The listed relays and this one, once it has been admitted.
   [[nodiscard]] const std::optional<Mesh>& mesh() const { return mesh_; }
-  /// What the relay at that address has against it.
+  /// What the relay at that address has against it, once it has refused each secret.
   [[nodiscard]] std::optional<std::string> refusal_by(const Address& listed) const;
 
  private:
   struct Asked {
     std::uint64_t question = 0;
     Address address;
+    Secret secret{};
     std::optional<std::string> refusal{};
+    bool bounced = false;  ///< The relay could not read it.
   };
 
   void draw_identity();
@@ -38,7 +41,7 @@ class Applicant {
 
   Member member_;
   bool named_ = !member_.relay.name.empty();
-  Secret secret_;
+  std::vector<Secret> secrets_;  ///< One or two.
   std::optional<PublicKey> trusted_;
   Random random_;
   EnvelopeReader reader_;

@@ -29,10 +29,6 @@ constexpr Duration kReloadsTakeAtMost = 10min;
 /// So many speak for a large mesh, where to poll all would take minutes.
 constexpr std::size_t kObjectorsEnough = 16;
 
-constexpr const char* kSecretIsOld =
-    "the secret is being rotated, and only the new one admits a relay, by a listed one that can tell "
-    "which that is";
-
 }  // namespace
 
 Directory::Directory(Context& context, Watch& watch)
@@ -92,22 +88,20 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
       joining::Member(application.member).apply_to(joining::listed_part_of(mesh));
   if (members_.is_full())
     objection = fmt::format("the mesh has {} joined relays already", joining::Members::kMax);
-  if (!rotation_.is_newest(asked.secret)) objection = kSecretIsOld;
   if (is_joined(context_.self)) objection = "it is a joined relay itself; name one of the mesh file";
   if (context_.removed) objection = "the other relays' mesh file does not list it";
   if (objection) return answer(asked, relay.trunk_address, joining::Refused{*std::move(objection)});
   if (mesh.find(mesh.id_for(number_of(relay.id))) != nullptr)
     return answer(asked, relay.trunk_address, joining::NumberTaken{});
-  tell_terms(asked, relay.trunk_address, mesh.signing_key, asked.question,
-             asked.secret == mesh.secret ? mesh.other_secret : mesh.secret);
+  tell_terms(asked, relay.trunk_address, mesh.signing_key, asked.question);
 }
 
 void Directory::tell_terms(const Envelope& asked, const Address& to, const Secret& signing_key,
-                           std::uint64_t challenge, const std::optional<Secret>& old_secret) {
+                           std::uint64_t challenge) {
   if (!answer_budget_.take(kDirectoryAnswerRate, context_.now, kSigningCost)) return;
   Terms terms = Terms::of(*context_.mesh);
   const Signature signature = sign(signing_key, terms.statement(challenge));
-  answer(asked, to, joining::SignedTerms{std::move(terms), signature, old_secret, rotation_.other_is_old()});
+  answer(asked, to, joining::SignedTerms{std::move(terms), signature, rotation_.other_is_old()});
 }
 
 std::uint64_t Directory::challenge_for(Question question) const {

@@ -106,12 +106,10 @@ struct Terms {
 
 struct SignedTerms {
   Terms terms;
-  Signature signature{};  ///< An Application's challenge is its question.
-  /// For an applicant amid a rotation, which has shown that it holds the new one.
-  std::optional<Secret> old_secret{};
+  Signature signature{};      ///< An Application's challenge is its question.
   bool other_is_old = false;  ///< So a relay that lacks the other secret need not wait for it.
 
-  void fields(auto& io) { io(signature, old_secret, other_is_old, terms); }
+  void fields(auto& io) { io(signature, other_is_old, terms); }
 };
 
 /// The same whichever of a rotation's two is in use.

@@ -37,10 +37,6 @@ void Rotation::follow(const Mesh& mesh, std::span<const Secret> used, Instant no
   if (signing_keys_.size() > kSigningKeysKept) signing_keys_.pop_back();
 }
 
-bool Rotation::is_newest(const Secret& secret) const {
-  return accepted_.size() == 1 || (old_ && secret != *old_);
-}
-
 bool Rotation::lacks_secret(RelayId joined, Instant now) const {
   const auto found = held_.find(joined);
   return accepted_.size() > 1 && now <= began_at_ + kSwapHeldUpMax && found != held_.end() && !found->second;

@@ -1,7 +1,7 @@
 // What a listed relay remembers as its secrets and its signing key change.
 //
-// A new secret is never sent, since nothing tells a joined relay from anybody else who has the old one. Each
-// reads it from its own file.
+// No secret is ever sent, since nothing tells a joined relay from anybody else who has one of the two. Each
+// reads them from its own file.
 #pragma once
 
 #include <deque>
@@ -30,8 +30,6 @@ class Rotation {
   void follow(const Mesh& mesh, std::span<const Secret> used, Instant now);
   void note(const SecretsHeld& held) { held_[held.from] = held.both; }
 
-  /// Whether a holder of this secret, which the mesh accepts, has nothing to gain from the other.
-  [[nodiscard]] bool is_newest(const Secret& secret) const;
   [[nodiscard]] bool other_is_old() const { return other_is_old_; }
   /// Of the last secret that we saw retired.
   [[nodiscard]] const std::optional<Secret>& retirement() const { return retirement_; }
