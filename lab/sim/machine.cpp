@@ -33,6 +33,7 @@ struct Machine::Process {
   std::uint8_t threads = 0;
   unsigned reloads_due = 0;
   Instant paused_until = kLongAgo;
+  Duration paused_in_all{};
   Instant any_thread_stopped_until = kLongAgo;
   std::map<PortIndex, std::uint64_t> states_held;
   std::unique_ptr<ControlThread> control;
@@ -315,6 +316,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const Instant began = timeline_.now();
     const auto slept = std::chrono::duration_cast<Duration>(
         std::min(machine_.now() - finished_, meant_to_sleep_) * (1 - machine_.crowding));
+    awake_since_ += slept;
     take_step_count();
     for (Order& order : std::exchange(orders_, {})) {
       if (const auto* const use = std::get_if<order::UseView>(&order))
@@ -336,6 +338,12 @@ class Machine::ShardThread : public Thread, public ShardHost {
     process_.any_thread_stopped_until = std::max(process_.any_thread_stopped_until, timeline_.now() + busy);
     free_at_ = timeline_.now() + busy;
     wake_after(meant_to_sleep_, busy);
+  }
+
+  double take_waiting_share() override {
+    const Duration paused = process_.paused_in_all - std::exchange(paused_before_, process_.paused_in_all);
+    const Duration awake = timeline_.now() - std::exchange(awake_since_, timeline_.now());
+    return paused > 0ns ? to_seconds(paused) / to_seconds(std::max(paused, awake)) : 0;
   }
 
   void work_on(std::size_t bytes, std::int64_t weight) {
@@ -394,6 +402,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
   std::vector<Order> orders_;
   std::vector<Report> stuck_cuts_;
   Instant finished_ = kLongAgo;
+  Duration paused_before_{};
+  Instant awake_since_ = timeline_.now();  ///< As if all its sleep since the last reading had come first.
   Duration meant_to_sleep_{};
   std::vector<std::byte> will_memory_ = std::vector<std::byte>(Wills::bytes_for(kWillsMax));
   FallibleHost game_host_{machine_.game_processes, [this] { return clock_after_steps(); },
@@ -480,7 +490,9 @@ void Machine::drain() {
 
 void Machine::pause(Duration span) {
   if (!is_running()) return;
+  const Instant from = std::max(process_->paused_until, around_.timeline.now());
   process_->paused_until = std::max(process_->paused_until, around_.timeline.now() + span);
+  process_->paused_in_all += process_->paused_until - from;
   process_->any_thread_stopped_until = std::max(process_->any_thread_stopped_until, process_->paused_until);
 }
 

@@ -88,6 +88,8 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("uptime_seconds", "Since the process started.", to_seconds(status.uptime));
   out.gauge("ready", "1 once it has heard from the mesh.", status.ready);
   out.gauge("draining", "1 while it hands its matches over.", status.draining);
+  out.gauge("ailing", "1 while its machine is judged much slower than its neighbours.",
+            status.ailment != Ailment::kNone);
   out.gauge("matches_leading", "Matches that it leads.", total(status, &report::Load::leading));
   out.gauge("matches_lacking_a_seat", "Matches that it leads which have not been whole for 3 s.",
             total(status, &report::Load::lacking_a_seat));
@@ -210,6 +212,7 @@ void put_steps(Exposition& out, const reply::Status& status) {
 void put_sites(Exposition& out, const reply::Status& status, const Mesh& mesh) {
   struct Summary {
     std::uint64_t down = 0;
+    std::uint64_t ailing = 0;
     std::uint64_t room = 0;
     bool holds_seats = false;
     std::optional<Duration> rtt;
@@ -223,6 +226,7 @@ void put_sites(Exposition& out, const reply::Status& status, const Mesh& mesh) {
       ++site.down;
       continue;
     }
+    site.ailing += peer.ailment != Ailment::kNone ? 1 : 0;
     site.room += peer.room;
     if (peer.rtt) site.rtt = std::min(*peer.rtt, site.rtt.value_or(Duration::max()));
     if (!peer.same_mesh) ++disagreeing;
@@ -230,6 +234,8 @@ void put_sites(Exposition& out, const reply::Status& status, const Mesh& mesh) {
   out.gauge("peers_with_other_mesh", "Relays whose mesh file lists other sites or relays.", disagreeing);
   out.family("site_relays_down", "gauge", "Relays of a site that it does not hear.");
   for (const auto& [label, site] : sites) out.sample(label, site.down);
+  out.family("site_relays_ailing", "gauge", "Relays of a site that are ailing.");
+  for (const auto& [label, site] : sites) out.sample(label, site.ailing);
   out.family("site_room", "gauge",
              "More matches that a site's relays offer to lead. Absent if all are entry relays.");
   for (const auto& [label, site] : sites) {

@@ -75,6 +75,7 @@ Json peers_json(const reply::Status& status, const Mesh& mesh) {
                     {"standing_by", peer.standing_by},
                     {"lacking_a_seat", is_joined(peer.seat.id) ? Json(peer.lacking_a_seat) : Json()},
                     {"has_closed_port", peer.has_closed_port},
+                    {"ailing", name_of(peer.ailment)},
                     {"room", peer.room},
                     {"spare_cores", peer.spare_millicores / 1000.0}});
   }
@@ -179,6 +180,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"ready", status.ready},
           {"draining", status.draining},
           {"drained", status.drained},
+          {"ailing", name_of(status.ailment)},
           {"drain_waits_for", drain_waits_for(status)},
           {"io", network.back_end},
           {"io_refusal", network.shortfall()},

@@ -50,7 +50,12 @@ class SizeLimit {
     // since the last frame.
     if (step_ + 1U < kSteps.size() && largest_ <= kSteps[step_ + 1U]) count_gap(arrived);
     // All the pieces of a message that needs larger ones than the least size.
-    if (step_ + 1U == kSteps.size() && lost >= std::int64_t{Piece::kCountMax}) take_fragment(arrived);
+    if (gaps_ == 0) vanished_ = 0;
+    if (step_ + 1U == kSteps.size() && lost >= std::int64_t{Piece::kCountMax}) {
+      take_fragment(arrived);
+      ++vanished_;
+    }
+    heard_at_ = arrived;
   }
   /// That datagram held a frame, or a piece of some message, that was of no use by itself.
   void take_fragment(Instant arrived) {
@@ -78,8 +83,11 @@ class SizeLimit {
   }
   /// Even the least size is too large, though the authority is sending.
   [[nodiscard]] bool is_hopeless(Instant now) const {
-    return step_ + 1U == kSteps.size() && is_swallowing(now, kGapsOnceCarried, kLastPatience) &&
-           now < fragment_at_ + kFragmentFresh;
+    if (step_ + 1U != kSteps.size()) return false;
+    // It tries such a large message ever more seldom.
+    if (vanished_ >= kGaps && is_swallowing(now, kGaps, kLastPatience))
+      return now < heard_at_ + kFragmentFresh;
+    return is_swallowing(now, kGapsOnceCarried, kLastPatience) && now < fragment_at_ + kFragmentFresh;
   }
 
  private:
@@ -105,7 +113,9 @@ class SizeLimit {
   bool carried_full_ = false;
   bool after_gap_ = false;  ///< The last datagram was, and that has not been counted.
   std::size_t largest_ = 0;
-  unsigned gaps_ = 0;  ///< Since the last frame, or the last datagram of about this size.
+  unsigned gaps_ = 0;      ///< Since the last frame, or the last datagram of about this size.
+  unsigned vanished_ = 0;  ///< Of those, the ones that took all the pieces of a message.
+  Instant heard_at_ = kLongAgo;
   Instant first_gap_at_ = kNever;
   Instant fragment_at_ = kLongAgo;
   Instant test_at_ = kNever;

@@ -45,7 +45,7 @@ void Parts::follow_directory() {
 void Parts::beat() {
   follow_directory();
   capacity_.report_quiet_ports(watch.ports);
-  watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys());
+  watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys(), capacity_.stalls());
   watch.beat();
   if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
   const bool relays_changed = watch.view_is_outdated();
@@ -191,6 +191,7 @@ reply::Status Parts::status() const {
                        .ready = ready && !context.removed,
                        .draining = context.draining,
                        .drained = drained,
+                       .ailment = watch.view()->of(watch.view()->me()).load.symptoms.ailment,
                        .caught_up = repair_.is_caught_up() && recorder.mender.is_caught_up(),
                        .results_unsaved = saver_.unsaved(),
                        .store_trouble = context.store_trouble(),
@@ -230,7 +231,8 @@ reply::Status Parts::status() const {
                             .threads = relay.threads,
                             .drained = condition.drain_end == DrainEnd::kDone,
                             .lacking_a_seat = condition.load.lacking_a_seat,
-                            .has_closed_port = !condition.load.closed_ports.empty()});
+                            .has_closed_port = !condition.load.closed_ports.empty(),
+                            .ailment = condition.load.symptoms.ailment});
   }
   for (std::size_t site = 0; site < view.site_relays.size(); ++site)
     status.scales.emplace(view.mesh->sites[site].label(), scale_of(view, static_cast<SiteIndex>(site)));

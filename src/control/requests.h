@@ -243,6 +243,7 @@ struct Status {
     bool drained = false;              ///< It said that its drain had ended, and that it owed nothing.
     std::uint32_t lacking_a_seat = 0;  ///< Only joined relays say.
     bool has_closed_port = false;
+    Ailment ailment = Ailment::kNone;
   };
 
   /// Since the relay started.
@@ -265,6 +266,7 @@ struct Status {
   bool ready = false;  ///< See ControlPlane::ready().
   bool draining = false;
   bool drained = false;
+  Ailment ailment = Ailment::kNone;
   std::string drain_debt{};  ///< What only its disk has, once its seats are gone. If `drained`, it gave up.
   std::map<std::string, SiteScale> scales{};  ///< By site.
   std::string

@@ -72,7 +72,9 @@ inline constexpr Duration kHarmAfter = 250ms;
 inline constexpr Duration kTenureMin = 1s;
 /// How long a handoff waits for a moment at which no player is holding back the seal.
 inline constexpr Duration kGoodMomentWait = 400ms;
-/// A relay that gave a match up in trouble is not offered it back sooner.
+/// A relay that gave a match up in trouble is not offered it back sooner. See MoveMemory for this and the
+/// next.
 inline constexpr Duration kAvoidTroubled = 7s;
+inline constexpr Duration kMovesRemembered = 10min;
 
 }  // namespace tw::timing

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "mesh/symptoms.h"
 
 namespace tw {
 
@@ -49,7 +50,7 @@ struct RelayLoad {
   /// The memory that new seats could still book, beside its reserve.
   std::uint32_t seat_room_kib = ~0U;
   std::uint32_t process_room = ~0U;  ///< For new matches, on its fullest thread: any may be given a seat.
-  /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
+  /// It is near its limit, may be ailing, or lately had to give matches up. Well short of the load at which
   /// it sheds, so that a match does not go back and forth.
   bool pressed = false;
   bool no_guests = false;  ///< It keeps what room it has for the players of its own region.
@@ -61,7 +62,9 @@ struct RelayLoad {
   std::uint16_t waiting_permille = 0;
   std::uint32_t lacking_a_seat = 0;          ///< At a joined relay, which may have no API to tell it.
   std::vector<std::uint8_t> closed_ports{};  ///< Its threads that other sites cannot reach, counted from 1.
+  Symptoms symptoms{};
 
+  [[nodiscard]] bool is_ailing() const { return symptoms.ailment != Ailment::kNone; }
   [[nodiscard]] bool is_closed(std::uint8_t port) const {
     return std::ranges::count(closed_ports, port) != 0;
   }
@@ -78,10 +81,10 @@ struct RelayLoad {
 
   void fields(auto& io) {
     // Few relays have any links or waits to tell of, and their beacons are no longer for it.
-    auto flags = static_cast<std::uint8_t>((pressed ? 1 : 0) | (linked.empty() ? 0 : 2) |
-                                           (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8) |
-                                           (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32) |
-                                           (lacking_a_seat == 0 ? 0 : 64) | (unsettled ? 128 : 0));
+    auto flags = static_cast<std::uint16_t>(
+        (pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8) |
+        (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32) | (lacking_a_seat == 0 ? 0 : 64) |
+        (unsettled ? 128 : 0) | (symptoms == Symptoms{} ? 0 : 256));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       pressed = (flags & 1) != 0;
@@ -93,6 +96,7 @@ struct RelayLoad {
     if ((flags & 16) != 0) io(process_room);
     if ((flags & 32) != 0) io(closed_ports);
     if ((flags & 64) != 0) io(lacking_a_seat);
+    if ((flags & 256) != 0) io(symptoms);
   }
 };
 

@@ -181,7 +181,6 @@ struct RelayCondition {
 struct Shedding {
   std::bitset<256> overloaded;     ///< By port: its core or its link has been too full for too long.
   std::bitset<256> short_of_link;  ///< By port: it has thinned frames for its link for more than a moment.
-  bool stalling = false;           ///< Its machine keeps stopping it.
 };
 
 class Cells;

@@ -33,11 +33,13 @@ std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
 }
 
 std::optional<RelayId> choose_standby(const Placing& placing) {
-  return recruit(Placer(placing).new_standby(), placing);
+  const Relay* const sound = Placer(placing).new_standby();
+  return recruit(sound != nullptr ? sound : Placer(placing, Placer::Ailing::kTaken).new_standby(), placing);
 }
 
 std::optional<RelayId> choose_site_mate(const Placing& placing) {
-  return id_of(Placer(placing).site_mate());
+  const Relay* const sound = Placer(placing).site_mate();
+  return id_of(sound != nullptr ? sound : Placer(placing, Placer::Ailing::kTaken).site_mate());
 }
 
 std::vector<RelayId> rank_standbys(const Placing& placing) {
@@ -54,6 +56,11 @@ std::optional<RelayId> better_authority(const Placing& placing) {
 
 std::optional<RelayId> better_standby(const Placing& placing) {
   return recruit(Placer(placing).better_standby(), placing);
+}
+
+bool is_ailing(const MeshView& view, RelayId relay) {
+  const Relay* const found = view.mesh->find(relay);
+  return found != nullptr && view.of(*found).load.is_ailing();
 }
 
 Duration round_trip_to(const MeshView& view, RelayId relay) {

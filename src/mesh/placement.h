@@ -50,12 +50,15 @@ bool heir_is_overbooked(const Placing& placing, RelayId first_heir);
 std::optional<RelayId> better_authority(const Placing& placing);
 
 /// A relay that would make a clearly better standby than the worst of `standbys`, or that has room to
-/// inherit the match when they have none.
+/// inherit the match when they have none. Or one that has room, in place of one that is ailing.
 std::optional<RelayId> better_standby(const Placing& placing);
 
 /// Whether a match that is limited to these sites, if any, may run on a relay. One that says it has moved
 /// must be allowed at both places.
 bool is_within(std::span<const std::string> allowed_sites, const MeshView& view, const Relay& relay);
+
+/// By its own verdict: see control::Vitals.
+bool is_ailing(const MeshView& view, RelayId relay);
 
 /// Our latest round trip to a relay, or a cautious guess.
 Duration round_trip_to(const MeshView& view, RelayId relay);

@@ -45,6 +45,7 @@ bool Placer::able(const Relay& relay) const {
   const RelayCondition& condition = view_.of(relay);
   const bool stays =
       !condition.draining || view_.drain_order(placing_.relieves) < view_.drain_order(relay.id);
+  if (condition.load.is_ailing() && ailing_ == Ailing::kShunned) return false;
   return condition.up && stays && condition.offers(placing_.spec.game) &&
          !condition.load.is_closed(relay.port_for(placing_.match)) &&
          is_within(placing_.spec.allowed_sites, view_, relay) &&

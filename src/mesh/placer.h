@@ -40,8 +40,12 @@ int diameter_ms(const MeshView& view, const SiteSet& sites);
 
 class Placer {
  public:
-  explicit Placer(const Placing& placing)
+  /// Only a group that could have no other seat takes one on a relay that is ailing.
+  enum class Ailing : std::uint8_t { kShunned, kTaken };
+
+  explicit Placer(const Placing& placing, Ailing ailing = Ailing::kShunned)
       : placing_(placing),
+        ailing_(ailing),
         view_(placing.view),
         mesh_(*view_.mesh),
         me_(view_.me()),
@@ -131,6 +135,7 @@ class Placer {
   }
 
   const Placing& placing_;
+  Ailing ailing_;
   const MeshView& view_;
   const Mesh& mesh_;
   const Relay& me_;

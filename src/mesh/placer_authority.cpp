@@ -13,8 +13,6 @@ constexpr Duration kRespite = 5s;
 constexpr Duration kHomecoming = 4s;
 /// Others may be sending it matches too.
 constexpr double kMatchesOfRoomMin = 2;
-/// The most lag that players are given to get away from a machine that stalls.
-constexpr int kSteadinessWorthMs = 15;
 
 }  // namespace
 
@@ -60,14 +58,12 @@ const Relay* Placer::leader_at(SiteIndex site, Move move) const {
 const Relay* Placer::relief() const {
   const PortIndex port = me_.port_for(placing_.match);
   const bool short_of_link = view_.shedding.short_of_link[port];
-  const bool overloaded = short_of_link || view_.shedding.overloaded[port];
-  if (!overloaded && !view_.shedding.stalling) return nullptr;
-  const Move move = short_of_link ? Move::kLinkRelief : overloaded ? Move::kRelief : Move::kBetterSite;
+  if (!short_of_link && !view_.shedding.overloaded[port]) return nullptr;
+  const Move move = short_of_link ? Move::kLinkRelief : Move::kRelief;
   double share = 0;
   for (const SiteLag& lag : placing_.spec.sites) {
     const std::optional<SiteIndex> site = mesh_.find_site(lag.site);
     if (!site || *site == me_.site) continue;
-    if (!overloaded && lag_ms(*site) > lag_ms(me_.site) + kSteadinessWorthMs) break;
     const Relay* const leader = leader_at(*site, move);
     if (leader == nullptr) continue;
     share += share_for(*leader, move);
@@ -81,7 +77,8 @@ const Relay* Placer::relief() const {
 const Relay* Placer::better_authority() const {
   const MatchSpec& spec = placing_.spec;
   const std::string& here = mesh_.sites[me_.site].name;
-  if (here == spec.pinned_site) return nullptr;
+  if (here == spec.pinned_site)
+    return view_.of(me_).load.is_ailing() && our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
 
   for (std::size_t i = spec.pinned_site.empty() ? 1 : 0; i <= spec.sites.size(); ++i) {
     const bool pinned = i == 0;
@@ -96,7 +93,9 @@ const Relay* Placer::better_authority() const {
     }
     const bool expected = std::ranges::any_of(leaders_at(*site, move), [&](const Relay* relay) {
       const RelayCondition& condition = view_.of(*relay);
-      if (condition.well() && std::ranges::count(placing_.avoid, relay->id) != 0) return true;
+      if (condition.well() &&
+          (condition.load.is_ailing() || std::ranges::count(placing_.avoid, relay->id) != 0))
+        return true;
       return placing_.now < (condition.well() ? condition.steady_at : condition.since + kPatience);
     });
     if (expected) break;

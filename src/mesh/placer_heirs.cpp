@@ -34,7 +34,7 @@ bool Placer::has_heir(RelayId but) const {
 /// none, the least overbooked is the likeliest.
 double Placer::heir_time(RelayId id) const {
   const Relay* const relay = mesh_.find(id);
-  if (relay == nullptr || !view_.of(*relay).well()) return kUnfit;
+  if (relay == nullptr || !view_.of(*relay).well() || view_.of(*relay).load.is_ailing()) return kUnfit;
   if (mesh_.sites[relay->site].name == placing_.spec.pinned_site) return 0;
   const auto mates = std::ranges::count_if(view_.site_relays[relay->site],
                                            [&](const Relay* mate) { return view_.of(*mate).well(); });

@@ -169,7 +169,8 @@ bool Placer::is_misplaced(const Relay& standby) const {
 RelayId Placer::least_useful_standby() const {
   return std::ranges::min(placing_.standbys, {}, [&](RelayId id) {
     const Relay* const relay = mesh_.find(id);
-    if (relay == nullptr || !view_.of(*relay).well()) return std::tuple(0, 0.0, 0);
+    if (relay == nullptr || !view_.of(*relay).well()) return std::tuple(-1, 0.0, 0);
+    if (view_.of(*relay).load.is_ailing()) return std::tuple(0, 0.0, 0);
     const SiteSet rest = sites_of(mesh_, placing_.standbys, id);
     const bool doubled = relay->site == me_.site || rest.contains(relay->site);
     const int misplaced = is_misplaced(*relay) ? 1 : 0;
@@ -198,6 +199,12 @@ const Relay* Placer::standby_to_inherit(RelayId leaving) const {
 const Relay* Placer::better_standby() const {
   if (placing_.standbys.empty() || !our_turn(kMovedShareMax / 2)) return nullptr;
   const Relay* const leaving = mesh_.find(least_useful_standby());
+  if (leaving != nullptr && view_.of(*leaving).load.is_ailing()) {
+    const Relay* const joining = standby_beside(leaving->id, Need::kCell);
+    const SiteSet staying = sites_of(mesh_, placing_.standbys, leaving->id);
+    const double reach = spread(staying.with(leaving->site)) + kReach;
+    return joining != nullptr && spread(staying.with(joining->site)) <= reach ? joining : nullptr;
+  }
   if (leaving == nullptr || clearly_better(leaving->site)) return nullptr;
   if (is_misplaced(*leaving)) return standby_beside(leaving->id, Need::kCell);
   if (!has_heir(kNoRelay)) return standby_to_inherit(leaving->id);

@@ -54,6 +54,7 @@ class Capacity {
 
   [[nodiscard]] RelayLoad load();
   [[nodiscard]] std::vector<SeatCosts> costs() const { return costs_.published(context_.games); }
+  [[nodiscard]] double stalls() const { return strain_.stalls(); }
   [[nodiscard]] Shedding shedding() const { return strain_.shedding(context_.now); }
   /// Every thread has reported, well after `since`, that it holds no seat.
   [[nodiscard]] bool is_empty(Instant since) const;

@@ -101,7 +101,7 @@ void Creations::refuse(Open::iterator entry) {
 }
 
 /// At random, in proportion to their room: every relay that takes requests sees the same stale loads.
-const Relay* Creations::choose_at(const std::string& site_name, Creation& creation) {
+const Relay* Creations::choose_at(const std::string& site_name, Creation& creation, bool ailing) {
   const MeshView& view = *watch_.view();
   const std::optional<SiteIndex> site = view.mesh->find_site(site_name);
   if (!site) return nullptr;
@@ -113,6 +113,7 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
   for (const Relay* relay : view.site_relays[*site]) {
     const RelayCondition& condition = view.of(*relay);
     if (!condition.can_host(creation.lobby.spec.game) || creation.tried.contains(relay->id)) continue;
+    if (condition.load.is_ailing() != ailing) continue;
     if (guest && (condition.load.no_guests || creation.refusals_abroad == kRefusalsTelling)) {
       creation.met_full = true;
       continue;
@@ -134,11 +135,17 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
   return winner;
 }
 
+/// An ailing relay founds only a match that no other may: one pinned to its site, or limited to such sites.
 const Relay* Creations::choose(Creation& creation) {
-  if (const Relay* pinned = choose_at(creation.lobby.spec.pinned_site, creation)) return pinned;
-  for (const SiteLag& lag : creation.lobby.sites) {
-    if (const Relay* relay = choose_at(lag.site, creation)) return relay;
-    creation.spilled |= creation.met_full;
+  for (const bool ailing : {false, true}) {
+    if (const Relay* pinned = choose_at(creation.lobby.spec.pinned_site, creation, ailing)) return pinned;
+  }
+  for (const bool ailing : {false, true}) {
+    for (const SiteLag& lag : creation.lobby.sites) {
+      if (const Relay* relay = choose_at(lag.site, creation, ailing)) return relay;
+      creation.spilled |= creation.met_full;
+    }
+    if (creation.met_full) break;
   }
   return nullptr;
 }

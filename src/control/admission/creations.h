@@ -64,7 +64,7 @@ class Creations {
   [[nodiscard]] bool may_wait_for_room(const Creation& creation) const;
   void start_over(Open::iterator entry);
   [[nodiscard]] const Relay* choose(Creation& creation);
-  [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation);
+  [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation, bool ailing);
   void note_no_room(Creation& creation, const reply::Full& reason);
   void tend(Open::iterator entry);
   void refuse(Open::iterator entry);

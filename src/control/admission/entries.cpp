@@ -43,7 +43,9 @@ Cells::WayIn entry_at(const MeshView& view, std::string_view site, const MatchId
   const std::optional<SiteIndex> index = view.mesh->find_site(site);
   if (!index) return {};
   const std::vector<Cells::WayIn> ways = view.cells->entries(*index, match, seat);
-  const auto is_well = [&](const Cells::WayIn& way) { return view.of(*way.relay).well(); };
+  const auto is_well = [&](const Cells::WayIn& way) {
+    return std::pair(view.of(*way.relay).well(), !view.of(*way.relay).load.is_ailing());
+  };
   return ways.empty() ? Cells::WayIn{} : std::ranges::max(ways, {}, is_well);
 }
 
@@ -64,7 +66,7 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView&
   // If too few are well, the ticket may outlast the others' trouble.
   for (const bool must_be_well : {true, false}) {
     const auto will_do = [&](const Relay& relay) {
-      return relay.entry && (!must_be_well || view.of(relay).well());
+      return relay.entry && (!must_be_well || (view.of(relay).well() && !view.of(relay).load.is_ailing()));
     };
     const auto counts = [&](const TicketRelay& relay) { return will_do(*mesh.find(relay.relay)); };
     std::set<std::string> sites;

@@ -1,6 +1,6 @@
 #include "control/admission/strain.h"
 
-#include <utility>
+#include <cmath>
 
 namespace tw::control {
 namespace {
@@ -17,10 +17,7 @@ constexpr Duration kLinkShortTolerated = 500ms;
 
 /// A thread that does not run for this long costs each of its matches a frame.
 constexpr Duration kStall = 20ms;
-/// Of the seconds remembered. They are far apart, so that matches move only to a machine that is clearly
-/// steadier.
-constexpr std::size_t kStallsUnsteady = 3;
-constexpr std::size_t kStallsTooMany = 10;
+constexpr double kPeriodsRemembered = 15;
 
 /// A relay that has to give matches up again waits twice as long as before, and this much more.
 constexpr Duration kWaitStep = 10s;
@@ -43,19 +40,14 @@ void Strain::note(std::size_t lane, double use, const report::Load& load, Instan
   const bool link_short = load.link_limit_met && load.slowed > 0;
   if (link_short && now > its.link_short_at + kSlowingGapMax) its.link_short_since = now;
   if (link_short) its.link_short_at = now;
-  note_stall(load.longest_wait >= kStall && use < kPressed, now);
-  if (load.leading > 0 && (now - its.overloaded_since >= kOverloadTolerated || keeps_stalling()))
-    note_shedding(now);
+  // A thread that is full keeps itself waiting.
+  const bool stalled = load.longest_wait >= kStall && load.busy - load.waiting < kPressed;
+  its.stalls = std::lerp(its.stalls, stalled ? 1 : 0, 1 / kPeriodsRemembered);
+  if (load.leading > 0 && now - its.overloaded_since >= kOverloadTolerated) note_shedding(now);
 }
 
-void Strain::note_stall(bool stalled, Instant now) {
-  const std::int64_t second = now.time_since_epoch() / 1s;
-  stalls_ <<= static_cast<std::size_t>(std::max<std::int64_t>(0, second - std::exchange(second_, second)));
-  if (stalled) stalls_.set(0);
-}
-
-bool Strain::keeps_stalling() const {
-  return stalls_.count() >= kStallsTooMany;
+double Strain::stalls() const {
+  return std::ranges::max(lanes_, {}, &Lane::stalls).stalls;
 }
 
 void Strain::note_shedding(Instant now) {
@@ -68,7 +60,7 @@ void Strain::note_shedding(Instant now) {
 }
 
 Shedding Strain::shedding(Instant now) const {
-  Shedding shedding{.stalling = keeps_stalling()};
+  Shedding shedding;
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
     const Lane& lane = lanes_[index];
     shedding.overloaded[index + 1] = now - lane.overloaded_since >= kOverloadTolerated;
@@ -81,8 +73,7 @@ Shedding Strain::shedding(Instant now) const {
 bool Strain::is_pressed(Instant now) const {
   double use = 0;
   for (const Lane& lane : lanes_) use += lane.use;
-  return use > kPressed * static_cast<double>(lanes_.size()) || stalls_.count() >= kStallsUnsteady ||
-         now < shed_at_ + wait_;
+  return use > kPressed * static_cast<double>(lanes_.size()) || now < shed_at_ + wait_;
 }
 
 }  // namespace tw::control

@@ -2,7 +2,6 @@
 // back.
 #pragma once
 
-#include <bitset>
 #include <vector>
 
 #include "exchange/exchange.h"
@@ -19,23 +18,22 @@ class Strain {
   [[nodiscard]] Shedding shedding(Instant now) const;
   /// No running match should move here.
   [[nodiscard]] bool is_pressed(Instant now) const;
+  /// The share of its worst thread's recent periods in which the machine stopped that thread.
+  [[nodiscard]] double stalls() const;
 
  private:
   struct Lane {
     double use = 0;
+    double stalls = 0;
     Instant link_short_since = kLongAgo;
     Instant link_short_at = kLongAgo;
     Instant slowed_at = kLongAgo;
     Instant overloaded_since = kNever;
   };
 
-  [[nodiscard]] bool keeps_stalling() const;
   void note_shedding(Instant now);
-  void note_stall(bool stalled, Instant now);
 
   std::vector<Lane> lanes_;
-  std::bitset<20> stalls_;  ///< Which of the last seconds had one, the present second first.
-  std::int64_t second_ = 0;
   Instant shed_at_ = kLongAgo;
   Duration wait_{};  ///< After that, before it takes running matches again.
 };

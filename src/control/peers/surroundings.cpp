@@ -46,6 +46,19 @@ std::vector<RelayId> choose_neighbours(const MeshView& view) {
   return neighbours;
 }
 
+std::vector<RelayId> fellow_entries(const MeshView& view, std::span<const RelayId> neighbours) {
+  if (!view.me().entry) return {};
+  std::set<SiteIndex> sites{view.me().site};
+  for (const RelayId id : neighbours) sites.insert(view.mesh->find(id)->site);
+  std::vector<RelayId> fellows;
+  for (const Relay& relay : view.mesh->relays) {
+    if (relay.entry && relay.id != view.self && sites.contains(relay.site) &&
+        std::ranges::count(neighbours, relay.id) == 0)
+      fellows.push_back(relay.id);
+  }
+  return fellows;
+}
+
 std::vector<Distance> distances_from_here(const MeshView& view) {
   std::vector<Distance> row(view.mesh->sites.size());
   for (const Relay& relay : view.mesh->relays) {

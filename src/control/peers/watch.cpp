@@ -88,6 +88,7 @@ void Watch::relays_changed() {
   undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
   agreement_.mesh_changed();
   neighbours_.clear();
+  fellow_entries_.clear();
   neighbours_chosen_at_ = kLongAgo;
   outdated_ = true;
 }
@@ -116,6 +117,49 @@ std::shared_ptr<const Mesh> Watch::as_run(std::shared_ptr<const Mesh> mesh) cons
     amended->relays[mesh->index_of(relay)].threads = record->second.threads;
   }
   return amended ? amended : std::move(mesh);
+}
+
+void Watch::set_own(const RelayLoad& load, std::vector<SeatCosts> costs,
+                    std::vector<std::uint32_t> thread_standbys, double stalls) {
+  review_vitals(stalls);
+  own_.load = load;
+  own_.load.closed_ports = ports.closed();
+  own_.load.symptoms = vitals_.symptoms();
+  own_.load.pressed |= vitals_.is_suspect();
+  if (own_.load.is_ailing()) own_.load.room = 0;
+  own_costs_ = std::move(costs);
+  own_standbys_ = std::move(thread_standbys);
+}
+
+void Watch::review_vitals(double stalls) {
+  std::vector<Vitals::Neighbour> neighbours;
+  Vitals::Neighbourhood others;
+  const auto count = [&](RelayId id, const RelayCondition& condition) {
+    others.size += condition.up ? 1 : 0;
+    if (!condition.up || !condition.load.is_ailing()) return;
+    ++others.ailing;
+    others.ailing_first += id < context_.self ? 1 : 0;
+  };
+  for (const RelayId id : neighbours_) {
+    const Record& its = records_.at(id);
+    count(id, its.condition);
+    if (its.condition.up)
+      neighbours.push_back(
+          {its.soundings.late_share(), its.soundings.clock_error(), its.condition.load.symptoms});
+  }
+  for (const RelayId id : fellow_entries_) count(id, records_.at(id).condition);
+  const Ailment before = vitals_.symptoms().ailment;
+  vitals_.review(neighbours, others, stalls, context_.now);
+  const Symptoms& symptoms = vitals_.symptoms();
+  if (symptoms.ailment == before) return;
+  if (symptoms.ailment == Ailment::kNone) {
+    context_.host.log(ControlHost::Severity::kInfo, "recovered");
+  } else {
+    context_.host.log(ControlHost::Severity::kWarning,
+                      fmt::format("ailing cause={} line_pct={} stalls_pct={}", name_of(symptoms.ailment),
+                                  symptoms.line_pct, symptoms.stalls_pct));
+  }
+  outdated_ = true;
 }
 
 void Watch::tell_all() {
@@ -181,6 +225,8 @@ Beacon Watch::beacon() {
 
 void Watch::probe(RelayId id, Record& record, bool routine, std::vector<PortIndex> to_greet) {
   record.probed_at = context_.now;
+  if (record.condition.up && record.condition.rtt)
+    record.soundings.note_probe(context_.now, *record.condition.rtt);
   // It may not know of us, and then cannot read what we send.
   if (is_joined(context_.self) && (!record.condition.up || unanswered_.contains(id)))
     context_.post(context_.mesh->find(id)->trunk_address, joining::Introduction{context_.as_member()});
@@ -255,6 +301,12 @@ bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   record.trips[record.trip_count++ % record.trips.size()] = std::chrono::microseconds(trip_us);
   record.condition.rtt =
       std::ranges::min(std::span(record.trips).first(std::min(record.trip_count, record.trips.size())));
+  record.soundings.note_echo({.sent = Instant(std::chrono::microseconds(echo.probe_clock_us)),
+                              .trip = std::chrono::microseconds(trip_us),
+                              .least_trip = *record.condition.rtt,
+                              .clock_ahead = std::chrono::microseconds(static_cast<std::int32_t>(
+                                  static_cast<std::uint64_t>(echo.beacon.clock_us) - echo.held_us -
+                                  static_cast<std::uint64_t>(echo.probe_clock_us)))});
   const Duration late = std::chrono::microseconds(arrival_us - echo.probe_clock_us) - *record.condition.rtt;
   if (late > kRetryPeriod && late < kIndulgenceMax) record.lateness.note(late, context_.now);
   if (!record.condition.up) came_back(from, record);
@@ -270,6 +322,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     condition.life = life_of(beacon.run);
     context_.trunks.introduce(from, condition.life);
     record.threads = beacon.threads;
+    record.soundings = {};
     mesh_outdated_ |= beacon.threads != context_.mesh->find(from)->threads;
   }
   record.clock_us = beacon.clock_us;
@@ -408,6 +461,7 @@ void Watch::beat() {
   if (now >= neighbours_chosen_at_ + kChoosingPeriod) {
     neighbours_chosen_at_ = now;
     neighbours_ = choose_neighbours(*view_);
+    fellow_entries_ = fellow_entries(*view_, neighbours_);
   }
   const Duration period =
       now < hurry_until_ ? kNeighbourPeriod : std::max(kNeighbourPeriod, kBeat * std::ssize(neighbours_));

@@ -17,6 +17,7 @@
 #include "control/peers/relay_table.h"
 #include "control/peers/round_trip_table.h"
 #include "control/peers/strangers.h"
+#include "control/peers/vitals.h"
 
 namespace tw::control {
 
@@ -32,14 +33,9 @@ class Watch {
   [[nodiscard]] std::shared_ptr<const Mesh> as_run(std::shared_ptr<const Mesh> mesh) const;
   /// Some relay has told of other threads than the context's mesh gives it.
   [[nodiscard]] bool mesh_is_outdated() const { return mesh_outdated_; }
-  /// What our beacons say from now on.
+  /// What our beacons say from now on. `stalls` is Strain::stalls().
   void set_own(const RelayLoad& load, std::vector<SeatCosts> costs,
-               std::vector<std::uint32_t> thread_standbys) {
-    own_.load = load;
-    own_.load.closed_ports = ports.closed();
-    own_costs_ = std::move(costs);
-    own_standbys_ = std::move(thread_standbys);
-  }
+               std::vector<std::uint32_t> thread_standbys, double stalls = 0);
   /// Probes everybody soon, so that all hear of a change in us.
   void tell_all();
   /// Takes the next turn to drain, and tells every relay.
@@ -104,6 +100,7 @@ class Watch {
     std::array<Duration, 4> trips{};
     std::size_t trip_count = 0;
     RecentPeak lateness;  ///< Of its echoes, beyond the round trip.
+    Soundings soundings;
     int recent_returns = 0;
     Instant returned_at = kLongAgo;
 
@@ -116,6 +113,7 @@ class Watch {
     Instant until;
   };
 
+  void review_vitals(double stalls);
   [[nodiscard]] Beacon beacon();
   /// Only routine ones ask for the cell map, or a relay that starts would get hundreds.
   void probe(RelayId id, Record& record, bool routine = false, std::vector<PortIndex> to_greet = {});
@@ -137,6 +135,7 @@ class Watch {
 
   Context& context_;
   RelayCondition own_;
+  Vitals vitals_;
   std::vector<SeatCosts> own_costs_;
   std::vector<std::uint32_t> own_standbys_;
   RelayTable<Record> records_;  ///< Everybody but us.
@@ -146,6 +145,7 @@ class Watch {
   std::vector<Distance> distances_;  ///< From here, as of the last view.
 
   std::vector<RelayId> neighbours_;
+  std::vector<RelayId> fellow_entries_;
   RelayId turn_;     ///< The last that was probed in turn.
   RelayId checked_;  ///< The last that was checked.
   double checks_left_ = 0;

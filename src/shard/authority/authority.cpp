@@ -80,7 +80,7 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
   office_.state.leave_office(referee_.ledger().sealed());
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});
-  return {epoch_, publisher_.published_max(), decision.cause};
+  return {epoch_, publisher_.published_max(), decision.cause, duties_.moves()};
 }
 
 void Authority::follow_slip(std::int64_t ticks) {

@@ -48,6 +48,7 @@ class Duties {
   [[nodiscard]] bool has_its_seats() const;
   [[nodiscard]] bool lacks_a_seat() const { return !is_saved() && membership_.lacks_a_seat(); }
   [[nodiscard]] const Membership& membership() const { return membership_; }
+  [[nodiscard]] const Moves& moves() const { return handoff_.memory().moves(); }
   [[nodiscard]] Whereabouts whereabouts() const { return announcer_.whereabouts(); }
   [[nodiscard]] report::Details::Live details() const;
   /// An ordinary tick touches nothing of this object from here on.

@@ -10,6 +10,8 @@ using Standby = Leader::Standby;
 
 /// A smaller view gets through heavy loss often enough.
 constexpr std::size_t kLargeViewBytes = 3 * kDatagramBytesMax;
+/// An ailing relay's matches leave over this time, so that their heirs' loads keep up.
+constexpr Duration kEvacuation = 2s;
 
 bool is_poor(const PeerHealth& peer) {
   return peer.is_losing() || peer.is_line_delayed() || peer.state() != PeerHealth::State::kSound;
@@ -28,8 +30,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   stalling_ = is_line_stalling();
   restless_ = is_line_poor() || stalling_ || referee_.needs_heir() || referee_.is_rehearsing();
   end_if_heirless(now_);
-  const bool troubled =
-      is_in_trouble(moment, behind) || referee_.cannot_run_game() || referee_.is_rehearsing();
+  const std::optional<Trouble> trouble = find_trouble(moment, behind);
+  const bool troubled = trouble || referee_.cannot_run_game() || referee_.is_rehearsing();
   const Ledger& ledger = referee_.ledger();
   const bool passes_its_state = context_.draining && !membership_.lacks_a_third() && ledger.diverged() &&
                                 !referee_.aborted() && !ledger.outcome();
@@ -54,8 +56,10 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
                  : std::nullopt;
     restless_ = restless_ || is_relinking(*best);
     if (!is_pressed(*best, now_) && !best->condition.leaving && !is_relinking(*best) &&
-        context_.exodus.take_place())
+        context_.exodus.take_place()) {
+      if (trouble) memory_.note_move(*trouble);
       return StepDown{Cause::kTrouble, best->id};
+    }
   }
   const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);
   restless_ = restless_ || wish || all_indirect_.is_on();
@@ -64,7 +68,9 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   const bool overdue = ready_to_go_.note(wish.has_value(), now_) > timing::kGoodMomentWait;
   const bool is_good_moment =
       wish && referee_.seal_flows() && !lacks_links(*leader_.find(wish->heir.value()));
-  return overdue || is_good_moment ? wish : std::nullopt;
+  if (!wish || !(overdue || is_good_moment)) return std::nullopt;
+  if (wish->trouble) memory_.note_move(*wish->trouble);
+  return wish;
 }
 
 const Standby* HandoffPolicy::heir(RelayId preferred) const {
@@ -72,6 +78,7 @@ const Standby* HandoffPolicy::heir(RelayId preferred) const {
     return std::tuple{is_cut_off(standby),
                       standby.condition.leaving,
                       referee_.is_rehearsing() && !standby.condition.has_lived_through,
+                      is_ailing(*context_.view, standby.id.relay),
                       standby.peer->is_queued(),
                       membership_.avoids(standby.id.relay),
                       !leader_.is_caught_up(standby),
@@ -120,7 +127,8 @@ bool HandoffPolicy::is_ready(const Standby* heir) const {
 /// A relay that is short of the same thing is no better off than we are. But busy cores beat a bad line.
 bool HandoffPolicy::is_pressed(const Standby& standby, Instant now) const {
   const Relay* const relay = context_.mesh().find(standby.id.relay);
-  if (relay == nullptr || standby.peer->is_link_full() || standby.peer->is_starved_too()) return true;
+  if (relay == nullptr || context_.view->of(*relay).load.is_ailing()) return !referee_.cannot_run_game();
+  if (standby.peer->is_link_full() || standby.peer->is_starved_too()) return true;
   return far_behind_.is_on() && now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
 }
 
@@ -142,6 +150,13 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
   return failing && 2 * heard > members ? best : Line::kGood;
 }
 
+bool HandoffPolicy::is_witness(RelayId via) const {
+  return via == kNoRelay || std::ranges::any_of(leader_.standbys(), [&](const Standby& standby) {
+           return standby.id.relay == via && !is_poor(*standby.peer) && !standby.peer->is_queued() &&
+                  !standby.peer->is_link_full() && !is_cut_off(standby) && !is_ailing(*context_.view, via);
+         });
+}
+
 /// One trunk and one player have lately fallen silent, and another trunk still offers a way out.
 bool HandoffPolicy::is_line_stalling() const {
   bool stalled = false;
@@ -155,45 +170,51 @@ bool HandoffPolicy::is_line_stalling() const {
          sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter, witnesses());
 }
 
+/// A thread that is catching up gets a second. One that is not would be taken over before then.
+bool HandoffPolicy::is_far_behind(Duration behind) {
+  if (!far_behind_.is_on()) first_behind_ = behind;
+  const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
+  return far_behind_.note(behind > timing::kHarmAfter, now_) > patience;
+}
+
 /// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
 /// itself, so others are disturbed only if the trunks have shown something too.
-bool HandoffPolicy::starves_players(const Sessions::Service& service) {
-  if (is_line_poor() || context_.egress.congested) line_doubted_at_ = now_;
+bool HandoffPolicy::fails_players(const Sessions::Service& service) {
+  // A losing trunk, or players who seem to queue, may show only the machine that they come by.
+  const bool has_witness = sessions_.has_one_heard(now_ - timing::kTenureMin, witnesses());
+  if ((line_ != Line::kGood || (has_witness && (losing_ || context_.egress.congested))))
+    line_doubted_at_ = now_;
   // Another authority would begin a large first view again, which is worth it only if our line is in doubt.
   const bool in_doubt = line_doubted_at_ > now_ - timing::kTenureMin;
   const Duration starved =
       starving_.note(in_doubt ? service.served < service.heard : service.starving > 0, now_);
-  if (starved <= timing::kTenureMin) return false;
-  return line_doubted_at_ > now_ - starved - timing::kTenureMin ||
-         (service.served == 0 && sessions_.has_one_heard(now_ - timing::kTenureMin, witnesses()));
+  return starved > timing::kTenureMin &&
+         (line_doubted_at_ > now_ - starved - timing::kTenureMin || (service.served == 0 && has_witness));
 }
 
-/// A large frame is lost with any of its datagrams, so loss that spares the trunks can keep players waiting
-/// without starving them. Their own lines seldom fail together. If they have, the successor finds the same,
-/// and keeps the match.
-bool HandoffPolicy::loses_frames(const Sessions::Service& service) {
-  if (referee_.game().table().view_bytes < kLargeViewBytes) return false;
-  players_losing_ = service.losing >= 2 && 2 * service.losing > service.heard;
-  // A few players' bad lines must not keep the rest at a bad relay. But once most have lost frames at two
-  // relays, their loss may only be wavering, and more of them must be well.
-  const bool are_well = group_.blames_players_lines ? 4 * service.losing <= service.heard : !players_losing_;
-  if (frames_arrive_.note(service.served > 0 && are_well, now_) > timing::kSeatWaitMax)
-    blames_players_lines_ = false;
-  group_.blames_players_lines = blames_players_lines_ && (players_losing_ || group_.blames_players_lines);
-  if (blames_players_lines_) return false;
-  restless_ = restless_ || service.losing >= 2;
-  // Whoever is still gathering a first view would have to begin again.
-  return players_losing_ && service.served + service.starving == service.heard;
-}
-
-bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
-  // A thread that is catching up gets a second. One that is not would be taken over before then.
-  if (!far_behind_.is_on()) first_behind_ = behind;
-  const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
-  if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
+std::optional<Trouble> HandoffPolicy::find_trouble(const Moment& moment, Duration behind) {
   const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
-  if (starves_players(service) || loses_frames(service)) return true;
-  if (now_ < blames_no_line_until_ || context_.egress.padded_to_allowance) return false;
+  // A large frame is lost with any of its datagrams, so loss that spares the trunks can keep players waiting
+  // without starving them. Whoever is still gathering a first view would have to begin again.
+  const std::size_t losing = referee_.game().table().view_bytes >= kLargeViewBytes ? service.losing : 0;
+  restless_ = restless_ || losing >= 2;
+  players_losing_ = losing >= 2 && 2 * losing > service.heard;
+  const bool most_lose = players_losing_ && service.served + service.starving == service.heard;
+  const bool is_behind = is_far_behind(behind);
+  const bool fails = fails_players(service) || most_lose;
+
+  std::optional<Trouble> found;
+  const auto weigh = [&](Trouble trouble, bool shows, bool is_grave) {
+    if (memory_.allows(trouble, shows, now_) && is_grave) found = trouble;
+  };
+  weigh(Trouble::kPlayers, fails || starving_.is_on() || 4 * losing > service.heard, fails);
+  weigh(Trouble::kLine, line_ != Line::kGood || stalling_, has_bad_line(moment));
+  weigh(Trouble::kThread, far_behind_.is_on(), is_behind);
+  return found;
+}
+
+bool HandoffPolicy::has_bad_line(const Moment& moment) const {
+  if (context_.egress.padded_to_allowance) return false;
   // A full link shows the first signs of a bad line, and a pinned match does not move for load.
   if (line_ != Line::kBad && context_.egress.congested && membership_.is_pinned_here()) return false;
   if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
@@ -205,8 +226,8 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   const Log& log = group_.log();
   if (losing_ && log.committed() < log.last() && log.written_at(log.committed() + 1) < now_ - harm)
     return true;
-  return line_ == Line::kBad ||
-         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm, [](RelayId) { return true; });
+  return (line_ == Line::kBad) || (sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm,
+                                                                 [](RelayId) { return true; }));
 }
 
 void HandoffPolicy::end_if_heirless(Instant now) {
@@ -218,12 +239,33 @@ void HandoffPolicy::end_if_heirless(Instant now) {
     referee_.abort(EndReason::kNondeterministic);
 }
 
+/// A pinned match goes only to another relay of its site. And a slow relay beats one that is overfilled.
+const Standby* HandoffPolicy::refuge() {
+  const MeshView& view = *context_.view;
+  const RelayLoad& own = view.of(view.me()).load;
+  const Duration turn = kEvacuation * static_cast<std::uint8_t>(group_.self().token) / 0x100;
+  if (ailing_.note(own.is_ailing(), now_) <= turn) return nullptr;
+  if (membership_.is_pinned_here()) {
+    membership_.look_for_better(now_);
+    const Standby* const mate = heir(membership_.destination());
+    return mate != nullptr && mate->id.relay == membership_.destination() ? mate : nullptr;
+  }
+  for (const Standby& standby : leader_.standbys()) {
+    if (heir(standby.id.relay) != &standby || is_pressed(standby, now_)) continue;
+    if (view.of(*view.mesh->find(standby.id.relay)).load.free_millicores > own.costs.leading / 1000)
+      return &standby;
+  }
+  return nullptr;
+}
+
 std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Duration tenure) {
-  const auto to = [&](const Standby* standby, Cause cause) {
-    return is_ready(standby) ? std::optional(StepDown{cause, standby->id}) : std::nullopt;
+  const auto to = [&](const Standby* standby, Cause cause, std::optional<Trouble> trouble = {}) {
+    return is_ready(standby) ? std::optional(StepDown{cause, standby->id, trouble}) : std::nullopt;
   };
   if (context_.draining) return to(heir(), Cause::kHandoff);
   if (referee_.ledger().outcome()) return std::nullopt;
+  const Standby* const sound = refuge();
+  if (ailing_.is_on()) return to(sound, Cause::kTrouble);
 
   // Players also try other ways in when frames are late, which says nothing about their paths.
   const Sessions::Attendance attendance = sessions_.attendance(now_ - timing::kHarmAfter);
@@ -234,12 +276,13 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
       attendance.count >= enough && attendance.direct == 0 ? heir(attendance.commonest) : nullptr;
   const bool shunned =
       way_in != nullptr && way_in->id.relay == attendance.commonest && !is_pressed(*way_in, now_);
-  if (all_indirect_.note(shunned, now_) >= timing::kHarmAfter && moment.lag == Duration{} &&
+  const bool may_follow = memory_.allows(Trouble::kWayIn, shunned, now_);
+  if (all_indirect_.note(shunned && may_follow, now_) >= timing::kHarmAfter && moment.lag == Duration{} &&
       !context_.egress.congested)
-    return to(way_in, Cause::kTrouble);
+    return to(way_in, Cause::kTrouble, Trouble::kWayIn);
 
   if (tenure < timing::kTenureMin || referee_.ledger().ending()) return std::nullopt;
-  if (players_losing_) return std::nullopt;  // A better site would blame its own line, and pass it back.
+  if (players_losing_) return std::nullopt;  // No other site would do better.
   if (now_ >= next_placement_) {
     next_placement_ = now_ + timing::kGoodMomentWait;
     membership_.look_for_better(now_);

@@ -4,6 +4,7 @@
 #include "group/timing.h"
 #include "session/sessions.h"
 #include "shard/authority/membership.h"
+#include "shard/authority/move_memory.h"
 #include "shard/authority/standstill.h"
 #include "shard/spell.h"
 
@@ -13,32 +14,31 @@ namespace tw {
 struct StepDown {
   seat::Release::Cause cause = seat::Release::Cause::kDeposed;
   std::optional<SeatId> heir;
+  std::optional<Trouble> trouble{};
 };
 
 /// An authority that cannot serve goes at once, to the best heir that there is: its state is wrong, its line
 /// is bad, or its thread is far behind. One that merely should move waits for a good heir and a good moment:
-/// it is draining, its players cannot reach it, or a better site has room.
+/// its relay drains or is ailing, its players cannot reach it, or a better site has room.
 class HandoffPolicy {
  public:
-  HandoffPolicy(ShardContext& context, Group& group, Leader& leader, Membership& membership, Referee& referee,
-                const Sessions& sessions, const CommittedState& state)
+  HandoffPolicy(ShardContext& context, const Group& group, Leader& leader, Membership& membership,
+                Referee& referee, const Sessions& sessions, const CommittedState& state)
       : context_(context),
         group_(group),
         leader_(leader),
         membership_(membership),
         referee_(referee),
         sessions_(sessions),
-        standstill_(leader, membership, referee, state) {}
+        standstill_(leader, membership, referee, state),
+        memory_(group.release().moves) {}
 
   /// `behind` is how long ago the tick that was just made came due. It ends a match that has no fit seat
   /// left.
   [[nodiscard]] std::optional<StepDown> review(const Moment& moment, Duration tenure, Duration behind);
 
-  /// The match came from a relay in trouble. If our line seems bad too, it is more likely that all are.
-  void note_troubled_predecessor(Instant now) {
-    blames_no_line_until_ = now + timing::kSeatWaitMax;
-    blames_players_lines_ = true;
-  }
+  void note_troubled_predecessor(Instant /*now*/) {}
+  [[nodiscard]] const MoveMemory& memory() const { return memory_; }
 
   /// The standby that is best able to lead, or the one at `preferred` if it is as able. Null if none is fit.
   [[nodiscard]] const Leader::Standby* heir(RelayId preferred = kNoRelay) const;
@@ -52,13 +52,11 @@ class HandoffPolicy {
   enum class Line : std::uint8_t { kGood, kPoor, kBad };
 
   [[nodiscard]] Line grade_line() const;
-  /// Whether a wait of the players who come by that way says anything against us. An entry relay is the
-  /// likelier cause, and any heir would need it too.
+  /// Whether a wait of the players who come by that way says anything against us. A relay between us is the
+  /// likelier cause, and any heir would need it too, unless our trunk shows that it is well.
+  [[nodiscard]] bool is_witness(RelayId via) const;
   [[nodiscard]] auto witnesses() const {
-    return [this](RelayId via) {
-      const Relay* const relay = context_.mesh().find(via);
-      return relay == nullptr || !relay->entry;
-    };
+    return [this](RelayId via) { return is_witness(via); };
   }
   [[nodiscard]] bool is_line_stalling() const;
   [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
@@ -67,22 +65,26 @@ class HandoffPolicy {
   [[nodiscard]] bool lacks_links(const Leader::Standby& standby) const;
   [[nodiscard]] bool is_relinking(const Leader::Standby& standby) const;
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
-  [[nodiscard]] bool starves_players(const Sessions::Service& service);
-  [[nodiscard]] bool loses_frames(const Sessions::Service& service);
-  [[nodiscard]] bool is_in_trouble(const Moment& moment, Duration behind);
+  [[nodiscard]] bool is_far_behind(Duration behind);
+  [[nodiscard]] bool fails_players(const Sessions::Service& service);
+  [[nodiscard]] bool has_bad_line(const Moment& moment) const;
+  [[nodiscard]] std::optional<Trouble> find_trouble(const Moment& moment, Duration behind);
+  [[nodiscard]] const Leader::Standby* refuge();
   void end_if_heirless(Instant now);
   [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
 
   ShardContext& context_;
-  Group& group_;
+  const Group& group_;
   const Leader& leader_;
   Membership& membership_;
   Referee& referee_;
   const Sessions& sessions_;
   Standstill standstill_;
+  MoveMemory memory_;
   Line line_ = Line::kGood;
   bool losing_ = false;  ///< Some trunk is, which is often the first sign.
   bool stalling_ = false;
+  bool players_losing_ = false;  ///< Most of them, on links of ours.
   bool restless_ = false;
   Instant now_;
   Instant next_placement_ = kLongAgo;
@@ -90,11 +92,7 @@ class HandoffPolicy {
   Duration first_behind_{};  ///< When that spell began.
   Spell starving_;
   Instant line_doubted_at_ = kLongAgo;
-  Instant blames_no_line_until_ = kLongAgo;
-  Spell frames_arrive_;
-  bool players_losing_ = false;  ///< Most of them, on links of ours.
-  /// From a predecessor's trouble, or its word, until frames have arrived well for a while.
-  bool blames_players_lines_ = group_.blames_players_lines;
+  Spell ailing_;
   Spell all_indirect_;
   Spell ready_to_go_;
 };

@@ -1,6 +1,7 @@
 #include "shard/authority/membership.h"
 
 #include "group/timing.h"
+#include "shard/authority/move_memory.h"
 
 namespace tw {
 
@@ -430,7 +431,7 @@ void Membership::dismiss_recruits(Instant now) {
 }
 
 void Membership::note_troubled(RelayId relay, Instant now) {
-  troubled_ = {relay, now + timing::kAvoidTroubled};
+  troubled_ = {relay, now + MoveMemory::avoidance(group_.release().moves)};
 }
 
 void Membership::avoid(RelayId relay, Instant now) {
@@ -523,6 +524,7 @@ std::vector<SeatId> Membership::candidates(Instant now) {
     return std::tuple{!is_back(*standby),
                       grade(*standby),
                       standby->condition.leaving ? leaving_after(*standby) : 0,
+                      is_ailing(*context_.view, standby->id.relay),
                       !leader_.keeps_up(*standby),
                       standby->id.relay != destination_.relay,
                       std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
@@ -585,11 +587,15 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
 
 void Membership::look_for_better(Instant now) {
   if (destination_.relay != kNoRelay || busy_ || !invitations_.empty() || !leader_.may_change_seats()) return;
-  const Placing where = placing(now);
+  // One that is ailing seldom lets the group be whole, and counts until its replacement is in.
+  const bool has_ailing = std::ranges::any_of(leader_.standbys(), [&](const Standby& standby) {
+    return is_ailing(*context_.view, standby.id.relay) && grade(standby) <= Grade::kCarried;
+  });
+  const Placing where = placing(now, has_ailing ? Grade::kCarried : Grade::kWell);
   std::optional<RelayId> newcomer = better_authority(where);
   if (newcomer) {
     destination_ = {*newcomer, now + timing::kSeatWaitMax};
-  } else if (whole_) {
+  } else if (whole_ || has_ailing) {
     newcomer = better_standby(where);
   }
   if (newcomer && std::ranges::count(staying_, *newcomer) == 0) {

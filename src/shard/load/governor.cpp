@@ -101,7 +101,6 @@ void Governor::review(Instant now) {
   counters.trunk_bytes_out = context_.egress.trunks.bytes_sent();
 
   report::Load load{.slowed = thinning_.count(), .counters = counters};
-  load.longest_wait = std::exchange(longest_wait_, {});
   take_census(matches_, context_.replay_budget, period, now, load);
   take_stock();
   const double busy = std::clamp(1 - to_seconds(std::exchange(slept_, {})) / to_seconds(period), 0.0, 1.0);
@@ -114,6 +113,7 @@ void Governor::review(Instant now) {
   load.is_quiet =
       now > std::min(answered_at_ + kQuietIfIdle, std::max(answered_at_, had_no_seat_at_) + kQuietWithSeats);
   load.waiting = waiting_;
+  load.longest_wait = std::exchange(longest_wait_, {});
   load.last_ways_in = context_.last_ways_in;
   load.linked = context_.linked;
   link_.note_busy(busy_);
@@ -126,6 +126,8 @@ void Governor::weigh_time(double busy, double junk, Duration period) {
   // load.
   const bool is_long = period >= 3 * report::kLoadPeriod;
   const double waiting = busy * context_.host.take_waiting_share();
+  // A thread that was only at work, as for a slow game, was not stopped.
+  longest_wait_ = std::min(longest_wait_, std::chrono::duration_cast<Duration>(waiting * period));
   if (std::exchange(last_period_was_long_, is_long) || !is_long) {
     busy_ += (busy - busy_) / 2;
     waiting_ += (waiting - waiting_) / 2;

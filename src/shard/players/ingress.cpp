@@ -140,8 +140,11 @@ void Ingress::follow_address(const Opened& opened) {
   if (const auto* const held = std::get_if<up::PiecesHeld>(&*message))
     context_.egress.links.take(link, *held, opened.arrival);
   // Late frames have every client probe every path. Answers would take the time or the bytes that the frames
-  // lack, and each would have a client try that path again.
-  if (std::holds_alternative<up::Probe>(*message) && context_.ignores_probes())
+  // lack, and each would have a client try that path again. So would an ailing go-between's answers.
+  const auto is_ailing_detour = [&] {
+    return link.local->authority() == nullptr && context_.view->of(context_.view->me()).load.is_ailing();
+  };
+  if (std::holds_alternative<up::Probe>(*message) && (context_.ignores_probes() || is_ailing_detour()))
     return void(++context_.counters.throttled_datagrams);
 
   take(*link.local, opened.origin(), *message);

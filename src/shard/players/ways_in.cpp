@@ -26,10 +26,15 @@ std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match, RelayId au
   const Relay& me = view.me();
   std::vector<Cells::WayIn> all = view.cells->entries(match, authority);
   std::ranges::stable_sort(all, {}, [&](const Cells::WayIn& way) {
-    return std::tuple{way.relay != &me, way.relay->site != me.site, view.rtt_ms(me.site, way.relay->site)};
+    return std::tuple{view.of(*way.relay).load.is_ailing(), way.relay != &me, way.relay->site != me.site,
+                      view.rtt_ms(me.site, way.relay->site)};
   });
   std::vector<down::SeatAddress> ways;
-  if (!context_.draining) ways.push_back({me.id, me.address.plus_ports(context_.egress.self().port)});
+  const auto is_sound = [&](const Cells::WayIn& way) {
+    return view.of(*way.relay).well() && !view.of(*way.relay).load.is_ailing();
+  };
+  if (!context_.draining && !(view.of(me).load.is_ailing() && std::ranges::any_of(all, is_sound)))
+    ways.push_back({me.id, me.address.plus_ports(context_.egress.self().port)});
 
   const auto offer_nearest = [&](const Relay* not_beside) -> const Relay* {
     for (const auto& [relay, address] : all) {

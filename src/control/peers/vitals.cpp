@@ -1,0 +1,107 @@
+#include "control/peers/vitals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tw::control {
+namespace {
+
+/// An echo that is held up by more than this would have missed a tick and a half.
+constexpr Duration kHeldUp = 25ms;
+constexpr double kProbesRemembered = 6;
+constexpr Duration kClockReadingGap = 1s;
+
+/// Each symptom at its full strength. A quarter of that is borne for good: for clocks, a little over the 3%
+/// that the promises allow.
+constexpr double kGraveLine = 0.6;
+constexpr double kGraveStalls = 0.15;
+constexpr double kGraveClock = 0.14;
+constexpr double kBorne = 0.25;
+/// Takes 3 s at full strength, which outlasts what one pause, one probe of the link or a site's loss leaves.
+constexpr Duration kEvidenceNeeded = 2250ms;
+
+/// An idle relay shows few symptoms, so one that falls ill again waits twice as long.
+constexpr Duration kQuarantineMin = 1min;
+constexpr Duration kQuarantineMax = 16min;
+
+/// The lower one, so that of two neighbours both must agree.
+double median(std::span<const Vitals::Neighbour> neighbours, const auto& figure) {
+  std::vector<double> figures;
+  for (const Vitals::Neighbour& each : neighbours) figures.push_back(figure(each));
+  const auto middle = figures.begin() + (std::ssize(figures) - 1) / 2;
+  std::ranges::nth_element(figures, middle);
+  return *middle;
+}
+
+}  // namespace
+
+void Soundings::count(bool late) {
+  late_share_ += ((late ? 1 : 0) - late_share_) / kProbesRemembered;
+}
+
+void Soundings::note_probe(Instant now, Duration least_trip) {
+  // The other relay may hold an echo for a while, which its trip leaves out.
+  const auto is_lost = [&](Instant sent) { return now - sent > 2 * least_trip + 4 * kHeldUp; };
+  for (std::size_t lost = std::erase_if(under_way_, is_lost); lost > 0; --lost) count(true);
+  under_way_.push_back(now);
+}
+
+void Soundings::note_echo(const Echo& echo) {
+  const bool late = echo.trip > echo.least_trip + kHeldUp;
+  if (std::erase_if(under_way_, [&](Instant sent) { return std::chrono::abs(sent - echo.sent) < 1us; }) > 0)
+    count(late);
+  if (late || (clock_read_ && echo.sent < clock_read_->sent + kClockReadingGap)) return;
+  if (const std::optional<Echo> last = std::exchange(clock_read_, echo)) {
+    // Whatever the trip has changed by may have been on the way there.
+    const Duration gain =
+        std::chrono::abs(echo.clock_ahead - last->clock_ahead) - std::chrono::abs(echo.trip - last->trip);
+    clock_error_ = std::max(to_seconds(gain), 0.0) / to_seconds(echo.sent - last->sent);
+  }
+}
+
+void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& others, double stalls,
+                    Instant now) {
+  // A pause of our own is no evidence: its length says nothing of what came before or after.
+  const Duration elapsed = std::clamp<Duration>(now - std::min(reviewed_at_, now), 0s, 8 * kHeldUp);
+  reviewed_at_ = now;
+  symptoms_.stalls_pct = static_cast<std::uint8_t>(100 * stalls);
+  std::pair<double, Ailment> worst{0, Ailment::kNone};
+  if (neighbours.size() >= 2) {
+    const double line = median(neighbours, [](const Neighbour& each) { return each.late_share; });
+    symptoms_.line_pct = static_cast<std::uint8_t>(100 * line);
+    // What neighbours suffer too is no reason to go to them.
+    const auto usual = [&](std::uint8_t Symptoms::*symptom) {
+      return 2 * median(neighbours, [&](const Neighbour& each) { return each.symptoms.*symptom / 100.0; });
+    };
+    const double clock = median(neighbours, [](const Neighbour& each) { return each.clock_error; });
+    worst = std::max({std::pair((line - usual(&Symptoms::line_pct)) / kGraveLine, Ailment::kLine),
+                      std::pair((stalls - usual(&Symptoms::stalls_pct)) / kGraveStalls, Ailment::kStalls),
+                      std::pair(clock / kGraveClock, Ailment::kClock)});
+  }
+  const double weight = std::min(worst.first, 1.0) - kBorne;
+  evidence_ = std::clamp(evidence_ + std::chrono::duration_cast<Duration>(weight * elapsed), Duration{},
+                         kEvidenceNeeded);
+
+  // The mesh keeps a reserve for only a few.
+  const auto is_in_the_third = [&](int ahead) { return 3 * (ahead + 1) <= others.size + 1; };
+  if (symptoms_.ailment != Ailment::kNone) {
+    const bool one_too_many = others.ailing_first > 0 && !is_in_the_third(others.ailing_first);
+    if (one_too_many) quarantine_ /= 2;
+    if (one_too_many || (now >= retried_at_ && evidence_ == Duration{})) {
+      symptoms_.ailment = Ailment::kNone;
+      retried_at_ = now;
+    }
+  } else if (evidence_ == kEvidenceNeeded && weight > 0 && is_in_the_third(others.ailing)) {
+    symptoms_.ailment = worst.second;
+    const bool has_relapsed = now < retried_at_ + kQuarantineMax;
+    quarantine_ = std::clamp(has_relapsed ? 2 * quarantine_ : Duration{}, kQuarantineMin, kQuarantineMax);
+    retried_at_ = now + quarantine_;
+  }
+}
+
+bool Vitals::is_suspect() const {
+  return symptoms_.ailment != Ailment::kNone || 3 * evidence_ > kEvidenceNeeded;
+}
+
+}  // namespace tw::control

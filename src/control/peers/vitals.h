@@ -1,0 +1,70 @@
+// Whether this relay is ailing: up, but much worse off than its neighbours. It is the only judge of that, and
+// says so in its beacons, so that no match and no player has to find it out for itself.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "mesh/symptoms.h"
+
+namespace tw::control {
+
+/// What our probes of one relay show. Distance is no symptom: only loss and changing delay are.
+class Soundings {
+ public:
+  struct Echo {
+    Instant sent;  ///< Our probe.
+    Duration trip{};
+    Duration least_trip{};   ///< Of the last few.
+    Duration clock_ahead{};  ///< Its clock as the probe came, less ours as that left. It may wrap.
+  };
+
+  void note_probe(Instant now, Duration least_trip);
+  void note_echo(const Echo& echo);
+
+  /// Of the last few probes.
+  [[nodiscard]] double late_share() const { return late_share_; }
+  /// By what share its clock has lately run faster or slower than ours.
+  [[nodiscard]] double clock_error() const { return clock_error_; }
+
+ private:
+  void count(bool late);
+
+  std::vector<Instant> under_way_;
+  double late_share_ = 0;
+  std::optional<Echo> clock_read_;
+  double clock_error_ = 0;
+};
+
+class Vitals {
+ public:
+  struct Neighbour {
+    double late_share = 0;  ///< As our Soundings of it say, like the next.
+    double clock_error = 0;
+    Symptoms symptoms;
+  };
+  /// The relays that are up, and would take over our work.
+  struct Neighbourhood {
+    int size = 0;
+    int ailing = 0;
+    int ailing_first = 0;  ///< Those of them that stay out rather than we, if too many went at once.
+  };
+
+  /// `stalls` is Strain::stalls().
+  void review(std::span<const Neighbour> neighbours, const Neighbourhood& others, double stalls, Instant now);
+
+  [[nodiscard]] const Symptoms& symptoms() const { return symptoms_; }
+  /// It is ailing, or on the way there.
+  [[nodiscard]] bool is_suspect() const;
+
+ private:
+  Symptoms symptoms_;
+  Instant reviewed_at_ = kNever;
+  Duration evidence_{};
+  Instant retried_at_ = kLongAgo;  ///< When its last quarantine ends.
+  Duration quarantine_{};
+};
+
+}  // namespace tw::control

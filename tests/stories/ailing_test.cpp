@@ -1,0 +1,257 @@
+// A machine that is up but slow is judged once, and left. Sound ones are not, however far or busy.
+#include "lab/sim/lines.h"
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Le;
+
+constexpr Duration kEscape = 15s;
+
+/// Each site has a relay and an entry relay, in that order.
+Layout with_entry_relays(Layout layout = region()) {
+  for (Layout::Site& site : layout.sites) site.relays += site.entries = 1;
+  return layout;
+}
+
+class Fleet : public Story {
+ public:
+  /// Two matches at each site.
+  explicit Fleet(Layout mesh_layout = with_entry_relays(), std::uint64_t seed = 1)
+      : Story(std::move(mesh_layout), seed) {
+    for (std::size_t match = 0; match < 2 * layout.sites.size(); ++match) host(plan_at(match / 2));
+    run_for(4s);
+  }
+
+  [[nodiscard]] MatchPlan plan_at(std::size_t site) const {
+    MatchPlan plan{.entrants = {2, Entrant{layout.sites[site].place, {.delay = 2ms, .jitter = 1ms}}}};
+    if (layout.sites[site].entries > 0) plan.entries = {mesh->sites[site].name};
+    return plan;
+  }
+
+  /// The relays of one machine lose this share of their time, in slices of up to 30 ms, until `until`.
+  void steal(const std::vector<Node>& relays, Instant until = kNever, double share = 0.4) {
+    if (timeline.now() >= until || !stealing) return;
+    excuse_fault();
+    const Duration stood = dice.chance(0.015) ? dice.between(60ms, 140ms) : dice.between(2ms, 30ms);
+    for (const Node relay : relays) machines[relay]->pause(stood);
+    const auto running = std::chrono::duration_cast<Duration>(dice.between(2ms, 30ms) * (1 - share) / share);
+    timeline.after(stood + running, [this, relays, until, share] { steal(relays, until, share); });
+  }
+
+  /// Each carries only this share of its usual datagrams, behind a queue.
+  void narrow(const std::vector<Node>& relays, double share = 0.45) {
+    std::map<Node, std::uint64_t> before;
+    for (const Node relay : relays) before[relay] = network.datagrams(relay).offered;
+    run_for(1s);
+    for (const Node relay : relays) {
+      const auto usual = static_cast<double>(network.datagrams(relay).offered - before[relay]);
+      fault::throttle(*this, relay, {.bit_s = 1e9, .buffer = 250ms, .datagrams_s = share * usual}, kForGood);
+    }
+  }
+
+  [[nodiscard]] Ailment ailment_of(Node relay) const {
+    const auto view = machines[relay]->view();
+    return view->of(view->me()).load.symptoms.ailment;
+  }
+  [[nodiscard]] std::vector<Node> ailing() const {
+    std::vector<Node> found;
+    for (const auto& machine : machines) {
+      if (machine->is_running() && ailment_of(machine->node()) != Ailment::kNone)
+        found.push_back(machine->node());
+    }
+    return found;
+  }
+  [[nodiscard]] bool any_ails_within(Duration span) {
+    return run_until([&] { return !ailing().empty(); }, span);
+  }
+  [[nodiscard]] std::size_t seats_on(Node relay) const {
+    std::size_t seats = 0;
+    for (const auto& match : fixtures)
+      seats += std::ranges::count(match->roll().newest().seats, mesh->relays[relay].id);
+    return seats;
+  }
+  [[nodiscard]] std::vector<std::size_t> moves() const {
+    std::vector<std::size_t> counts;
+    for (const auto& match : fixtures) counts.push_back(match->roll().authorities().size() - 1);
+    return counts;
+  }
+  void expect_all_to_play_smoothly() {
+    for (const double frames : Service::during(*this, 2s).frames_per_s)
+      EXPECT_GE(frames, 0.95 * layout.rules.tick_rate);
+  }
+  void finish() {
+    stealing = false;
+    conclude();
+  }
+
+  bool stealing = true;
+};
+
+enum class Gray : std::uint8_t { kStolenTime, kNarrowLink, kBoth };
+
+class AGrayMachine : public testing::TestWithParam<Gray> {};
+
+TEST_P(AGrayMachine, F632LosesItsMatchesStandbysAndPlayersOnce) {
+  Fleet fleet;
+  const std::vector<Node> gray{2, 3};
+  ASSERT_GT(fleet.seats_on(2), 2);
+  if (GetParam() != Gray::kStolenTime) fleet.narrow(gray);
+  if (GetParam() != Gray::kNarrowLink) fleet.steal(gray);
+  fleet.run_for(kEscape);
+  EXPECT_THAT(fleet.ailing(), testing::IsSubsetOf(gray));
+  EXPECT_EQ(fleet.seats_on(2), 0);
+  const Fixture& newborn = fleet.play(fleet.plan_at(1));
+  EXPECT_EQ(fleet.seats_on(2), 0);
+  EXPECT_EQ(newborn.roll().authorities().size(), 1);
+  fleet.run_for(5s);
+  fleet.expect_all_to_play_smoothly();
+  EXPECT_THAT(fleet.moves(), Each(Le(2)));
+  fleet.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(, AGrayMachine, testing::Values(Gray::kStolenTime, Gray::kNarrowLink, Gray::kBoth));
+
+TEST(AnAilingRelay, IsLeftThoughASiteDiesBesideIt) {
+  Fleet fleet(region());
+  fleet.steal({1});
+  fleet.run_for(fleet.dice.between(0s, 8s));
+  fault::crash(fleet, 0, kForGood);
+  fleet.excuse_fault();
+  fleet.run_for(kEscape);
+  EXPECT_EQ(fleet.seats_on(1), 0);
+  for (const auto& match : fleet.fixtures) EXPECT_EQ(match->roll().newest().seats.size(), 3);
+  fleet.expect_all_to_play_smoothly();
+  fleet.finish();
+}
+
+TEST(AnAilingRelay, KeepsTheSeatsThatNoOtherCanTake) {
+  Layout layout = region();
+  layout.sites.resize(4);
+  Fleet fleet(layout);
+  fleet.steal({1});
+  fleet.run_for(kEscape);
+  ASSERT_EQ(fleet.seats_on(1), 0);
+  fault::crash(fleet, 0, kForGood);
+  fleet.excuse_fault();
+  fleet.run_for(10s);
+  EXPECT_EQ(fleet.seats_on(1), fleet.fixtures.size());
+  for (const auto& match : fleet.fixtures) EXPECT_NE(match->authority(), 1);
+  fleet.finish();
+}
+
+TEST(AnAilingRelay, GivesAPinnedMatchOnlyToAnotherRelayOfItsSite) {
+  for (const std::uint8_t relays : std::vector<std::uint8_t>{1, 2}) {
+    Layout layout = region();
+    layout.sites[0].relays = relays;
+    Fleet fleet(layout);
+    MatchPlan plan = wired(2);
+    plan.pin = "a";
+    const Fixture& match = fleet.play(plan);
+    const Node first = match.authority();
+    fault::slew(fleet, first, 83'333, kForGood);
+    fleet.run_for(kEscape + 5s);
+    ASSERT_THAT(fleet.ailing(), ElementsAre(first));
+    EXPECT_EQ(match.authority(), relays == 1 ? first : 1 - first);
+    EXPECT_EQ(fleet.play(plan).authority(), match.authority());
+    fleet.finish();
+  }
+}
+
+TEST(AnAilingRelay, KeepsItsMatchesWhileTheOthersAreFull) {
+  Fleet fleet(region());
+  for (const Node relay : std::vector<Node>{0, 2, 3, 4}) fleet.machines[relay]->crowding = 0.9;
+  fleet.run_for(2s);
+  const Fixture& match = *fleet.fixtures[2];
+  ASSERT_EQ(match.authority(), 1);
+  fault::slew(fleet, 1, 83'333, kForGood);
+  fleet.run_for(kEscape);
+  ASSERT_THAT(fleet.ailing(), ElementsAre(1));
+  EXPECT_EQ(match.authority(), 1);
+  for (const auto& machine : fleet.machines) machine->crowding = 0;
+  EXPECT_TRUE(fleet.run_until([&] { return match.authority() != 1; }, 10s));
+  fleet.finish();
+}
+
+TEST(AClockAtTheWrongRate, F1309MakesItsRelayAilingBeyondWhatThePromisesAllow) {
+  for (const std::int64_t ppm : {std::int64_t{83'333}, std::int64_t{-83'333}, kSlewPpmMax}) {
+    Layout layout = region();
+    layout.sites.resize(3);
+    Fleet fleet(layout);
+    fault::slew(fleet, 0, ppm, kForGood);
+    if (ppm != kSlewPpmMax) fleet.distrust_lease(0, kForGood);
+    fleet.run_for(kEscape);
+    const bool is_wrong = ppm != kSlewPpmMax;
+    EXPECT_EQ(fleet.ailing().size(), is_wrong ? 1 : 0);
+    EXPECT_EQ(fleet.ailment_of(0), is_wrong ? Ailment::kClock : Ailment::kNone);
+    EXPECT_EQ(fleet.fixtures[0]->authority() != 0, is_wrong);
+    fleet.finish();
+  }
+}
+
+TEST(ASoundRelay, IsNotEjectedForBeingFarAwayOrForALongerRoute) {
+  Layout layout = region();
+  layout.sites[4].place = {200, 150};
+  layout.backbone = {.jitter = 4ms, .loss_pct = 1};
+  Fleet fleet(layout);
+  fault::degrade(fleet, 1, {.delay = 40ms}, kForGood);
+  EXPECT_FALSE(fleet.any_ails_within(2 * kEscape));
+  fleet.finish();
+}
+
+TEST(ASoundRelay, IsNotEjectedForBeingBusy) {
+  Fleet fleet(region());
+  fault::crowd(fleet, 0, kEscape);
+  fault::starve(fleet, 1, {.per_datagram = 300us}, kEscape);
+  EXPECT_FALSE(fleet.any_ails_within(kEscape));
+  fleet.finish();
+}
+
+TEST(ASoundRelay, IsNotEjectedForOnePauseOrOneLeapOfItsClock) {
+  Fleet fleet(region());
+  fault::pause(fleet, 0, 4s);
+  EXPECT_FALSE(fleet.any_ails_within(8s));
+  fault::jump_clock(fleet, 1, 3s);
+  EXPECT_FALSE(fleet.any_ails_within(8s));
+  fleet.finish();
+}
+
+TEST(SlowMachines, AreNotEjectedWhenAllAreSlow) {
+  Fleet fleet(region());
+  for (const auto& machine : fleet.machines) fleet.steal({machine->node()});
+  EXPECT_FALSE(fleet.any_ails_within(2 * kEscape));
+  EXPECT_THAT(fleet.moves(), Each(Le(2)));
+  fleet.finish();
+}
+
+TEST(SlowMachines, AreEjectedUpToAThirdOfANeighbourhood) {
+  Layout layout = region();
+  for (const Place place : {Place{4, 18}, Place{18, 2}, Place{20, 14}}) layout.sites.push_back({place});
+  Fleet fleet(layout);
+  for (const Node relay : std::vector<Node>{1, 3, 5}) fleet.steal({relay});
+  fleet.run_for(kEscape);
+  ASSERT_THAT(fleet.ailing(), testing::AllOf(testing::SizeIs(2), testing::IsSubsetOf({1, 3, 5})));
+  fleet.run_for(5s);
+  for (const Node relay : fleet.ailing()) EXPECT_EQ(fleet.seats_on(relay), 0);
+  fleet.finish();
+}
+
+TEST(AMatch, F632IsNotPassedAroundForTroubleThatComesAlongWithIt) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  // Frames stop for over a second at a time, wherever they come from, while inputs arrive.
+  for (int round = 0; round < 15; ++round) {
+    for (const auto& player : match.players)
+      fault::isolate(story, player->node(), 3s, fault::From::kAll, fault::Way::kInOnly);
+    story.run_for(3500ms);
+  }
+  // Once for the starved players, once after them as they try other ways in, and then home.
+  EXPECT_LE(match.roll().authorities().size(), 4);
+  story.conclude();
+}
+
+}  // namespace
+}  // namespace tw::sim
