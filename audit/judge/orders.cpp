@@ -68,6 +68,14 @@ void check_history(Case& c, const std::vector<Mark>& marks) {
   }
 }
 
+// Tracer is over once it has its quota of marks.
+void check_game_was_on(Case& c, const Mark& order) {
+  const uint32_t marks_before = c.match.nodes[c.confirmed_node_at(order.tick - 1)].depth;
+  c.require("order-precedes-the-end", marks_before < c.match.quota, [&] {
+    return fmt::format("tick {} has an order, after {} marks of {}", order.tick, marks_before, c.match.quota);
+  });
+}
+
 void check_revocation(Case& c, const Order& order, const Answer& receipt) {
   const auto is_revoked = [&](const Connection& connection) {
     return connection.player == order.player && connection.ticket == order.ticket;
@@ -134,6 +142,7 @@ void check_orders(Case& c) {
   std::erase_if(marks, [](const Mark& mark) { return mark.kind < kOrderMark; });
   std::ranges::reverse(marks);
   check_history(c, marks);
+  for (const Mark& mark : marks) check_game_was_on(c, mark);
   for (const Order& order : c.match.orders) {
     check_repeats(c, order);
     const Answer* receipt = receipt_of(order);

@@ -25,7 +25,10 @@ class Comparison {
     try {
       Replay replay(facts_, 1);
       bool agrees = views_agree(replay);
-      while (agrees && replay.tick() < last) agrees = events_agree(replay) && views_agree(replay);
+      while (agrees && replay.tick() < last) {
+        check_next_orders_precede_the_end(replay);
+        agrees = events_agree(replay) && views_agree(replay);
+      }
       if (agrees && result && !game_broke(result->reason)) outcome_agrees = check_outcome(replay, *result);
     } catch (const ReplayError& error) {
       if (!facts_.in_doubt(verified_, verified_ + 1)) notebook_.broken(Promise::kOnce, "{}", error.what());
@@ -60,6 +63,14 @@ class Comparison {
                          command.tick.value_or(Tick{}), final_tick);
       }
     }
+  }
+
+  void check_next_orders_precede_the_end(const Replay& replay) {
+    const Tick next = replay.tick() + 1;
+    if (std::ranges::count(facts_.history.orders, std::optional(next), &history::Ordered::tick) != 0 &&
+        (verified_ == replay.tick() || is_certain(replay.tick())) &&
+        facts_.game.is_over(replay.state()) == true)
+      notebook_.broken(Promise::kOnce, "an order was applied at tick {}, when the game was over", next);
   }
 
   /// Whether a difference at `tick` can only be the relays' doing.

@@ -202,6 +202,13 @@ void Auditor::check_new_frame(const Hello& link, const down::FrameBody& body, co
   }
   settle(witness_in(scratch_), body.confirmed, true);
   check_joins(witness_in(scratch_));
+  check_no_order_follows_the_end(witness_in(scratch_));
+}
+
+void Auditor::check_no_order_follows_the_end(const Witness& confirmed) {
+  if (confirmed.ended_at == 0) return;
+  if (std::exchange(orders_at_the_end_, confirmed.orders).value_or(confirmed.orders) != confirmed.orders)
+    failures_.add(Promise::kOnce, "the game had an order after it was over, at tick {}", confirmed.ended_at);
 }
 
 void Auditor::check_joins(const Witness& confirmed) {

@@ -152,6 +152,7 @@ class Auditor {
   const Published* decode_head(const Hello& link, const down::FrameBody& body);
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
   void check_joins(const Witness& confirmed);
+  void check_no_order_follows_the_end(const Witness& confirmed);
   void settle(const Witness& state, Tick through, bool confirmed);
   /// A frame may wait for its trunk while a newer one takes another way. It was made before that one.
   [[nodiscard]] Instant made_by(PlayerIndex viewer, Position position) const;
@@ -179,7 +180,8 @@ class Auditor {
   std::vector<Player> players_;
   std::set<ConnectionId> want_fewer_confirmed_;
   std::map<Epoch, Reign> reigns_;
-  std::vector<std::optional<Settled>> settled_;  ///< By tick.
+  std::vector<std::optional<Settled>> settled_;     ///< By tick.
+  std::optional<std::uint32_t> orders_at_the_end_;  ///< Witness::orders, in a confirmed state that is over.
   std::map<Epoch, Instant> first_vote_;
   Successions successions_;
   TrueClocks clocks_;

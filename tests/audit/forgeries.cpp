@@ -271,6 +271,7 @@ Forgeries of_orders() {
       {"commands-are-answered", [](Record&, Match& m) { steady(m).command_verdicts.clear(); }},
       {"order-is-applied-once",
        [](Record&, Match& m) { m.orders.insert(m.orders.begin(), Order(revocation(m))); }},
+      {"order-precedes-the-end", [](Record&, Match& m) { m.quota = 1; }},
       {"order-keeps-its-answer",
        [](Record&, Match& m) {
          std::vector<Answer>& answers = revocation(m).answers;
