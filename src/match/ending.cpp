@@ -94,14 +94,17 @@ void Referee::abort(EndReason reason, std::string outcome) {
   ledger_.reach(final_tick);
   if (fit_) {
     if (!has_head) rollback_.change(ledger_.sealed() + 1);
-    fit_ = rollback_.replay(ledger_, final_tick) && overrule_late_commands(final_tick);
+    fit_ = rollback_.replay(ledger_, final_tick);
     if (!fit_ && rollback_.take_failure().kind == HostedStates::Failure::Kind::kUnavailable) {
       std::tie(ledger_, draft_, deferral_) = std::move(before);
       fit_ = rewinding_ = true;
       unplayed_fault_ = std::make_unique<std::string>(std::move(outcome));
       return rollback_.queue_restoration(ledger_.sealed());
     }
-    seal_through(rollback_.first_wrong() - 1);
+    const Tick stepped = rollback_.first_wrong() - 1;
+    while (ledger_.sealed() < stepped && decide_orders() != Decision::kFailed)
+      seal_through(ledger_.sealed() + 1);
+    fit_ = fit_ && ledger_.sealed() == stepped;
   }
   conclude({reason, final_tick}, std::move(outcome));
 }
@@ -154,6 +157,7 @@ bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
   const auto& [from, final_tick] = withdrawn;
   if (outcome_ || final_tick < sealed_) return false;
   if (ignores_withdrawals_) return true;
+  overrule_announced_after(final_tick);
   withdraw_presence(final_tick);
   withdraw_orders(final_tick);
   for (std::size_t at = 0; at < open_.size(); ++at) {

@@ -83,12 +83,27 @@ struct Commanded {
   }
 };
 
-/// One of the backend's orders.
+/// A command of the backend's. In recordings of 0.7 and earlier it may be any order, and is enacted at once.
 struct Ordered {
   Tick tick;
   BackendOrder order;
 
   void fields(auto& io) { io(tick, order); }
+};
+
+/// An order about a place. The game has it at `tick`, unless it is over by then. Until that is known the
+/// place stays as it is, and nothing else is logged for it but inputs for earlier ticks.
+struct Announced {
+  Tick tick;
+  BackendOrder order;
+
+  void fields(auto& io) { io(tick, order, order.secret_mark, order.trips); }
+};
+
+/// The game had the order that was announced for this place, in a state that the same record seals or an
+/// earlier one did. So the place's ticket, holder and figures change.
+struct Enacted {
+  void fields(auto& /*io*/) {}
 };
 
 /// What only the authority can measure of a player's network, since it last logged one of these. They add up
@@ -234,8 +249,8 @@ struct Located {
   void fields(auto& io) { io(trips); }
 };
 
-/// The game was over before this tick, which the same record seals. So the backend's commands for it are
-/// dropped. None was acknowledged, and the game has had none.
+/// The game was over before this tick, in a state that is sealed as of this record. So the tick's commands
+/// and announced orders are dropped. None was acknowledged, and the game has had none.
 struct Overruled {
   Tick tick;
 
@@ -250,10 +265,11 @@ struct Hidden {
 
 }  // namespace entry
 
-using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
-                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
-                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated,
-                           entry::Declined, entry::Located, entry::Begun, entry::Overruled, entry::Hidden>;
+using Entry =
+    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded,
+                 entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged, entry::Heard,
+                 entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked, entry::Stirred,
+                 entry::Issued, entry::Passed, entry::Metered, entry::Dated, entry::Declined, entry::Located,
+                 entry::Begun, entry::Overruled, entry::Hidden, entry::Announced, entry::Enacted>;
 
 }  // namespace tw

@@ -150,8 +150,15 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             return apply_presence(player, left.timed_out ? Presence::kTimedOut : Presence::kLeft, left.tick);
           },
           [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
-          [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
-          [&](const entry::Overruled& overruled) { return orders_.drop_commands(overruled.tick); },
+          [&](const entry::Ordered& ordered) {
+            return apply_order(player, ordered.tick, ordered.order) &&
+                   (ordered.order.kind == BackendOrder::Kind::kCommand || enact(player));
+          },
+          [&](const entry::Announced& announced) {
+            return apply_order(player, announced.tick, announced.order);
+          },
+          [&](const entry::Enacted& /*enacted*/) { return enact(player); },
+          [&](const entry::Overruled& overruled) { return overrule(overruled.tick); },
           [&](const entry::Issued& issued) {
             orders_.issues.push_back({player, entrant.pass.ticket, issued.secret_mark});
             return orders_.issues.size() <= orders_.receipts.size();
@@ -220,6 +227,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             return true;
           },
           [&](const entry::Concluded& concluded) {
+            overrule_announced_after(Tick{});
             ending_ = concluded.ending;
             outcome_ = concluded.outcome;
             return true;
@@ -241,19 +249,25 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
 bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
   Player& entrant = players_[player];
   const bool joins = presence == Presence::kPresent;
-  const bool was_present = entrant.presence == Presence::kPresent;
-  const bool drops = presence == Presence::kTimedOut || (joins && was_present);
+  const bool drops = presence == Presence::kTimedOut || (joins && entrant.presence == Presence::kPresent);
+  // A player may still come back for its verdicts after the final tick, but the game is not told.
+  if (!ending_ || tick <= ending_->final_tick) {
+    if (!list_presence(player, presence, tick)) return false;
+    entrant.figures.joins += joins ? 1 : 0;
+    entrant.figures.disconnects += drops ? 1 : 0;
+  }
   entrant.presence = presence;
   entrant.presence_tick = tick;
   // What a newcomer is being sent must not be forgotten meanwhile.
   if (joins) heard_until_ = std::min(heard_until_, next_event_ - kEventsKeptForAll);
-  // A player may still come back for its verdicts after the final tick, but the game is not told.
-  if (ending_ && tick > ending_->final_tick) return true;
+  return true;
+}
 
-  entrant.figures.joins += joins ? 1 : 0;
-  entrant.figures.disconnects += drops ? 1 : 0;
+bool Ledger::list_presence(PlayerIndex player, Presence presence, Tick tick) {
   OpenTick* const open = open_tick(tick);
   if (open == nullptr) return false;
+  const bool joins = presence == Presence::kPresent;
+  const bool was_present = players_[player].presence == Presence::kPresent;
   const tw_presence_kind kind = joins ? TW_JOINED : presence == Presence::kLeft ? TW_LEFT : TW_TIMED_OUT;
   if (was_present && std::ranges::count(open->presence, player, &tw_presence::player) == 0)
     open->were_present |= 1U << player;
@@ -449,6 +463,7 @@ void Ledger::fields(Reader& io) {
   marked_part(io, 2, true, hidden_data_);
   io(outcome_, settlement_, fenced_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
+  for (const entry::Announced& one : orders_.announced) io.require(one.order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());
   const auto open_count = io.read<std::size_t>();

@@ -95,6 +95,9 @@ class Ledger {
 
   /// What the game is given for a tick past the seal. Good until the ledger changes.
   [[nodiscard]] tw_tick tick(Tick number) const;
+  /// The same for a game that is over: without the backend's orders, and the leaves that come of them.
+  /// `presence` is where it keeps the rest.
+  [[nodiscard]] tw_tick tick_without_orders(Tick number, std::vector<tw_presence>& presence) const;
   /// Seals the next tick, in which the game emitted these events.
   void seal_next(std::span<const tw_game_event> emitted);
   /// The same in two parts, between which more may be read and sealed. Returns that tick's presence.
@@ -207,9 +210,16 @@ class Ledger {
   /// If it was accepted, its bytes are already the player's last.
   [[nodiscard]] bool apply_input(Player& entrant, PlayerIndex player, Verdict verdict, Tick stamp);
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
+  /// Lists it for the game, before the player's own presence changes.
+  [[nodiscard]] bool list_presence(PlayerIndex player, Presence presence, Tick tick);
   void fence(PlayerIndex player);
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
-  [[nodiscard]] bool apply_order(PlayerIndex player, const entry::Ordered& ordered);
+  // orders.cpp
+  [[nodiscard]] bool apply_order(PlayerIndex player, Tick tick, const BackendOrder& order);
+  [[nodiscard]] bool enact(PlayerIndex player);
+  bool overrule(Tick tick);
+  /// Of those for later ticks, since the game breaks off there.
+  void overrule_announced_after(Tick last);
   /// Takes back the orders for ticks after this one.
   void withdraw_presence(Tick final_tick);
   void withdraw_orders(Tick final_tick);

@@ -7,8 +7,12 @@ namespace tw {
 std::optional<OrderRefusal> limit_met_by(const BackendOrder& order, PlayerIndex place, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
   const std::size_t first_fills = std::popcount(book.born_open ^ book.unfilled());
+  const auto replaces = [&](const entry::Announced& one) {
+    return one.order.brings_newcomer() && !book.is_unfilled(one.order.player);
+  };
   if (order.brings_newcomer() && !book.is_unfilled(place) &&
-      book.replacements.size() - first_fills >= kReplacementsMax)
+      book.replacements.size() - first_fills + std::ranges::count_if(book.announced, replaces) >=
+          kReplacementsMax)
     return OrderRefusal::kTooManyReplacements;
   if (order.issues_ticket() && ledger.players()[place].pass.ticket + 1 >= kTicketsPerPlayerMax)
     return OrderRefusal::kTooManyTickets;
@@ -25,17 +29,23 @@ PlayerIndex place_for(const BackendOrder& fill, const Ledger& ledger, const Game
   const auto made =
       std::ranges::find(book.replacements, std::optional(fill.key), &OrderBook::Replacement::fill);
   if (made != book.replacements.end()) return made->player;
+  for (const entry::Announced& one : book.announced) {
+    if (one.order.key == fill.key) return one.order.player;
+  }
 
   PlayerIndex vacated = kNoPlace;
+  PlayerIndex undecided = kNoPlace;
   for (PlayerIndex place = 0; place < static_cast<PlayerIndex>(setup.players.size()); ++place) {
     const std::uint8_t team = setup.players[place].team;
-    if (fill.wish.team.value_or(team) != team || fill.wish.place.value_or(place) != place ||
-        !can_fill(fill, place, ledger))
-      continue;
-    if (book.is_unfilled(place)) return place;
-    vacated = std::min(vacated, place);
+    if (fill.wish.team.value_or(team) != team || fill.wish.place.value_or(place) != place) continue;
+    if (book.announced_for(place) != nullptr) {
+      undecided = place;
+    } else if (can_fill(fill, place, ledger)) {
+      if (book.is_unfilled(place)) return place;
+      vacated = std::min(vacated, place);
+    }
   }
-  return vacated;
+  return vacated != kNoPlace ? vacated : undecided;
 }
 
 void follow_newcomers(MatchSpec& spec, const OrderBook& book) {

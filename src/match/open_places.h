@@ -13,7 +13,8 @@ std::optional<OrderRefusal> limit_met_by(const BackendOrder& order, PlayerIndex 
 bool can_fill(const BackendOrder& fill, PlayerIndex place, const Ledger& ledger);
 
 /// The place that this fill has had, or else the one that it should have, or kNoPlace. One that never had a
-/// player goes first, since a kicked player may yet be let back.
+/// player goes first, since a kicked player may yet be let back. Last goes one that awaits another order, for
+/// which the fill must wait.
 PlayerIndex place_for(const BackendOrder& fill, const Ledger& ledger, const GameSetup& setup);
 
 /// Puts the newcomers' round trips in place of their predecessors', and ranks the sites again. It may be

@@ -16,20 +16,19 @@ std::span<const tw_order> OrderBook::at(Tick tick) const {
   return std::span(open).subspan(first - unsealed.begin(), end - first);
 }
 
-bool OrderBook::has_commands(Tick tick) const {
-  return std::ranges::count(at(tick), TW_ORDER_COMMAND, &tw_order::kind) != 0;
-}
-
-bool OrderBook::drop_commands(Tick tick) {
-  if (!has_commands(tick)) return false;
+bool OrderBook::drop(Tick tick) {
+  const std::size_t count = open.size();
   const std::ptrdiff_t sealed = std::ssize(receipts) - std::ssize(open);
   for (std::ptrdiff_t index = std::ssize(open) - 1; index >= 0; --index) {
-    if (receipts[sealed + index].tick != tick || open[index].kind != TW_ORDER_COMMAND) continue;
+    const bool is_enacted =
+        open[index].kind != TW_ORDER_COMMAND && announced_for(open[index].player) == nullptr;
+    if (receipts[sealed + index].tick != tick || is_enacted) continue;
     receipts.erase(receipts.begin() + sealed + index);
     open.erase(open.begin() + index);
     before.erase(before.begin() + index);
   }
-  return true;
+  std::erase_if(announced, [&](const entry::Announced& one) { return one.tick == tick; });
+  return open.size() < count;
 }
 
 void OrderBook::seal(Tick tick) {
@@ -60,6 +59,7 @@ void OrderBook::fields(Writer& io) const {
   io(receipts, replacements, issues, before);
   marked_part(io, 1, born_open != 0, born_open);
   marked_part(io, 2, !declined.empty(), declined);
+  marked_part(io, 3, !announced.empty(), announced);
   for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
 }
 
@@ -67,6 +67,7 @@ void OrderBook::fields(Reader& io) {
   io(receipts, replacements, issues, before);
   marked_part(io, 1, born_open != 0, born_open);
   marked_part(io, 2, !declined.empty(), declined);
+  marked_part(io, 3, !announced.empty(), announced);
   const std::size_t open_count = before.size();
   io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
              std::ranges::is_sorted(receipts, {}, &Receipt::tick));

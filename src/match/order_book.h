@@ -1,6 +1,7 @@
 // The part of a ledger that remembers the backend's orders. It is empty in most matches.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -45,7 +46,8 @@ struct OrderBook {
     void fields(auto& io) { io(player, ticket, secret_mark); }
   };
 
-  /// What an order changed of its player's place, in case the game never gets as far as its tick.
+  /// What an order changed of its player's place, in case the game never gets as far as its tick. Only in
+  /// recordings of 0.7 and earlier can it have changed anything by then.
   struct Before {
     Pass pass;
     bool left = false;
@@ -58,14 +60,27 @@ struct OrderBook {
   std::vector<Issue> issues;
   /// What the game has yet to be told in a sealed tick: the orders of the last receipts.
   std::vector<tw_order> open;
-  std::vector<Before> before;  ///< One for each of those.
+  /// Those of them that are neither enacted nor overruled: at most one for each place.
+  std::vector<entry::Announced> announced;
+  std::vector<Before> before;  ///< One for each that is open.
   std::vector<entry::Declined> declined;
   std::uint32_t born_open = 0;  ///< MatchSpec::open_places.
 
   [[nodiscard]] std::span<const tw_order> at(Tick tick) const;
-  [[nodiscard]] bool has_commands(Tick tick) const;
-  /// It is as if they had never been given. False if there are none.
-  bool drop_commands(Tick tick);
+  /// Null if there is none.
+  [[nodiscard]] const entry::Announced* announced_for(PlayerIndex place) const {
+    const auto is_its = [&](const entry::Announced& one) { return one.order.player == place; };
+    const auto found = std::ranges::find_if(announced, is_its);
+    return found != announced.end() ? &*found : nullptr;
+  }
+  /// A bit for each place that has one announced for that tick or an earlier one.
+  [[nodiscard]] std::uint32_t places_announced_by(Tick tick) const {
+    std::uint32_t places = 0;
+    for (const entry::Announced& one : announced) places |= one.tick <= tick ? 1U << one.order.player : 0;
+    return places;
+  }
+  /// Forgets the tick's commands and announced orders. False if there are none.
+  bool drop(Tick tick);
   void seal(Tick tick);
 
   [[nodiscard]] SecretMark secret_mark_of(PlayerIndex player, TicketNumber ticket) const;

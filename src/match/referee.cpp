@@ -22,6 +22,7 @@ static_assert(2 * kStatesMax < Ledger::kOpenTicksMax);
 
 /// From the ledger alone, so that a change of authority does not start the count again.
 std::int64_t unattended_ticks(const Ledger& ledger) {
+  if (!ledger.orders().announced.empty()) return 0;
   Tick last_left;
   for (const Ledger::Player& player : ledger.players()) {
     if (player.presence == Ledger::Presence::kPresent) return 0;
@@ -77,7 +78,8 @@ void Referee::admit_backlog() {
     if (offer->player >= ledger_.players().size()) continue;
     const Ledger::Player& entrant = ledger_.players()[offer->player];
     if (entrant.presence == Ledger::Presence::kPresent && entrant.connection == offer->connection &&
-        entrant.pass.admits(offer->ticket) && entrant.next_seq == offer->seq) {
+        entrant.pass.admits(offer->ticket) && entrant.next_seq == offer->seq &&
+        !holds_back(offer->player, offer->input, offer->arrival)) {
       admit_kept(offer->player, offer->input, offer->arrival);
     }
   }
@@ -115,6 +117,10 @@ Instant Referee::on_the_clock(Instant arrival) const {
   }
   if (input.if_late == IfLate::kRefuse) return {Fate::kTooLate, late_ticks(newest)};
   if (newest >= final_tick) return {Fate::kMatchOver};
+  // To wait for the order would keep its player's later inputs from ticks that decide it.
+  if (const entry::Announced* const order = ledger_.orders().announced_for(player);
+      order != nullptr && input.stamp + late_ticks(newest) >= order->tick)
+    return {Fate::kTooLate, late_ticks(newest)};
   return {Fate::kMoved, late_ticks(newest)};
 }
 
@@ -141,8 +147,11 @@ Duration Referee::admit(PlayerIndex player, const Input& input, Instant arrival)
 }
 
 void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
-  decide(player, input, arrival,
-         std::min(on_the_clock(arrival), clock_.due(input.stamp) + kRewindWindow - 1ms));
+  decide(player, input, arrival, within_window(input, arrival));
+}
+
+Instant Referee::within_window(const Input& input, Instant arrival) const {
+  return std::min(on_the_clock(arrival), clock_.due(input.stamp) + kRewindWindow - 1ms);
 }
 
 Tick Referee::clock_limit() const {
@@ -284,7 +293,8 @@ void Referee::fit_reach() {
 Tick Referee::goal() const {
   const std::int64_t states = stands_still_ ? 0 : states_max(game_.table());
   const Tick room = std::max(ledger_.head(), rollback_.oldest() + states);
-  return std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
+  return std::min({due_, room, last_closable() + window_ticks_,
+                   ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
 }
 
 void Referee::simulate(const std::function<bool()>& has_time) {
@@ -301,26 +311,32 @@ void Referee::simulate(const std::function<bool()>& has_time) {
   if (!stepped) return;
   ledger_.reach(head);
   log_deferrals(true);
-  // Only a queued step comes with this answer, which is not worth a job of its own.
-  if (first_wrong <= head && head <= ready) {
-    const bool is_over = rollback_.is_over(head).value_or(false);
-    if (!is_over || seems_over_since_ == Tick{}) seems_over_since_ = is_over ? head : Tick{};
-  }
 
-  // Once the head has stopped at the final tick, only the clock shows that windows end.
-  closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
   Tick seal_max = ledger_.sealed() + (head - old_head) + seal_gain_max_;
   if (gate_.wants_open(head) && !ledger_.ending()) seal_max = std::min(seal_max, head - 1);
-  const Tick seal =
-      stands_still_ ? ledger_.sealed() : std::min(deferral_.complete_through(closed_), seal_max);
-  if (seal <= ledger_.sealed() && !ledger_.ending()) {
+  const Tick old_seal = ledger_.sealed();
+  Decision decision = Decision::kStand;
+  // An order that is enacted takes its player out, who then holds the seal back no longer. One that is
+  // overruled stops the seal, so that the inputs which waited for it are admitted before their ticks close.
+  while (!ledger_.orders().open.empty() && ledger_.sealed() < head &&
+         (decision = decide_orders()) == Decision::kStand && ledger_.sealed() < close(seal_max))
+    seal_through(ledger_.sealed() + 1);
+  if (decision == Decision::kFailed) return handle_failure();
+  if (decision == Decision::kStand) seal_through(close(seal_max));
+  closed_ = std::max(closed_, ledger_.closed());
+  if (ledger_.sealed() == old_seal && !ledger_.ending() && decision == Decision::kStand) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
   }
-  if (!overrule_late_commands(seal)) return handle_failure();
   seal_moved_ = due_;
-  seal_through(seal);
   look_for_the_end();
+}
+
+Tick Referee::close(Tick seal_max) {
+  // Once the head has stopped at the final tick, only the clock shows that windows end.
+  closed_ = std::max(ledger_.closed(),
+                     std::min({ledger_.head(), due_ - std::int64_t{window_ticks_}, last_closable()}));
+  return stands_still_ ? ledger_.sealed() : std::min(deferral_.complete_through(closed_), seal_max);
 }
 
 void Referee::seal_through(Tick tick) {

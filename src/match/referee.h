@@ -61,12 +61,18 @@ class Referee {
   void leave(PlayerIndex player, bool timed_out);
   /// Gives the player's next command a tick, or refuses it if the match is ending.
   void command(PlayerIndex player, ByteView bytes);
-  /// Any order but a command takes effect as it is logged. So it waits while the game seems to be over, until
-  /// that is sealed or a late input undoes it.
-  [[nodiscard]] bool must_wait(const BackendOrder& order) const {
-    return order.kind != BackendOrder::Kind::kCommand && ledger_.sealed() < seems_over_since_ &&
-           !ledger_.ending();
+  /// An order about the player is announced. Until that is decided it cannot join, leave or command.
+  [[nodiscard]] bool awaits_order(PlayerIndex player) const {
+    return ledger_.orders().announced_for(player) != nullptr;
   }
+  /// Then neither can an input for the order's tick or a later one be admitted. That tick stays open for it.
+  [[nodiscard]] bool holds_back(PlayerIndex player, const Input& input, Instant arrival) const {
+    return !ledger_.orders().announced.empty() && is_behind_order(player, input, arrival);
+  }
+  /// Nor can another order about that place be obeyed.
+  [[nodiscard]] bool holds_back(const BackendOrder& order) const;
+  /// One bit for each place whose order has been enacted since the last call.
+  std::uint32_t take_enacted() { return std::exchange(enacted_, 0); }
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
   /// And then only this, once there is any: the game may break, or be over, before the order's tick.
@@ -196,7 +202,7 @@ class Referee {
   /// Whatever is logged for this tick may be acknowledged: a committed record has stepped it, or else has
   /// fixed the result.
   [[nodiscard]] bool has_played(Tick tick) const { return tick < first_unplayed(); }
-  /// And no command of this tick can be overruled any more.
+  /// And no order of this tick can be overruled any more.
   [[nodiscard]] bool has_confirmed(Tick tick) const {
     return has_played(tick) && (tick <= gate_.committed().sealed || gate_.committed().concluded);
   }
@@ -219,6 +225,8 @@ class Referee {
 
   /// When the clock as it is now shows what it did at `arrival`, which may be before its last slip.
   [[nodiscard]] Instant on_the_clock(Instant arrival) const;
+  /// The same for an input that was kept, which counts as timely.
+  [[nodiscard]] Instant within_window(const Input& input, Instant arrival) const;
   /// `reached` is on the clock, here and in judge().
   void decide(PlayerIndex player, const Input& input, Instant arrival, Instant reached);
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant reached) const;
@@ -233,12 +241,21 @@ class Referee {
   bool begin_turn(Instant heard_until);
   [[nodiscard]] Tick goal() const;
   void simulate(const std::function<bool()>& has_time);
+  /// Brings `closed_` up to date, and says how far the seal can go.
+  [[nodiscard]] Tick close(Tick seal_max);
   void seal_through(Tick tick);
   void look_for_the_end();
   // orders.cpp
-  /// Of the backend's commands that are about to be sealed, those that came after the game was over. False if
-  /// the states fail.
-  [[nodiscard]] bool overrule_late_commands(Tick seal);
+  [[nodiscard]] Tick tick_for(const BackendOrder& order) const;
+  [[nodiscard]] bool is_behind_order(PlayerIndex player, const Input& input, Instant arrival) const;
+  /// Those before the first announced order. No later one is closed until that is decided.
+  [[nodiscard]] Tick last_closable() const {
+    const std::vector<entry::Announced>& announced = ledger_.orders().announced;
+    return announced.empty() ? Tick{~0U} - std::int64_t{window_ticks_} : announced.front().tick - 1;
+  }
+  enum class Decision : std::uint8_t { kStand, kOverruled, kFailed };
+  /// For the orders of the tick after the seal, which must have been stepped. It fails if the states do.
+  [[nodiscard]] Decision decide_orders();
   // ending.cpp
   void retry_abort();
   void compare_outcome(const std::string& outcome);
@@ -280,11 +297,11 @@ class Referee {
   bool doubts_time_ = false;
   bool may_be_spare_ = false;
   bool is_over_unplayed_ = false;
-  bool slipped_ = false;   ///< Since the last record.
-  Tick seems_over_since_;  ///< The first of the latest heads that were over, or 0.
-  Tick first_limit_;       ///< Of the clock, until a record of ours commits.
-  Tick players_due_;       ///< What they may have taken to be due at the last slip_over().
-  Tick slipped_to_;        ///< It is due, though we may not have heard all that came by then.
+  bool slipped_ = false;  ///< Since the last record.
+  std::uint32_t enacted_ = 0;
+  Tick first_limit_;  ///< Of the clock, until a record of ours commits.
+  Tick players_due_;  ///< What they may have taken to be due at the last slip_over().
+  Tick slipped_to_;   ///< It is due, though we may not have heard all that came by then.
   Standstills standstills_;
   Tick due_in_backlog_;               ///< It is due too, though not all that came by then is judged.
   Tick closed_;                       ///< As of the last record.

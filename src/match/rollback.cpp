@@ -35,22 +35,16 @@ bool Rollback::replay(const Ledger& ledger, Tick head) {
   for (; right_until_ < head; ++right_until_) {
     states_.await();
     if (states_.last_job_took() >= call::Yield::kAfter) viewers_ = 0;  // Some may have become slow.
-    // A game that is over gets no commands from the backend. A queued step could not know, and is made again.
-    const bool has_commands = !ledger.orders().open.empty() && ledger.orders().has_commands(first_wrong());
-    const std::optional<bool> withholds = has_commands ? is_over(right_until_) : false;
+    // A game that is over gets no orders from the backend. A queued step could not know, and is made again.
+    const bool has_orders = !ledger.orders().open.empty() && !ledger.orders().at(first_wrong()).empty();
+    const std::optional<bool> withholds = has_orders ? is_over(right_until_) : false;
     if (right_until_ < ready_until() && withholds == false) continue;
     queued_until_ = {};
     if (!withholds) return false;
     states_.drop_after(place(right_until_));
-    tw_tick tick = ledger.tick(first_wrong());
-    std::vector<tw_order> others;
-    if (*withholds) {
-      others.assign(tick.orders, tick.orders + tick.order_count);
-      std::erase_if(others, [](const tw_order& order) { return order.kind == TW_ORDER_COMMAND; });
-      tick.orders = others.data();
-      tick.order_count = static_cast<std::uint32_t>(others.size());
-    }
-    states_.plan(tick);
+    std::vector<tw_presence> presence;
+    states_.plan(*withholds ? ledger.tick_without_orders(first_wrong(), presence)
+                            : ledger.tick(first_wrong()));
     if (!states_.step()) return false;
   }
   return true;

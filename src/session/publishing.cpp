@@ -56,6 +56,9 @@ Sessions::Order Sessions::serving_order() const {
 
 std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std::function<bool()>& has_time) {
   published_at_ = now;
+  follow_orders();
+  // From an order's tick on, a place's view may be a newcomer's.
+  const std::uint32_t in_doubt = referee_.ledger().orders().places_announced_by(terms.head);
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
   streams_.begin_frame(terms);
@@ -70,7 +73,9 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
   };
   for (const PlayerIndex player : std::span(order).first(player_count())) {
     Session& session = sessions_[player];
-    if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
+    if (!session.streaming || (in_doubt >> player & 1) != 0 ||
+        (committed.sealed < held_from(player).tick && !committed.concluded))
+      continue;
     session.meter.count_ticks(terms.stride, streams_.controller(player).round_trip());
     if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record ||
         session.events.holds_frames(now) || must_wait(player))

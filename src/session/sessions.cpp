@@ -1,5 +1,6 @@
 #include "session/sessions.h"
 
+#include <bit>
 #include <limits>
 
 namespace tw {
@@ -52,6 +53,7 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
     sessions_[player].heard = now - std::clamp(silence, Duration{}, kPlayerTimeout - kGraceAfterMove);
     expected_ |= entrant(player).presence == Presence::kPresent ? 1U << player : 0;
   }
+  put_off_ = inherited_orders_ = referee.ledger().orders().places_announced_by(referee.ledger().last_used());
   for (const KeptInputs::Player& each : kept.players()) {
     const Origin& origin = each.origin;
     if (origin.connection == ConnectionId{} || origin.player >= player_count()) continue;
@@ -141,7 +143,8 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   }
   if (fresh || player.presence == Presence::kTimedOut) {
     // Its client repeats one that cannot be taken yet.
-    if (!referee_.has_room() || is_put_off(origin.player) || !referee_.is_settled(origin.player)) return;
+    if (!can_log_for(origin.player) || is_put_off(origin.player) || !referee_.is_settled(origin.player))
+      return;
     if (fresh && !session.limits.joins.take(kJoinRate, origin.arrival)) return;
     referee_.join(origin.player, origin.connection);
     if (fresh) {
@@ -170,14 +173,15 @@ void Sessions::tell_gone(const Origin& origin) {
 OrderOutcome Sessions::obey(const BackendOrder& order) {
   if (order.kind != BackendOrder::Kind::kCommand && order.player < player_count())
     log_measurement(order.player);
-  const std::size_t logged = referee_.ledger().orders().receipts.size();
-  const OrderOutcome outcome = referee_.obey(order);
-  if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand) {
-    sessions_[order.player] = {.heard = sessions_[order.player].heard};
-    // A fault of the game may yet withdraw the order, and the same client then goes on.
-    streams_.start_over(order.player);
+  return referee_.obey(order);
+}
+
+void Sessions::follow_orders() {
+  for (std::uint32_t places = referee_.take_enacted(); places != 0; places &= places - 1) {
+    const auto player = static_cast<PlayerIndex>(std::countr_zero(places));
+    sessions_[player] = {.heard = sessions_[player].heard};
+    streams_.start_over(player);
   }
-  return outcome;
 }
 
 void Sessions::leave(const Origin& origin) {
@@ -190,7 +194,7 @@ void Sessions::leave(const Origin& origin) {
   if (origin.connection != player.connection || player.presence == Presence::kLeft) {
     return void(send_standing(origin.player, origin.path, origin.arrival));
   }
-  if (!referee_.has_room() || is_put_off(origin.player)) return;
+  if (!can_log_for(origin.player) || is_put_off(origin.player)) return;
   log_measurement(origin.player);
   referee_.leave(origin.player, false);
   Session& session = sessions_[origin.player];
@@ -205,8 +209,8 @@ void Sessions::take_command(const Origin& origin, const up::Command& command) {
   }
   // Its client repeats one that cannot be taken yet.
   Session& session = sessions_[origin.player];
-  if (player.presence != Presence::kPresent || !referee_.has_room() || !referee_.is_settled(origin.player) ||
-      !session.limits.commands.take(kCommandRate, origin.arrival)) {
+  if (player.presence != Presence::kPresent || !can_log_for(origin.player) ||
+      !referee_.is_settled(origin.player) || !session.limits.commands.take(kCommandRate, origin.arrival)) {
     return;
   }
   referee_.command(origin.player, command.bytes);
@@ -276,7 +280,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   if (referee_.gate().committed().concluded)
     take_last_acks(origin.player, message.next_event, origin.arrival);
   if (!origin.path.direct() && origin.path.via != session.path.via) consider_detour(session, origin, message);
-  if (player.presence == Presence::kTimedOut && referee_.has_room())
+  if (player.presence == Presence::kTimedOut && can_log_for(origin.player))
     referee_.join(origin.player, origin.connection);
   return player.presence == Presence::kPresent;
 }
@@ -345,11 +349,16 @@ void Sessions::receive_run(const Origin& origin, const up::Inputs& message) {
   sessions_[origin.player].has_kept = true;
 }
 
-bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival) {
+bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival, bool as_standby) {
   Session& session = sessions_[origin.player];
-  if (!referee_.has_room() || !referee_.knows_time_at(arrival)) [[unlikely]] {
+  if (!referee_.has_room() || !referee_.knows_time_at(arrival) ||
+      referee_.holds_back(origin.player, input, arrival)) [[unlikely]] {
     put_off_ |= 1U << origin.player;
     return false;
+  }
+  if (as_standby) {
+    referee_.admit_kept(origin.player, input, arrival);
+    return true;
   }
   if (!session.limits.inputs.pay(input_price_, std::max(origin.arrival, arrival))) return false;
   using Range = std::numeric_limits<std::int16_t>;
@@ -362,7 +371,8 @@ bool Sessions::admit(const Origin& origin, const Input& input, Instant arrival) 
 /// The first copy is the one that arrived, though it had to wait beyond a gap.
 [[gnu::noinline]] void Sessions::admit_waiting(const Origin& origin) {
   while (const Referee::Offer* const waiting = kept_.find(origin, entrant(origin.player).next_seq)) {
-    if (!admit(origin, waiting->input, waiting->arrival)) return;
+    const bool as_standby = (inherited_orders_ >> origin.player & 1) != 0 && waiting->arrival < began_at_;
+    if (!admit(origin, waiting->input, waiting->arrival, as_standby)) return;
   }
 }
 
@@ -395,7 +405,7 @@ void Sessions::time_out(Instant heard_until) {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     if (heard_until - sessions_[player].heard < kPlayerTimeout) continue;
     sessions_[player].streaming = false;
-    if (entrant(player).presence != Presence::kPresent || !referee_.has_room()) continue;
+    if (entrant(player).presence != Presence::kPresent || !can_log_for(player)) continue;
     log_measurement(player);
     referee_.leave(player, true);
   }
@@ -432,6 +442,7 @@ void Sessions::log_measurements() {
 }
 
 void Sessions::answer_settled(Instant now) {
+  follow_orders();
   if (!std::exchange(standing_awaited_, false)) return;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     Session& session = sessions_[player];

@@ -29,7 +29,7 @@ class Sessions {
   [[nodiscard]] bool has_put_off() const { return put_off_ != 0; }
   /// Offers them again. The referee has a backlog for as long as some find no room.
   void admit_put_off();
-  /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
+  /// Passes it to the referee, after what has been measured of its player.
   OrderOutcome obey(const BackendOrder& order);
   void time_out(Instant heard_until);
   /// Has every seat keep the events that a player who is present still lacks.
@@ -161,6 +161,12 @@ class Sessions {
   /// To a client that is not the player's present one, and never will be.
   void tell_gone(const Origin& origin);
   void tell_latecomer(const Origin& origin);
+  /// Stops talking to the clients whose tickets have just been revoked.
+  void follow_orders();
+  /// A join, a leave or a command.
+  [[nodiscard]] bool can_log_for(PlayerIndex player) const {
+    return referee_.has_room() && !referee_.awaits_order(player);
+  }
   void turn_away(const Origin& origin);
   void leave(const Origin& origin);
   void take_command(const Origin& origin, const up::Command& command);
@@ -168,7 +174,8 @@ class Sessions {
   void take_inputs(const Origin& origin, const up::Inputs& message);
   /// Whether it left out none of them.
   bool admit_run(const Origin& origin, const up::Inputs& message);
-  bool admit(const Origin& origin, const Input& input, Instant arrival);
+  /// `as_standby` if it came before this seat took office, and the referee held it back then.
+  bool admit(const Origin& origin, const Input& input, Instant arrival, bool as_standby = false);
   void admit_waiting(const Origin& origin);
   [[nodiscard]] bool is_put_off(PlayerIndex player) const { return (put_off_ >> player & 1) != 0; }
   void keep(const Origin& origin, const up::Inputs& message);
@@ -247,7 +254,9 @@ class Sessions {
   bool standing_awaited_ = false;     ///< By any of them.
   std::uint32_t expected_ = 0;        ///< One bit for each player.
   std::uint32_t put_off_ = 0;         ///< Likewise.
-  bool ran_out_of_time_ = false;      ///< For the last frame's views.
+  std::uint32_t inherited_orders_ =
+      0;                          ///< Likewise, for those who awaited an order as this seat took office.
+  bool ran_out_of_time_ = false;  ///< For the last frame's views.
   TokenBucket::Price input_price_;
   PlayerIndex player_count_;
   Instant began_at_;

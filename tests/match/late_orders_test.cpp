@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "match/referee.h"
-#include "tests/base/known_bug.h"
 #include "tests/match/summing_game.h"
 
 namespace tw {
@@ -37,18 +36,7 @@ class LateOrders : public testing::Test {
   Referee referee{summing::game(), standby, Referee::Succession::kOrderly, clock, clock.origin};
 };
 
-TEST_F(LateOrders, AKickWaitsWhileTheGameSeemsToBeOver) {
-  const BackendOrder kick{.kind = Kind::kKick, .player = 1};
-  EXPECT_FALSE(referee.must_wait(kick));
-  win_at(now);
-  frames(1);
-  EXPECT_TRUE(referee.must_wait(kick));
-  frames(30);
-  EXPECT_FALSE(referee.must_wait(kick));
-  EXPECT_EQ(std::get<OrderRefusal>(referee.obey(kick)), OrderRefusal::kMatchOver);
-}
-
-TEST_F(LateOrders, ALateWinDropsTheCommandsOfATickAndItsKickStands) {
+TEST_F(LateOrders, ALateWinDropsEveryOrderOfALaterTick) {
   const OrderOutcome before = referee.obey({.key = {1}, .kind = Kind::kCommand});
   const OrderOutcome kick = referee.obey({.key = {2}, .kind = Kind::kKick, .player = 1});
   const OrderOutcome after = referee.obey({.key = {3}, .kind = Kind::kCommand});
@@ -56,15 +44,55 @@ TEST_F(LateOrders, ALateWinDropsTheCommandsOfATickAndItsKickStands) {
   win_at(Tick{29});
   frames(40);
 
-  for (const OrderOutcome& command : {before, after})
-    EXPECT_EQ(std::get<OrderRefusal>(referee.answer_for(command).value()), OrderRefusal::kMatchOver);
-  EXPECT_EQ(standby.ledger.orders().receipts.size(), 1U);
-  EXPECT_TRUE(standby.ledger.players()[1].pass.kicked);
-  const Tick kicked_at = std::get<Receipt>(referee.answer_for(kick).value()).tick;
-  KNOWN_BUG("F713") EXPECT_LE(kicked_at, Tick{29});
+  for (const OrderOutcome& order : {before, kick, after})
+    EXPECT_EQ(std::get<OrderRefusal>(referee.answer_for(order).value()), OrderRefusal::kMatchOver);
+  EXPECT_TRUE(standby.ledger.orders().empty());
+  EXPECT_TRUE(standby.ledger.players()[1].pass.admits(0));
+  EXPECT_EQ(standby.ledger.players()[1].presence, Ledger::Presence::kPresent);
 }
 
-TEST(UnsealedOrders, WaitNoLongerForAnEndThatLateInputsKeepUndoing) {
+TEST_F(LateOrders, APlayerWhoIsBeingKickedCanStillWinAnEarlierTick) {
+  const OrderOutcome kick = referee.obey({.kind = Kind::kKick});
+  frames(3);
+  EXPECT_FALSE(referee.holds_back(0, {Tick{30}}, clock.due(now)));
+  EXPECT_TRUE(referee.holds_back(0, {Tick{31}}, clock.due(now)));
+  win_at(Tick{30});
+  frames(40);
+  EXPECT_EQ(std::get<OrderRefusal>(referee.answer_for(kick).value()), OrderRefusal::kMatchOver);
+}
+
+TEST_F(LateOrders, NoInputIsMovedPastAnOrderAboutItsPlayer) {
+  referee.obey({.kind = Kind::kReplace});
+  referee.admit(0, {Tick{5}, IfLate::kMove}, clock.due(now));
+  EXPECT_EQ(referee.ledger().ruling(0, InputSeq{0}).verdict.fate, Fate::kTooLate);
+}
+
+TEST_F(LateOrders, APlaceTakesOneAtATime) {
+  const BackendOrder first{.key = {1}, .kind = Kind::kKick};
+  const BackendOrder second{.key = {2}, .kind = Kind::kReissue};
+  referee.obey(first);
+  EXPECT_TRUE(referee.holds_back(second));
+  EXPECT_FALSE(referee.holds_back(first));
+  EXPECT_FALSE(referee.holds_back({.key = {3}, .kind = Kind::kKick, .player = 1}));
+  EXPECT_FALSE(referee.holds_back({.key = {4}, .kind = Kind::kCommand}));
+  frames(10);
+  EXPECT_FALSE(referee.holds_back(second));
+}
+
+TEST_F(LateOrders, ItsTickStaysOpenThroughAPauseForTheInputsThatWaited) {
+  referee.obey({.kind = Kind::kKick, .player = 1});
+  win_at(now);
+  const Instant arrival = clock.due(now);
+  now = now + 30;
+  frames(1);
+  ASSERT_FALSE(referee.holds_back(1, {Tick{31}}, arrival));
+  referee.admit(1, {Tick{31}}, arrival);
+  EXPECT_EQ(referee.ledger().ruling(1, InputSeq{0}).applied_at, Tick{31});
+  frames(40);
+  EXPECT_TRUE(standby.ledger.outcome());
+}
+
+TEST(UnsealedOrders, AreNotKeptWaitingByAnEndThatLateInputsKeepUndoing) {
   tw_game table = summing::game().table();
   table.step = [](void* state, const tw_tick* tick, tw_game_event*) {
     static_cast<summing::State*>(state)->inputs |= tick->number > 30 && tick->input_count == 0 ? 1 : 0;
@@ -75,20 +103,40 @@ TEST(UnsealedOrders, WaitNoLongerForAnEndThatLateInputsKeepUndoing) {
   };
   const Game game(table, {});
   const MatchClock clock{Instant{1h}, 60};
-  Referee referee{game, Replica{Ledger(1, 60), Bytes(sizeof(summing::State))}, Referee::Succession::kOrderly,
+  Referee referee{game, Replica{Ledger(2, 60), Bytes(sizeof(summing::State))}, Referee::Succession::kOrderly,
                   clock, clock.origin};
   referee.join(0, ConnectionId{1});
-  int waits = 0;
-  for (Tick tick{1}; tick < Tick{90}; ++tick) {
+  OrderOutcome kick;
+  for (Tick tick{1}; tick < Tick{50}; ++tick) {
     static_cast<void>(referee.advance(clock.due(tick)));
     referee.written(LogIndex{tick.value});
     referee.commit_through(LogIndex{tick.value});
     if (tick > Tick{20}) referee.admit(0, {.stamp = tick}, clock.due(tick) + 1ms);
-    waits += referee.must_wait({.kind = Kind::kKick}) ? 1 : 0;
+    if (tick == Tick{45}) kick = referee.obey({.kind = Kind::kKick, .player = 1});
   }
   EXPECT_FALSE(referee.ledger().ending());
-  EXPECT_GT(waits, 0);
-  EXPECT_LE(waits, 10);
+  EXPECT_EQ(std::get<Receipt>(referee.answer_for(kick).value()).tick, Tick{46});
+}
+
+/// What 0.7 logged took effect at once, and stood though the tick's commands were overruled.
+TEST(RecordedOrders, OfRelease07MeanWhatTheyDid) {
+  Ledger ledger(1, 60);
+  Bytes entries;
+  ledger.write(0, entry::Joined{ConnectionId{1}, Tick{1}}, entries);
+  ledger.write(0, entry::Ordered{Tick{2}, {.key = {1}, .kind = Kind::kReissue}}, entries);
+  ledger.write(0, entry::Ordered{Tick{2}, {.key = {2}, .kind = Kind::kCommand}}, entries);
+  EXPECT_TRUE(ledger.players()[0].pass.admits(1));
+  EXPECT_EQ(ledger.players()[0].figures.disconnects, 1U);
+  ledger.write(0, entry::Overruled{Tick{2}}, entries);
+  const tw_tick tick = ledger.tick(Tick{2});
+  ASSERT_EQ(tick.order_count, 1U);
+  EXPECT_EQ(tick.orders[0].kind, TW_ORDER_REISSUE);
+  ASSERT_EQ(tick.presence_count, 1U);
+  EXPECT_EQ(tick.presence[0].kind, TW_TIMED_OUT);
+
+  ledger.write(0, entry::Withdrawn{InputSeq{}, Tick{1}}, entries);
+  EXPECT_TRUE(ledger.players()[0].pass.admits(0));
+  EXPECT_EQ(ledger.players()[0].figures.disconnects, 0U);
 }
 
 TEST(UnsealedOrders, CostNoFinalStateWhenTheGameFailsToSayWhetherItIsOver) {

@@ -33,8 +33,12 @@ class Orders : public testing::Test {
     }
   }
 
-  Receipt applied(const BackendOrder& given) { return std::get<Receipt>(referee->obey(given)); }
-  OrderRefusal refused(const BackendOrder& given) { return std::get<OrderRefusal>(referee->obey(given)); }
+  OrderOutcome obey(const BackendOrder& given) {
+    while (referee->holds_back(given)) frames(1);
+    return referee->obey(given);
+  }
+  Receipt applied(const BackendOrder& given) { return std::get<Receipt>(obey(given)); }
+  OrderRefusal refused(const BackendOrder& given) { return std::get<OrderRefusal>(obey(given)); }
   [[nodiscard]] const Ledger& ledger() const { return referee->ledger(); }
 
   MatchClock clock{Instant{1h}, 60};
@@ -49,7 +53,6 @@ TEST_F(Orders, AKickComesAfterEverythingAcceptedFromThePlayer) {
   const Receipt kick = applied(order(1, Kind::kKick));
   EXPECT_EQ(kick.tick, Tick{21});
   EXPECT_EQ(applied(order(2, Kind::kCommand)).tick, Tick{21});
-  EXPECT_FALSE(referee->is_settled(0));
   frames(1);
 
   const tw_tick tick = standby.ledger.tick(kick.tick);
@@ -59,8 +62,11 @@ TEST_F(Orders, AKickComesAfterEverythingAcceptedFromThePlayer) {
   ASSERT_EQ(tick.presence_count, 1U);
   EXPECT_EQ(tick.presence[0].kind, TW_LEFT);
   EXPECT_EQ(standby.ledger.tick(Tick{20}).order_count, 0U);
+  frames(14);
+  EXPECT_TRUE(standby.ledger.players()[0].pass.admits(0));
+  frames(1);
   EXPECT_TRUE(standby.ledger.players()[0].pass.revokes(0));
-  frames(30);
+  EXPECT_EQ(standby.ledger.sealed(), kick.tick);
   EXPECT_THAT(standby.ledger.orders().open, testing::IsEmpty());
 }
 
@@ -70,9 +76,11 @@ TEST_F(Orders, ARepeatGetsTheFirstReceiptFromASuccessorAndAfterTheEnd) {
   referee.emplace(summing::game(), standby, Referee::Succession::kTakeover, clock, clock.due(Tick{30}));
   referee->end(EndReason::kEndedByBackend);
   EXPECT_EQ(encode(applied(order(1, Kind::kReissue))), encode(first));
-  EXPECT_EQ(ledger().players()[0].pass.ticket, 1);
   EXPECT_EQ(refused(order(1, Kind::kKick)), OrderRefusal::kKeyReused);
   EXPECT_EQ(refused(order(2, Kind::kKick)), OrderRefusal::kMatchOver);
+  frames(20);
+  EXPECT_EQ(encode(applied(order(1, Kind::kReissue))), encode(first));
+  EXPECT_EQ(ledger().players()[0].pass.ticket, 1);
 }
 
 TEST_F(Orders, TheResultNamesEveryoneWhoHeldAPlace) {

@@ -45,10 +45,9 @@ TEST_F(WithdrawnPresence, JoinsWhetherOrNotTheyReplaceAConnection) {
   expect_no_trace();
 }
 
-TEST_F(WithdrawnPresence, ATimeOutAReplacementAndTheNewcomersJoin) {
+TEST_F(WithdrawnPresence, ATimeOutAndAReplacement) {
   referee.leave(0, true);
   referee.obey({.key = {1}, .kind = Kind::kReplace});
-  referee.join(0, ConnectionId{2});
   expect_no_trace();
 }
 

@@ -51,18 +51,16 @@ void BackendOrders::decide_commands(LogIndex logged) {
 
 void BackendOrders::decide(const order::Obey& obey, LogIndex logged) {
   const bool decidable = referee_.has_room() || referee_.ledger().outcome();
-  if (!decidable || referee_.must_wait(obey.order) || answers_owed_.size() >= kAnswersOwedMax) return;
+  if (!decidable || answers_owed_.size() >= kAnswersOwedMax) return;
   const tw_game& game = charter_.game->table();
   const std::vector<GameSetup::Player>& roster = charter_.spec.setup.players;
   BackendOrder order = obey.order;
   if (order.kind == BackendOrder::Kind::kFill) order.player = place_for(order, ledger(), charter_.spec.setup);
+  if (referee_.holds_back(order)) return;  // Whoever asked repeats it.
   if (!order.trips.empty()) order.trips = trips_to(charter_.spec.sites, order.trips, *context_.view);
   const PlayerIndex player = order.player;
   order.secret_mark = secret_mark(context_.mesh().secret, charter_.id);
   const OrderOutcome outcome = sessions_.obey(order);
-  const auto* const receipt = std::get_if<Receipt>(&outcome);
-  const SecretMark mark =
-      receipt != nullptr ? ledger().orders().secret_mark_of(player, receipt->ticket) : SecretMark{};
   answers_owed_.push_back({logged,
                            order.bytes.size(),
                            {.asker = obey.asker,
@@ -72,7 +70,6 @@ void BackendOrders::decide(const order::Obey& obey, LogIndex logged) {
                                       .player_count = static_cast<std::uint8_t>(roster.size()),
                                       .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
                                       .view_bytes = static_cast<std::uint16_t>(game.view_bytes),
-                                      .secret_mark = mark,
                                       .player = player,
                                       .allowed_sites = order.trips.empty() ? std::vector<std::string>{}
                                                                            : charter_.spec.allowed_sites,
@@ -85,6 +82,9 @@ void BackendOrders::answer(const std::vector<RelayId>& seats, LogIndex logged) {
     const std::optional<OrderOutcome> outcome = referee_.answer_for(owed.answer.outcome);
     if (!outcome) return false;
     owed.answer.outcome = *outcome;
+    if (const auto* const receipt = std::get_if<Receipt>(&*outcome))
+      owed.answer.terms.secret_mark =
+          ledger().orders().secret_mark_of(owed.answer.terms.player, receipt->ticket);
     owed.answer.seats = seats;
     context_.host.report(std::move(owed.answer));
     return true;
