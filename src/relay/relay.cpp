@@ -24,8 +24,7 @@ std::unique_ptr<Store> open_store(const DataFolder& folder) {
   return std::get<std::unique_ptr<Store>>(std::move(opened));
 }
 
-void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& setup) {
-  const DataFolder data(settings.data);
+void open_disk(const RelayProcess::Settings& settings, const DataFolder& data, ControlThread::Setup& setup) {
   LayoutRecord layout(data);
   if (const auto folder = layout.folder_before_renaming(*setup.mesh, settings.self)) {
     throw std::runtime_error(LayoutRecord(*folder).refusal_for(
@@ -42,7 +41,7 @@ void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& set
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
     throw std::runtime_error(layout.refusal_to_start(*objection));
   for (const bool reading_rows : {false, true}) {
-    setup.lineage.old_marks = results_format::may_have_old_marks(results_in(settings.data), reading_rows);
+    setup.lineage.old_marks = results_format::may_have_old_marks(results_in(data.path()), reading_rows);
     const auto objection = objection_for_old_marks(*setup.mesh, setup.lineage, {settings.self});
     if (!objection) break;
     if (reading_rows) throw std::runtime_error(layout.refusal_for(*objection));
@@ -52,6 +51,11 @@ void open_disk(const RelayProcess::Settings& settings, ControlThread::Setup& set
     throw std::runtime_error("expired_through is in the future, or this machine's calendar is behind");
   if (const auto objection = setup.lineage.expiry.objection_to(*setup.mesh, date_s))
     throw std::runtime_error(layout.refusal_for_expiry(*objection));
+  const std::optional<Lineage> record =
+      record_for(*setup.mesh, setup.lineage, settings.self, setup.lineage.expiry.retention_s);
+  // With no record, the next start trusts nothing.
+  if (record && !setup.lineage.current.sites.empty() && !layout.write(*record))
+    throw std::runtime_error(LayoutRecord::kUnwritable);
   setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
 }
 
@@ -99,16 +103,17 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
     }
   }
   setup.watcher = settings.watcher;
+  const DataFolder data(settings.data);
   if (is_joined(settings.self)) {
     setup.store = std::make_unique<DisklessStore>();
   } else {
-    open_disk(settings, setup);
+    open_disk(settings, data, setup);
   }
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].label(), self->threads, settings.bind.to_string(),
                setup.shard_ports.front()->fast_path() != nullptr ? "auto" : shards.back_end);
   // This record is only read, and has no share in the lock, which ends with the threads that write.
-  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, LayoutRecord(settings.data),
+  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, LayoutRecord(data.without_lock()),
                                    std::move(setup));
 }
 

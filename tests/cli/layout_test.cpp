@@ -53,6 +53,26 @@ TEST_F(Program, F1224AReloadThatCannotBeRecordedIsRefused) {
   EXPECT_THAT(contents(data / "layout"), HasSubstr("dropped 3"));
 }
 
+TEST_F(Program, F1224AStartWithOtherHomesThatCannotBeRecordedIsRefused) {
+  start_relays();
+  const fs::path data = file_.find("paris-1")->data;
+  ASSERT_TRUE(eventually([&] { return contents(data / "layout").starts_with("layout 2 known whole"); }));
+  relays_.clear();
+  for (const char* const draft : {"layout.new", "layout.spare"}) {
+    fs::remove(data / draft);
+    fs::create_directory(data / draft);
+  }
+  MeshFile smaller = file_;
+  smaller.relays.pop_back();
+  smaller.sites.pop_back();
+  write_mesh_file(smaller, path_, IfExists::kReplace);
+  const Outcome outcome = run({"relay", "--name", "paris-1"});
+  EXPECT_EQ(outcome.ending, kFailure);
+  EXPECT_THAT(outcome.output, HasSubstr("cannot be written"));
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  start_relays();
+}
+
 TEST_F(Program, ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom) {
   start_relays();
   const fs::path data = file_.find("paris-1")->data;

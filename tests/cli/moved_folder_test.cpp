@@ -1,4 +1,7 @@
 // A relay goes on with the data folder that it opened, wherever its path comes to lead.
+#include <sched.h>
+#include <sys/mount.h>
+
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -60,6 +63,29 @@ TEST_F(MovedFolder, F1301IsStillUsedAfterItsLinkLeadsElsewhere) {
   fs::remove(folder_ / "data");
   fs::create_directory_symlink("other", folder_ / "data");
   expect_all_to_go_on_in(folder_ / "volume");
+}
+
+class HiddenFolder : public MovedFolder {
+ protected:
+  void SetUp() override {
+    if (::unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "It takes root to mount";
+    ASSERT_EQ(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+    MovedFolder::SetUp();
+  }
+
+  void TearDown() override {
+    MovedFolder::TearDown();
+    for (const char* const name : {"volume", "beneath"}) ::umount2((folder_ / name).c_str(), MNT_DETACH);
+  }
+};
+
+TEST_F(HiddenFolder, F1301IsStillUsedAfterItIsMountedOver) {
+  ASSERT_TRUE(all_hold_every_result());
+  const fs::path beneath = folder_ / "beneath";
+  fs::create_directory(beneath);
+  ASSERT_EQ(::mount((folder_ / "volume").c_str(), beneath.c_str(), nullptr, MS_BIND, nullptr), 0);
+  ASSERT_EQ(::mount("none", (folder_ / "volume").c_str(), "tmpfs", 0, nullptr), 0);
+  expect_all_to_go_on_in(beneath);
 }
 
 TEST_F(MovedFolder, F1301IsNamedByItsNewPlaceAndHasTheLayoutThatOverrulesARefusal) {
