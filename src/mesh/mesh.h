@@ -85,6 +85,10 @@ constexpr std::size_t seats_on(std::size_t sites) {
   return sites == 4 ? 3 : sites;
 }
 
+/// The `expired_through` that relays ask for is a date, an underscore and a check below this. TOML reads that
+/// as one number.
+inline constexpr std::int64_t kExpiryChecks = 1'000'000;
+
 struct Mesh {
   Secret secret{};
   std::uint8_t seats = 3;  ///< In a whole group: 3 or 5, and fewer if there are fewer sites.
@@ -101,6 +105,8 @@ struct Mesh {
   Secret signing_key{};        ///< It is never sent, so a joined relay's means nothing.
   std::optional<PublicKey> told_public_key{};  ///< What a joined relay has in its place.
   std::optional<bool> hide_seats{};            ///< The file's word, which overrules MeshView::hides_seats.
+  std::uint32_t expiry_check = 0;  ///< The digits after the date in `expired_through`. See Expiry.
+  bool founded = false;  ///< It has stored results, so empty folders are not those of a first start.
 
   [[nodiscard]] PublicKey public_key() const {
     return told_public_key ? *told_public_key : public_key_of(signing_key);
