@@ -15,6 +15,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Some relays cannot hear a relay at {{ $labels.peer_site }}"}
 
+      - alert: TidewaterRelayAiling
+        # By its neighbours' word, since a joined relay may not be scraped.
+        expr: max by (peer_site) (tidewater_site_relays_ailing) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} relays at {{ $labels.peer_site }} are up but slow"}
+
       - alert: TidewaterSeatsLacking
         expr: tidewater_matches_lacking_a_seat > 0
         for: 2m

@@ -609,6 +609,7 @@ components:
         mesh_file: {type: string, description: "A hash that is equal on relays that agree on secrets, tokens, games, retention and each other."}
         reloads: *count
         reload_refusal: {type: string, description: "Why the last of its `reloads` was refused, if it was."}
+        ailing: {enum: ["", line, stalls, clock], description: "Why it is kept from matches and players, if it is."}
         closed_ports: {type: array, items: {type: integer}, description: "Its threads' UDP ports that other sites cannot reach or hear."}
         unresolved_names: {type: array, items: {type: string}, description: "The mesh file's DNS names whose last look-up failed."}
         leading: *count
@@ -699,6 +700,7 @@ components:
               spare_cores: {type: number}
               lacking_a_seat: {type: [integer, "null"], description: "Of the matches that a joined relay leads."}
               has_closed_port: {type: boolean}
+              ailing: {enum: ["", line, stalls, clock]}
         counters: {$ref: "#/components/schemas/Counters"}
     Activity:
       type: object

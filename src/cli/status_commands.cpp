@@ -52,7 +52,10 @@ void print_ticks(const api::Json& counters) {
 void print_summary(const api::Json& status) {
   const api::Json& counters = status.at("counters");
   const api::Json& results = status.at("results");
-  const char* state = status.at("ready") == true ? "ready" : "starting";
+  const std::string ailing = status.value("ailing", "");
+  const std::string state = !ailing.empty()              ? fmt::format("ailing ({})", ailing)
+                            : status.at("ready") == true ? "ready"
+                                                         : "starting";
   fmt::print("{} at {}: {}, {}, version {}\n", text(status, "relay"), text(status, "site"),
              status.at("draining") == true ? "draining" : state, uptime(status), text(status, "version"));
   fmt::print("  matches  {} leading, {} standing by, {} slowed; {} takeovers, {} handoffs\n",
@@ -92,7 +95,9 @@ void print_peers(const api::Json& peers) {
     }
     const api::Json& rtt = peer.at("rtt_ms");
     fmt::print("{:8}  {:>7}  {:3.0f}%  {:7}  {:11}  {:6}{}\n",
-               peer.at("draining") == true ? "draining" : "up",
+               peer.at("draining") == true        ? "draining"
+               : peer.value("ailing", "").empty() ? "up"
+                                                  : "ailing",
                rtt.is_null() ? "-" : fmt::format("{:.1f}", rtt.get<double>()),
                100 * peer.at("busy").get<double>(), count(peer, "leading"), count(peer, "standing_by"),
                count(peer, "room"), peer.at("same_mesh") == true ? "" : "  (another mesh file)");

@@ -198,6 +198,18 @@ TEST(Routes, MetricsGiveNoRoomForASiteOfEntryRelays) {
   EXPECT_THAT(metrics_text(busy_status(), context), HasSubstr(R"(site_room{peer_site="london"})"));
 }
 
+TEST(Routes, TheStatusAndTheMetricsShowAnAilingRelay) {
+  reply::Status status = busy_status();
+  EXPECT_EQ(json_of(respond(call("GET", "/v1/status"), status))["ailing"], "");
+  status.ailment = status.peers[0].ailment = Ailment::kStalls;
+  const Json json = json_of(respond(call("GET", "/v1/status"), status));
+  EXPECT_EQ(json["ailing"], "stalls");
+  EXPECT_EQ(json["peers"][0]["ailing"], "stalls");
+  const std::string text = respond(call("GET", "/metrics"), status).body;
+  EXPECT_THAT(text, HasSubstr("\ntidewater_ailing 1"));
+  EXPECT_THAT(text, HasSubstr(R"(site_relays_ailing{peer_site="london"} 1)"));
+}
+
 TEST(Routes, MetricsTellMeshFilesApart) {
   Context context = test_context();
   context.mesh_file = "00ff";

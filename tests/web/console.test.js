@@ -267,6 +267,7 @@ test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bo
       up: true,
       joined: i >= 100,
       draining: i === 999,
+      ailing: i === 998 ? "stalls" : "",
       same_mesh: true,
       rtt_ms: i % 200,
       busy: (i % 80) / 100,
@@ -289,6 +290,7 @@ test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bo
       await card(page, "Relays").getByRole("row").nth(1).innerText(),
       /relay-999\s+draining, joined/,
     );
+    assert.match(await card(page, "Relays").getByRole("row").nth(2).innerText(), /relay-998\s+ailing/);
     assert.match(await card(page, "Sites").getByRole("row").nth(3).innerText(), /site-2\s.*\s9, wants 11\s/s);
     await photograph(page, "mesh-large");
 

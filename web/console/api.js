@@ -3,7 +3,7 @@
 /**
  * @typedef {{relay: string, id: number, site: string, entry: boolean, up: boolean, draining: boolean, same_mesh: boolean,
  *   rtt_ms: number | null, busy: number, leading: number, standing_by: number, room: number,
- *   spare_cores: number, joined?: boolean, drained?: boolean}} Peer
+ *   spare_cores: number, joined?: boolean, drained?: boolean, ailing?: string}} Peer
  * @typedef {{site: string, latitude: number | null, longitude: number | null, threads_wanted?: number,
  *   threads_change?: number}} Place
  * @typedef {{relay: string, site: string, token_scope: string, sites: Place[], peers: Peer[],

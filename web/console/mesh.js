@@ -61,6 +61,7 @@ const CONDITIONS = [
   { label: "last heard draining", tone: "warn", fits: (peer) => !peer.up && !peer.drained },
   { label: "drained", tone: "dim", fits: (peer) => !peer.up },
   { label: "draining", tone: "warn", fits: (peer) => peer.draining },
+  { label: "ailing", tone: "bad", fits: (peer) => Boolean(peer.ailing) },
   { label: "other mesh file", tone: "warn", fits: (peer) => !peer.same_mesh },
   { label: "full", tone: "warn", fits: (peer) => !peer.entry && peer.room === 0 },
   { label: "up", tone: "good", fits: () => true },

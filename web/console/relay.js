@@ -10,6 +10,7 @@ import { address, eventTable, heading, hearing, linkTo, matchLink, trouble } fro
 /** @typedef {{atS: number, reading?: Inspection}} Sample */
 
 const HISTORY_S = 60;
+const MESH_PERIOD_S = 5;
 const TIME_AXIS = { from: -HISTORY_S, to: 0, xUnit: " s" };
 
 /**
@@ -156,6 +157,7 @@ export function relayPage(name, query) {
   let drainOutcome;
   /** @type {Status | undefined} */
   let mesh;
+  let meshAtS = 0;
   /** @type {Peer | undefined} */
   let lastSeen;
   const isAsked = () => drainOutcome?.failed === false;
@@ -176,7 +178,10 @@ export function relayPage(name, query) {
       const { body, error } = await inspect(name, after ? { after } : {});
       const atS = performance.now() / 1000;
       samples = [...samples.filter((sample) => sample.atS > atS - HISTORY_S), { atS, reading: body }];
-      if (error || !mesh) mesh = (await status()).body;
+      if (error || !mesh || atS > meshAtS + MESH_PERIOD_S) {
+        mesh = (await status()).body;
+        meshAtS = atS;
+      }
       const peer = mesh?.peers.find(({ relay }) => relay === name);
       lastSeen = peer ?? lastSeen;
       if (body && lastSeen) lastSeen = { ...lastSeen, up: true, draining: body.draining, drained: false };
@@ -195,7 +200,11 @@ export function relayPage(name, query) {
       return [
         heading(
           `Relay ${name}`,
-          body.draining ? toned("warn", "draining") : toned("good", "up"),
+          body.draining
+            ? toned("warn", "draining")
+            : peer?.ailing
+              ? toned("bad", `ailing: ${peer.ailing}`)
+              : toned("good", "up"),
           mesh?.token_scope === "operate" &&
             html(
               "button",
