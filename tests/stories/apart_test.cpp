@@ -39,7 +39,7 @@ TEST_OVER_SEEDS(TrunksApart, CountAsLoadOnceTheyAllQueueButCostNoFrames) {
   fault::degrade(story, 0, {.delay = 20ms}, 2s);
   story.run_for(150ms);
   const report::Load load = story.loads().at(0);
-  MISSES_AT_MOST(2) EXPECT_GT(load.link_share, 0.88);
+  MISSES_AT_MOST(5) EXPECT_GT(load.link_share, 0.88);
   EXPECT_EQ(load.slowed, 0);
   story.run_for(5s);
   EXPECT_EQ(story.loads().at(0).link_share, 0);

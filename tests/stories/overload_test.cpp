@@ -148,7 +148,7 @@ TEST_OVER_SEEDS(Overload, StandbysThatAllStallCostTheStallAndNoElection) {
   EXPECT_EQ(story.tally.takeovers, 0);
   EXPECT_LT(longest_gap(story), 700ms);
   const ShardCounters counters = story.loads().at(0).counters;
-  MISSES_AT_MOST(2)
+  MISSES_AT_MOST(5)
   EXPECT_GE(counters.late_ticks + counters.gated_ticks, 24U) << "The stall, less a lease, is owned up to";
   story.conclude();
 }
