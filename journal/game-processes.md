@@ -47,6 +47,8 @@ processor has no protection keys. So above 16 KiB these states are hidden and no
 fences, and the wiping above leaves no stale pointer to it. A full child of 150 KB states covers 4 in 10 million of that space. This is
 a probability and not a proof. Every checkpoint is still hashed whole. States over 256 KiB run alone, since a child full of them would be slow to restore.
 
+These states are no longer trusted to chance: see [F890](F890-a-state-was-safe-only-by-chance.md).
+
 ## What the wild writes found
 
 The test writes up to 32 random bytes within up to 256 KiB of anything whose address a game knows, amid eight innocent matches that rewind.

@@ -11,8 +11,13 @@ constexpr bool is_large_state(std::size_t bytes) {
   return bytes > TW_UNMARKED_STATE_BYTES_MAX;
 }
 
-/// A state of that size costs too much to read whole on every tick, in case another match has written to it.
-/// So it lies alone, between fences and at a random address, where a stray write would have to guess it.
+/// For a game that marks its writes: only those are copied and hashed, so nothing would show another match's
+/// write, and the match needs a process of its own. A smaller state is cheaper to copy and hash whole.
+constexpr bool is_known_by_its_marks(std::size_t bytes) {
+  return bytes > std::size_t{64} * 1024;
+}
+
+/// A state of that size lies alone, between fences, so that it need not be copied there to be stepped.
 constexpr bool is_hidden_state(std::size_t bytes) {
   return bytes > 16 * 1024;
 }

@@ -272,11 +272,10 @@ void Spawner::count_slot_that_keeps_memory() {
   review_tenancy();
 }
 
-/// A child full of large states would take too long to restore. And a match has several slots, of which some
-/// make only one kind of call.
+/// A match has several slots, of which some make only one kind of call.
 void Spawner::review_tenancy() {
-  const bool alone =
-      !greeting_.can_share || is_large_state(greeting_.state_bytes) || 8 * slots_that_keep_memory_ > slots_;
+  const bool is_unchecked = greeting_.marks_writes && is_known_by_its_marks(greeting_.state_bytes);
+  const bool alone = !greeting_.can_share || is_unchecked || 8 * slots_that_keep_memory_ > slots_;
   const std::uint64_t past_bytes =
       slots_that_keep_memory_ > 0 ? greeting_.state_bytes + GameHost::kPastBytesMax : 0;
   const std::uint64_t bytes =

@@ -19,7 +19,7 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-/// A small state, one that is checked though it marks its writes, and one that is hidden instead.
+/// A small state, one that is checked though it marks its writes, and one that also has fences of its own.
 constexpr std::array kSizes{"1000", "1000 marks", "20000 marks"};
 
 /// Matches on one host, which advance in batches as a beat's do.
@@ -231,23 +231,30 @@ TEST_F(Neighbourhood, RandomWildWritesChangeNoInnocentMatch) {
 
 /// It is given the address that chance gives one wild write in a million.
 TEST(ProcessHost, AWriteThatHitsANeighboursLargeStateChangesNothing) {
-  const auto game = load_build(VANDAL_MODULE, "20000 marks").game;
-  const auto victims_view = [&](std::string_view neighbours_setup) {
-    ProcessHost host;
-    Batch batch(host);
-    HostedStates& victim = batch.add(*game, 1, "tell 1").states;
-    batch.play_until(1);
-    std::uint64_t address = 0;
-    std::memcpy(&address, victim.emitted(1).front().bytes, sizeof address);
-    batch.add(*game, address, neighbours_setup);
-    for (const std::uint32_t tick : {1, 2}) batch.play_until(tick);
-    const ByteView view = victim.view(2, 0).value();
-    return Bytes(view.begin(), view.end());
-  };
-  const Bytes undisturbed = victims_view("");
-  ASSERT_TRUE(victims_view("") == undisturbed);
-  const bool is_unchanged = victims_view("poke 1") == undisturbed;
-  KNOWN_BUG("F890") EXPECT_TRUE(is_unchanged);
+  for (const char* const size : {"20000 marks", "65536 marks", "65537 marks", "200000 marks"}) {
+    const auto game = load_build(VANDAL_MODULE, size).game;
+    const auto victims_view = [&](std::string_view neighbours_setup) {
+      ProcessHost host;
+      Batch batch(host);
+      HostedStates& victim = batch.add(*game, 1, "tell 1").states;
+      batch.play_until(1);
+      std::uint64_t address = 0;
+      std::memcpy(&address, victim.emitted(1).front().bytes, sizeof address);
+      batch.add(*game, address, neighbours_setup);
+      for (const std::uint32_t tick : {1, 2}) batch.play_until(tick);
+      const ByteView view = victim.view(2, 0).value();
+      return Bytes(view.begin(), view.end());
+    };
+    const Bytes undisturbed = victims_view("");
+    ASSERT_TRUE(victims_view("") == undisturbed) << size;
+    EXPECT_TRUE(victims_view("poke 1") == undisturbed) << size;
+  }
+}
+
+TEST(ProcessHost, OnlyAStateThatIsNotHashedWholeNeedsAProcess) {
+  for (const char* const size : {"65536 marks", "200000"})
+    EXPECT_EQ(load_build(VANDAL_MODULE, size).game->process_bytes(), 0U) << size;
+  EXPECT_GT(load_build(VANDAL_MODULE, "65537 marks").game->process_bytes(), 0U);
 }
 
 TEST(ProcessHost, MatchesThatKeepMemoryShareAChild) {

@@ -87,7 +87,7 @@ void Worker::run_job(const mailbox::Parcel& job) {
   slot_ = job.label.slot;
   shared_.running.store(*slot_, std::memory_order_relaxed);
   Slot& slot = slots_.try_emplace(*slot_, game_, globals_).first->second;
-  const bool is_hidden = game_.marks_writes() && is_hidden_state(game_.table().state_bytes);
+  const bool trusts_marks = is_known_by_its_marks(game_.table().state_bytes);
   const ByteSpan answers =
       outbox_.bytes().subspan(outbox_size_ + mailbox::kHeadBytes, job.label.answer_bytes);
   if (job.label.kind == Kind::kSalvage) {
@@ -104,7 +104,7 @@ void Worker::run_job(const mailbox::Parcel& job) {
     globals = slot.with_locals ? &*slot.with_locals
                                : &slot.with_locals.emplace(slot.globals, *memory_, keeps_memory_);
   const Executor::Result result = slot.executor.execute(
-      {job.content, answers, answered_, now, is_shared_, is_hidden, globals, Duration{job.label.took_ns}});
+      {job.content, answers, answered_, now, is_shared_, trusts_marks, globals, Duration{job.label.took_ns}});
   if (is_shared_ && (result == Executor::Result::kDone || result == Executor::Result::kEmpty)) {
     memory_->leave(slot.thread_locals);
     slot.globals.leave();
