@@ -25,6 +25,44 @@ TEST(Swamped, EveryInputThatTheSocketTookInTimeKeepsItsTick) {
   }
 }
 
+/// Its relay 0 leads every match.
+class Crowd : public Story {
+ public:
+  Crowd() {
+    MatchPlan plan = wired(kPlayers);
+    plan.pin = "a";
+    for (int count = 1; count < kMatches; ++count) host(plan);
+    play(plan);
+  }
+
+  [[nodiscard]] std::uint64_t thinned() const { return machines[0]->datagrams_thinned; }
+};
+
+TEST(Swamped, AThreadThatCannotKeepUpWithItsReadingThins) {
+  Crowd story;
+  fault::starve(story, 0, {.per_datagram = 150us}, 3s);
+  story.run_for(1s);
+  EXPECT_GT(story.thinned(), 0U);
+}
+
+TEST(Swamped, F1300OneThatWasOnlyPausedDoesNot) {
+  Crowd story;
+  fault::starve(story, 0, {.per_datagram = 30us}, 1min);
+  // A pause ends a period of the load, so these begin at every phase of one.
+  for (Duration apart = 500ms; apart < 620ms; apart += 2ms) {
+    for (Node relay = 0; relay < story.machines.size(); ++relay) fault::pause(story, relay, 200ms);
+    story.run_for(200ms + apart);
+  }
+  EXPECT_EQ(story.thinned(), 0U);
+}
+
+TEST(Swamped, F1300NorOneThatOnlyWaitsForItsCore) {
+  Crowd story;
+  fault::starve(story, 0, {.per_datagram = 30us, .wait_for_core = 60ms}, 5s);
+  story.run_for(5s);
+  EXPECT_EQ(story.thinned(), 0U);
+}
+
 /// A guest's inputs that were refused as late, though each left as soon after its tick as one that was not.
 class NeedlessRefusals {
  public:
