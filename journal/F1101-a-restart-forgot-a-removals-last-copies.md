@@ -25,3 +25,17 @@ So a relay that is drained while it is still making second copies is awaited unt
 
 **An entry relay that had kept its folder** (`removed-entry-awaited-for-good`) said that it was rehoming for 2 s after a start. If it was stopped then and removed, it was awaited until every relay had restarted, since its removal changes no homes.
 An entry's word is now ignored. `AfterARemoval.NobodyAwaits...` failed without that.
+
+## A file that has not been read may hold anything
+
+This closes what was not covered. A listed relay says that it is rehoming from its start until its own disk has answered a listing, and again after each loss that the store reports, as when a damaged file is set aside.
+
+| Option | |
+|---|---|
+| Until the store first reports anything | The rough trial. It passes the test, but by reading, a hung disk and a file that fails to open report too, with no recordings. The old rule for an empty file then took the word back as well. |
+| Also for as long as a salvage is unfinished | Dropped on paper. Pages that never read keep a salvage unfinished for good. While rows may yet turn up the store answers nothing, so a readable answer is the better sign. |
+| The mender asks its disk, and waits for a readable answer | Kept. No host has to report unasked, so the simulator and the mock mesh run the real rule. |
+
+**Cost.** One listing of one row at a start, and one a second while the file cannot be read. For as long as that lasts the mesh is not caught up, though that relay is up: it is mended or removed first.
+
+**Tests.** `AfterARemoval.NorIfItDiesAgain...` was expected to fail, and holds. `NorWhileItsRecordingsCannotBeRead` is new.

@@ -25,6 +25,7 @@ void Recorder::on(RelayId from, recording::Message message) {
                           tell_sweeps(pulled);
                         },
                         [&](recording::Listed& listed) {
+                          if (from == context_.self) mender.on(listed);
                           tell_sweeps(listed);
                           hand_over.evicted_ids.on(from, listed);
                         }},
@@ -32,7 +33,8 @@ void Recorder::on(RelayId from, recording::Message message) {
 }
 
 void Recorder::beat() {
-  context_.host.set_calendar_offset(context_.calendar.offset_us());
+  // The last date that was agreed runs on with the clock, as it would in a file that had been open then.
+  if (const auto offset_us = context_.calendar.offset_us()) context_.host.set_calendar_offset(offset_us);
   if (context_.draining) {
     outbox.hurry();
     eviction_check.sweep.reset();

@@ -63,6 +63,19 @@ void Mender::on(RelayId from, Lost lost) {
   if (std::exchange(losses_heard_[from], lost.number) != lost.number) queue_sweep(from);
 }
 
+void Mender::read_file() {
+  if (!rehoming_ || has_read_file() || reading_ || host_.now() < read_at_) return;
+  reading_ = host_.new_question();
+  host_.send(host_.self(), {Task{List{.question = *reading_, .oldest = 1}}});
+}
+
+void Mender::on(const Listed& listed) {
+  if (listed.question != reading_) return;
+  reading_.reset();
+  read_at_ = host_.now() + kCountPeriod;
+  if (listed.readable) losses_when_read_ = figures_.usage.losses;
+}
+
 /// The others may hold the only copy of something that we should have, or we can now take what we could not.
 bool Mender::has_news() const {
   const auto [less, more] = std::minmax(figures_.usage.allowed_bytes, told_.usage.allowed_bytes);
@@ -105,6 +118,7 @@ void Mender::count_absences() {
 
 void Mender::beat() {
   confess();
+  read_file();
   if (host_.now() >= count_at_) count_absences();
   // A salvage numbers the recordings anew, so a sweep under way may have missed some.
   if (std::exchange(own_losses_, figures_.usage.losses) != figures_.usage.losses && sweep)
@@ -112,7 +126,8 @@ void Mender::beat() {
   // Only now can a sweep compare our ages with others'.
   if (!std::exchange(dated_, figures_.usage.dated) && dated_) queue_sweep(host_.self());
   const bool holds_any = figures_.usage.recordings > 0;
-  if (!holds_any && figures_.usage.room().takes_pieces() && !figures_.usage.salvaging) rehoming_ = false;
+  if (has_read_file() && !holds_any && figures_.usage.room().takes_pieces() && !figures_.usage.salvaging)
+    rehoming_ = false;
   if (!sweep && holds_any) begin_sweep();
   if (sweep) sweep->advance();
   if (sweep && sweep->is_done()) end_sweep();
@@ -156,6 +171,7 @@ void Mender::end_sweep() {
 
 void Mender::stand_down() {
   confess();
+  read_file();
   sweep.reset();
   figures_.mending = catching_up_ = false;
 }

@@ -20,8 +20,10 @@ class Mender {
   /// Since a doubt, it has yet to make all the second copies that it can.
   [[nodiscard]] bool is_catching_up() const { return catching_up_ && figures_.usage.recordings > 0; }
   /// Likewise since a change of homes, so a removed relay may have left it last copies. Or since its start,
-  /// which such a change may have come before.
-  [[nodiscard]] bool is_rehoming() const { return rehoming_ && figures_.usage.recordings > 0; }
+  /// which such a change may have come before. A file that has yet to be read may hold anything.
+  [[nodiscard]] bool is_rehoming() const {
+    return rehoming_ && (figures_.usage.recordings > 0 || !has_read_file());
+  }
   /// What a relay last said of its own is_rehoming().
   void hear(RelayId from, bool rehoming);
   /// We have, and no other relay is rehoming.
@@ -30,6 +32,7 @@ class Mender {
   [[nodiscard]] std::set<RelayId> awaited() const;
 
   void on(RelayId from, Lost lost);
+  void on(const Listed& listed);
   void beat();
   /// In its place, once the relay drains. It is still rehoming if it was, since the drain may not finish.
   void stand_down();
@@ -38,6 +41,11 @@ class Mender {
 
  private:
   [[nodiscard]] bool has_news() const;
+  /// Since the start, and since the file was last set aside or damaged. A joined relay has none.
+  [[nodiscard]] bool has_read_file() const {
+    return losses_when_read_ == figures_.usage.losses || is_joined(host_.self());
+  }
+  void read_file();
   void queue_sweep(RelayId doubted);
   void confess();
   void count_absences();
@@ -60,6 +68,9 @@ class Mender {
   bool catching_up_ = false;
   bool rehoming_ = true;
   std::set<RelayId> others_rehoming_;
+  std::optional<std::uint64_t> losses_when_read_;
+  std::optional<Question> reading_;  ///< Our own disk answers every question, in the end.
+  Instant read_at_ = kLongAgo;
 
   std::map<RelayId, Instant> lost_since_;
   std::set<RelayId> gone_;

@@ -20,9 +20,11 @@ struct Offer {
   /// Of the recording, if the piece comes from a disk and not from a seat. A copy is no newer than its
   /// source.
   std::optional<std::uint64_t> age_us;
+  std::optional<std::int64_t> date_us{};  ///< As in Holdings. The copy is no newer than that either.
 
   void fields(auto& io) {
     io(question, label, frame, frames_sent, age_us);
+    if (age_us) io(date_us);
     io.require(frame.size() <= Piece::kFrameBytesMax);
   }
 };
@@ -90,12 +92,15 @@ struct Holdings {
   Position unconcluded = 0;        ///< No length up to this is right, whoever gives it.
   /// It is not `dated` yet, and has recordings from before it was down.
   bool seems_younger = false;
+  /// While `age_us` may lack a downtime: when a seat last added to it, by the mesh's calendar.
+  std::optional<std::int64_t> date_us{};
 
   [[nodiscard]] bool is_empty() const { return spans.empty() && !length; }
 
   void fields(auto& io) {
     io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving, partial,
-       oldest_age_us, written, attrition, eviction, evicted_elsewhere, dated, unconcluded, seems_younger);
+       oldest_age_us, written, attrition, eviction, evicted_elsewhere, dated, unconcluded, seems_younger,
+       date_us);
   }
 };
 

@@ -201,7 +201,10 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
   Parcel& parcel = entry->second;
   const Label& label = parcel.cut.label;
   Offer offer{entry->first, label};
-  if (parcel.errand) offer.age_us = parcel.errand->age_us;
+  if (parcel.errand) {
+    offer.age_us = parcel.errand->age_us;
+    offer.date_us = parcel.errand->date_us;
+  }
   // A repeat only asks: the home may be slow rather than deaf, and another copy would make it slower.
   const bool with_frame =
       attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking ||

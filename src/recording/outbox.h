@@ -27,6 +27,7 @@ class Outbox {
     std::size_t wanted = 0;
     bool hands_over = false;  ///< None of the homes has it.
     std::uint64_t age_us = 0;
+    std::optional<std::int64_t> date_us{};
     std::vector<RelayId> homes;  ///< The best first.
   };
 

@@ -388,6 +388,7 @@ bool Sweep::copy(const Check& check, const Test& counts, const Test& takes) {
   const Outbox::Errand errand{.wanted = std::min(copies_wanted(check), takers.size()),
                               .hands_over = is_leaving(),
                               .age_us = ours_in(check).age_us,
+                              .date_us = ours_in(check).date_us,
                               .homes = takers};
   for (const Span& span : short_in(check, counts, errand.wanted)) {
     shortages_.push_back({check.match, span, errand});

@@ -95,6 +95,10 @@ struct End {
   void fields(auto& io) { io(match, written); }
 };
 
+bool has_date(const Offer& offer) {
+  return offer.date_us > 0 && offer.date_us < kWrittenMax;
+}
+
 Span span_in(const sqlite::Rows& rows) {
   return {static_cast<Position>(rows.integer(0)), static_cast<Position>(rows.integer(1))};
 }
@@ -137,16 +141,20 @@ void RecordingsFile::keep_time(const TaskTime& time) {
   if (!time.calendar_offset_us) return;
   const std::int64_t date_us = time.clock_us + *time.calendar_offset_us;
   if (!lead_us_) {
-    const bool noted = database_.integer("SELECT count(*) FROM sqlite_schema WHERE name = 'calendar'") != 0;
-    const std::int64_t lead_us =
-        noted ? database_.integer("SELECT lead FROM calendar WHERE lead = ~inverse") : 0;
-    if (!noted && now_us_ < kDatedMin) {
+    const std::optional<std::int64_t> last_lead = last_lead_us();
+    const std::int64_t lead_us = last_lead.value_or(0);
+    if (!last_lead) {
       for (sqlite::Rows rows = database_.query("SELECT number FROM recordings WHERE written > 0");
            rows.next();)
         written_early_.insert(rows.integer(0));
     }
     closed_for_us_ = date_us + lead_us - now_us_;
     skip_to(date_us + lead_us);
+    for (const auto& [number, its_date_us] : std::exchange(early_dates_, {})) {
+      database_.run("UPDATE recordings SET written = max(1, min(written, ?)) WHERE number = ?",
+                    its_date_us + lead_us, number);
+      has_written_ = true;
+    }
     usage_.dated = true;
     usage_.seems_younger = false;
     written_early_.clear();
@@ -158,6 +166,27 @@ void RecordingsFile::keep_time(const TaskTime& time) {
       "CREATE TABLE IF NOT EXISTS calendar(only INTEGER PRIMARY KEY, lead INTEGER NOT NULL, inverse INTEGER "
       "NOT NULL)");
   database_.run("REPLACE INTO calendar VALUES(0, ?1, ~?1)", *lead_us_);
+}
+
+std::optional<std::int64_t> RecordingsFile::last_lead_us() {
+  if (lead_us_) return lead_us_;
+  if (database_.integer("SELECT count(*) FROM sqlite_schema WHERE name = 'calendar'") != 0)
+    return database_.integer("SELECT lead FROM calendar WHERE lead = ~inverse");
+  return now_us_ >= kDatedMin ? std::optional<std::int64_t>(0) : std::nullopt;
+}
+
+std::optional<std::int64_t> RecordingsFile::date_of(const Entry& entry) {
+  if (const auto given = early_dates_.find(entry.number); given != early_dates_.end()) return given->second;
+  if (lead_us_ || entry.written <= 0 || written_early_.contains(entry.number)) return std::nullopt;
+  const std::optional<std::int64_t> lead_us = last_lead_us();
+  return lead_us ? std::optional(entry.written - *lead_us) : std::nullopt;
+}
+
+std::int64_t RecordingsFile::written_by(const Offer& offer) {
+  const std::int64_t by_age =
+      now_us_ - static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), now_us_ - 1));
+  const std::optional<std::int64_t> lead_us = has_date(offer) ? last_lead_us() : std::nullopt;
+  return lead_us ? std::clamp<std::int64_t>(*offer.date_us + *lead_us, 1, by_age) : by_age;
 }
 
 void RecordingsFile::skip_to(std::int64_t now_us) {
@@ -253,7 +282,7 @@ Answer RecordingsFile::perform(const Offer& offer) {
   if (entry && holds(*entry, offer.label)) return Offered{offer.question, State::kHeld};
   if (!usage_.room().takes_pieces()) return Offered{offer.question, State::kRefused};
   if (!entry && evictions_.number_of(offer.label.match) != 0 && !usage_.room().has_spare() &&
-      !(offer.age_us && *offer.age_us < kept_age_us()))
+      !(offer.age_us && age_of(written_by(offer)) < kept_age_us()))
     return Offered{offer.question, State::kEvicted};
   if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
   add(offer);
@@ -284,6 +313,7 @@ Answer RecordingsFile::perform(const Seek& seek) {
   holdings.unconcluded = unconcluded_in(*entry);
   holdings.length = believed_length(*entry);
   holdings.age_us = age_of(entry->written);
+  holdings.date_us = date_of(*entry);
   holdings.written = entry->written;
   return holdings;
 }
@@ -461,12 +491,16 @@ void RecordingsFile::add(const Offer& offer) {
   const Label& label = offer.label;
   ++now_us_;
   has_written_ = true;
-  const auto age = static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), now_us_ - 1));
+  const std::int64_t written = written_by(offer);
   Entry entry = find_or_add(label.match);
   const bool ends = ends_sooner(entry, label);
   if (ends) entry.length = label.span.end;
-  if (!lead_us_ && now_us_ - age > entry.written) written_early_.insert(entry.number);
-  entry.written = std::max(entry.written, now_us_ - age);
+  if (!lead_us_ && written > entry.written) {
+    written_early_.insert(entry.number);
+    early_dates_.erase(entry.number);
+    if (has_date(offer)) early_dates_.emplace(entry.number, *offer.date_us);
+  }
+  entry.written = std::max(entry.written, written);
   database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
                 length_column(label.match, entry.length), entry.written, entry.number);
   if (label.span.first != label.span.end) add_piece(entry, label, offer.frame);
@@ -577,6 +611,7 @@ bool RecordingsFile::evict_oldest() {
   unconcluded_.erase(oldest);
   verified_.erase(oldest);
   written_early_.erase(oldest);
+  early_dates_.erase(oldest);
   --usage_.recordings;
   ++usage_.evictions;
   return true;

@@ -46,6 +46,12 @@ class RecordingsFile : public Refuge {
   void check_format();
   void date_counted_writes();
   void keep_time(const recording::TaskTime& time);
+  /// Over the mesh's calendar, when the file last knew that. Nothing if it never has.
+  std::optional<std::int64_t> last_lead_us();
+  /// For Holdings::date_us.
+  std::optional<std::int64_t> date_of(const Entry& entry);
+  /// What the offer makes its recording's `written`, as far as the file can tell yet.
+  std::int64_t written_by(const recording::Offer& offer);
   /// So much time had passed before the file was opened. What it has taken since gets no older by that.
   void skip_to(std::int64_t now_us);
   /// Takes back so much of the time for which the file seemed to be closed. No two recordings change places.
@@ -103,7 +109,8 @@ class RecordingsFile : public Refuge {
   std::optional<std::int64_t>
       lead_us_;  ///< Over the mesh's calendar, as the file has it. Set once that is agreed.
   std::set<std::int64_t> written_early_;  ///< The numbers of the recordings that were dated before then.
-  bool has_written_ = false;              ///< In this transaction.
+  std::map<std::int64_t, std::int64_t> early_dates_;  ///< By number: for those that came with Offer::date_us.
+  bool has_written_ = false;                          ///< In this transaction.
 };
 
 }  // namespace tw

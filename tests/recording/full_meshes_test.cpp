@@ -225,7 +225,8 @@ TEST_F(AfterDowntime, SecondCopiesAreMadeThoughNoDateComes) {
   const recording::TaskDone copy =
       story.machines[3]->recording_store.execute({&seek, 1}, story.machines[3]->now());
   const std::uint64_t age_s = std::get<recording::Holdings>(copy.answers[0]).age_us / 1'000'000;
-  KNOWN_BUG("F1100") EXPECT_GE(age_s, 95);
+  EXPECT_GE(age_s, 95);
+  EXPECT_LE(age_s, 105);
 }
 
 TEST_F(AfterDowntime, AnotherRelaysDrainDoesNotTakeItsOldestForYoung) {

@@ -258,8 +258,23 @@ TEST_F(AfterARemoval, NorIfItDiesAgainBeforeItsRecordingsHaveOpened) {
   fault::crash(story, 1, kForGood);
   story.run_for(330s);
   ASSERT_GT(story.missing(recordings, true).size(), 0);
-  const bool caught_up = status(0).caught_up;
-  KNOWN_BUG("F1101") EXPECT_FALSE(caught_up);
+  EXPECT_FALSE(status(0).caught_up);
+}
+
+TEST_F(AfterARemoval, NorWhileItsRecordingsCannotBeRead) {
+  const Stocked::Items recordings = story.plant(kRecording, 20, {1, 4});
+  remove();
+  fault::crash(story, 1, 100ms);
+  sim::MemoryRecordings& disk = story.machines[1]->recording_store;
+  const std::uint64_t held = std::exchange(disk.usage.recordings, 0);  // As for a file that does not open.
+  disk.unreadable = true;
+  story.run_for(1min);
+  EXPECT_FALSE(status(0).caught_up);
+  disk.usage.recordings = held;
+  disk.unreadable = false;
+  catch_up();
+  story.lose_with_its_disk(1, kForGood);
+  EXPECT_EQ(story.missing(recordings).size(), 0);
 }
 
 TEST_F(AfterARemoval, MendingEndsThoughTheRemovedRelayStaysDown) {

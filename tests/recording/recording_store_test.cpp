@@ -105,6 +105,41 @@ TEST_F(OnDisk, PiecesCutDifferentlyAddUpAndOutliveARestart) {
   EXPECT_EQ(pull(1, 256).span, Span{});
 }
 
+TEST_F(OnDisk, F1100ACopyFromAFileThatLacksItsDowntimeGetsItsTrueAge) {
+  constexpr Duration kDate = 1'800'000'000s;
+  const auto copy = [&](std::uint8_t match, const Holdings& source) {
+    ask<Offered>(Offer{0, {recorded_id(match), {0, 1}}, Bytes(100), 0, source.age_us, source.date_us});
+  };
+  const auto restart = [&] {
+    reopen();
+    time = {};
+  };
+  set_date(kDate);
+  put(1, {0, 1});
+  EXPECT_EQ(seek(1).date_us, std::nullopt) << "its age is right, whatever the calendars do";
+  restart();
+  const Holdings source = seek(1);
+  ASSERT_EQ(age_s(1), 0);
+
+  // To a file that lacks its own, to one that knows the date, and to one that never has.
+  copy(2, source);
+  EXPECT_EQ(seek(2).date_us, source.date_us);
+  set_date(kDate + 1h);
+  EXPECT_EQ(age_s(2), 3600);
+  copy(3, source);
+  EXPECT_EQ(age_s(3), 3600);
+  recording_store.reset();
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) fs::remove(entry);
+  restart();
+  copy(4, source);
+  copy(5, source);
+  put(5, {1, 2});
+  EXPECT_EQ(seek(4).date_us, source.date_us);
+  set_date(kDate + 1h);
+  EXPECT_EQ(age_s(4), 3600);
+  EXPECT_EQ(age_s(5), 0) << "a seat has added to it";
+}
+
 TEST_F(OnDisk, TheOldestGoFirstAndAMatchInPlayLast) {
   for (std::uint8_t match = 1; match <= 20; ++match) {
     fill(match);
