@@ -41,3 +41,21 @@ The outbox keeps a piece's items beside its frame, so its 64 MiB can take up to 
 **Changed check.** The simulator's `loses_cuts` dropped a cut, which a tape would now take for placed. It now keeps the cut unread until its process dies, as a real queue would. The cut still reaches no outbox.
 
 **Tests.** `RecordedMatches.AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPieces` and `RecordedMatches.F350*` failed without the fix. The earlier tests pass without the rules that they were written for.
+
+## The rest follow the snapshot
+
+Pieces past the first MiB now go in further *sheaves* of a MiB, one at a time, through the snapshot's own sender and receiver and as bulk traffic. The new seat votes and may lead meanwhile. The match is reported whole only when it has them all.
+The seat says in its acknowledgements that it lacks some, so an authority that takes over sends them again from its own tape.
+
+| Option | |
+|---|---|
+| A larger snapshot | Dropped on paper. It ends at 8 MiB, and the seat would have no vote until the last piece had come. |
+| The old seats' outboxes offer the pieces to the new seat's relay | Dropped on paper. It fails with the control thread, which is one of the ways in which no disk gets a piece. |
+| `Membership` waits for the sheaves | Not done. A group that is not whole there recruits, which would add work. Only the report waits. |
+
+**Cost.** One byte in each snapshot, each of its parts and each of their answers. A tick tests one more pointer and one more number for each standby.
+
+**Left.** Play must not wait for a recording, so a seat can still be elected before it has them all. It then cannot fetch the rest from its standbys, and they are lost if those die too before any disk takes them.
+That takes over a MiB that no disk will take, the authority's death during the hand-over, and then every older seat's.
+
+**Tests.** `AreSoThoughThosePiecesAreMore...` was expected to fail, and holds. `AndThoughTheAuthorityDies...` and `Taping.GivesWhatOneSheaf...` are new.

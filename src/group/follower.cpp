@@ -26,7 +26,12 @@ Follower::Received Follower::receive(RelayId from, const seat::Message& message,
   }
   std::visit(Overloaded{
                  [&](const seat::SnapshotPart& part) {
-                   if (obeys(from, part.heading, arrival, now)) received.snapshot = accept(part, now);
+                   if (!obeys(from, part.heading, arrival, now)) return;
+                   if (part.of_sheaf) {
+                     received.sheaf = accept_sheaf(part, now);
+                   } else {
+                     received.snapshot = accept(part, now);
+                   }
                  },
                  [&](const seat::Dismiss& dismiss) { hear(dismiss, arrival, now); },
                  [&](const seat::Resign& resign) { hear(resign, now); },
@@ -113,7 +118,7 @@ std::optional<Snapshot> Follower::accept(const seat::SnapshotPart& part, Instant
   note_progress(now);
   group_.send(backed_, seat::PartAck{group_.epoch(), part.heading.tag, part.index, part.part}, now);
   Log& log = group_.log();
-  std::optional<Snapshot> snapshot = incoming_.add(part);
+  std::optional<Snapshot> snapshot = incoming_.add<Snapshot>(part);
   if (!snapshot || snapshot->index < log.base()) return std::nullopt;
 
   // Records past the snapshot may have been acknowledged, so they stay if they follow from it.
@@ -123,7 +128,15 @@ std::optional<Snapshot> Follower::accept(const seat::SnapshotPart& part, Instant
     log.restart_after(snapshot->index, snapshot->epoch, snapshot->seating);
     std::get<Following>(role_).early = {};
   }
+  group_.condition.lacks_pieces = snapshot->sheaf.more_from != 0;
   return snapshot;
+}
+
+std::optional<Sheaf> Follower::accept_sheaf(const seat::SnapshotPart& part, Instant now) {
+  group_.send(backed_, seat::PartAck{group_.epoch(), part.heading.tag, part.index, part.part, true}, now);
+  std::optional<Sheaf> sheaf = incoming_sheaf_.add<Sheaf>(part);
+  if (sheaf) group_.condition.lacks_pieces = sheaf->more_from != 0;
+  return sheaf;
 }
 
 void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) {

@@ -61,15 +61,18 @@ struct Condition {
   bool has_lived_through = false;      ///< See CommittedState.
   bool is_apart = false;               ///< Too few other standbys are in its reach to elect anybody.
   bool has_dismissed_unheard = false;  ///< See Group::unheard().
-  bool lacks_sites = false;  ///< The group has three seats or more, and its mesh file has no three sites.
+  bool lacks_sites = false;   ///< The group has three seats or more, and its mesh file has no three sites.
+  bool lacks_pieces = false;  ///< See Sheaf.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(linked_players * 3 + (fit ? 1 : diverged ? 2 : 0));
     constexpr std::uint8_t kRare = 127;
-    std::uint8_t first =
-        has_lived_through || is_apart || has_dismissed_unheard || lacks_sites ? kRare : packed;
+    std::uint8_t first = has_lived_through || is_apart || has_dismissed_unheard || lacks_sites || lacks_pieces
+                             ? kRare
+                             : packed;
     with_flag(io, first, leaving);
-    if (first == kRare) io(packed, has_lived_through, is_apart, has_dismissed_unheard, lacks_sites);
+    if (first == kRare)
+      io(packed, has_lived_through, is_apart, has_dismissed_unheard, lacks_sites, lacks_pieces);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       if (first != kRare) packed = first;
       linked_players = packed / 3;
@@ -112,9 +115,10 @@ struct SnapshotPart {
   std::uint16_t part = 0;
   std::uint16_t count = 0;
   ByteView bytes;
+  bool of_sheaf = false;  ///< It is a Sheaf's part, and `index` only numbers that.
 
   void fields(auto& io) {
-    io(heading, index, part, count, Rest{bytes});
+    io(heading, index, part, count, of_sheaf, Rest{bytes});
     io.require(part < count && count <= kCountMax);
     io.require(part + 1 == count ? bytes.size() <= kBytesMax : bytes.size() == kBytesMax);
   }
@@ -125,8 +129,9 @@ struct PartAck {
   std::uint8_t tag = 0;
   LogIndex index;
   std::uint16_t part = 0;
+  bool of_sheaf = false;
 
-  void fields(auto& io) { io(epoch, tag, index, part); }
+  void fields(auto& io) { io(epoch, tag, index, part, of_sheaf); }
 };
 
 /// As of this committed record the seat was no member, or it wanted to leave and the group could spare it.

@@ -9,9 +9,10 @@ constexpr std::size_t kPartBytes = seat::SnapshotPart::kBytesMax;
 
 }  // namespace
 
-SnapshotSender::SnapshotSender(const Snapshot& snapshot)
-    : index_(snapshot.index),
-      bytes_(encode(snapshot)),
+SnapshotSender::SnapshotSender(LogIndex index, bool of_sheaf, Bytes bytes)
+    : index_(index),
+      of_sheaf_(of_sheaf),
+      bytes_(std::move(bytes)),
       acknowledged_((bytes_.size() + kPartBytes - 1) / kPartBytes),
       missing_(acknowledged_.size()) {
   TW_CHECK(missing_ <= seat::SnapshotPart::kCountMax);
@@ -28,7 +29,7 @@ bool SnapshotSender::pump(Group& group, const Correspondent& to, const seat::Hea
     if (!group.admits(to, Traffic::kBulk, part.size())) return sent;
     group.send(to,
                seat::SnapshotPart{heading, index_, static_cast<std::uint16_t>(cursor_),
-                                  static_cast<std::uint16_t>(acknowledged_.size()), part},
+                                  static_cast<std::uint16_t>(acknowledged_.size()), part, of_sheaf_},
                now, Traffic::kBulk);
     sent = true;
   }
@@ -44,24 +45,24 @@ bool SnapshotSender::acknowledge(const seat::PartAck& ack) {
   return true;
 }
 
-std::optional<Snapshot> SnapshotReceiver::add(const seat::SnapshotPart& part) {
+bool SnapshotReceiver::completes(const seat::SnapshotPart& part) {
   const std::pair name{part.heading.epoch, part.index};
-  if (name < name_) return std::nullopt;
+  if (name < name_) return false;
   if (name != name_ || held_.size() != part.count) {
     name_ = name;
     held_.assign(part.count, false);
     bytes_.resize(part.count * kPartBytes);
   }
-  if (held_[part.part]) return std::nullopt;
+  if (held_[part.part]) return false;
   held_[part.part] = true;
 
   const std::size_t offset = part.part * kPartBytes;
   if (part.part + 1 == part.count) bytes_.resize(offset + part.bytes.size());
   std::ranges::copy(part.bytes, bytes_.data() + offset);
-  if (std::ranges::find(held_, false) != held_.end()) return std::nullopt;
+  if (std::ranges::find(held_, false) != held_.end()) return false;
 
   held_.clear();
-  return decode<Snapshot>(std::exchange(bytes_, {}));
+  return true;
 }
 
 }  // namespace tw

@@ -8,25 +8,39 @@
 
 namespace tw {
 
+/// Pieces of the match's recording that a seat has skipped, and that may be on no disk. Play may be waiting
+/// for a snapshot, so that takes only the first sheaf. Any others follow it, one by one.
+struct Sheaf {
+  std::uint32_t more_from = 0;  ///< Unless 0, pieces that begin at this item or later were left out.
+  Bytes pieces;
+
+  bool operator==(const Sheaf&) const = default;
+  void fields(auto& io) {
+    ByteView rest = pieces;
+    io(more_from, Rest{rest});
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) pieces.assign(rest.begin(), rest.end());
+  }
+};
+
 struct Snapshot {
   LogIndex index;  ///< It stands for every record up to this one.
   Epoch epoch;     ///< That record's.
   Seating seating;
   Bytes content;
-  Bytes pieces{};  ///< Those of the match's recording that have such records, and may be on no disk.
+  Sheaf sheaf{};
 
   void fields(auto& io) {
-    io(index, epoch, seating, content);
-    ByteView rest = pieces;
-    io(Rest{rest});
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) pieces.assign(rest.begin(), rest.end());
+    io(index, epoch, seating, content, sheaf);
     io.require(seating.revision <= index);
   }
 };
 
 class SnapshotSender {
  public:
-  explicit SnapshotSender(const Snapshot& snapshot);
+  explicit SnapshotSender(const Snapshot& snapshot)
+      : SnapshotSender(snapshot.index, false, encode(snapshot)) {}
+  /// `number` names the sheaf, and is above any before it in this epoch.
+  SnapshotSender(LogIndex number, const Sheaf& sheaf) : SnapshotSender(number, true, encode(sheaf)) {}
 
   /// Sends as much as the trunk admits, and says if that was any. After the last part it waits for
   /// `patience`, then goes over those that were not acknowledged.
@@ -42,7 +56,10 @@ class SnapshotSender {
   }
 
  private:
+  SnapshotSender(LogIndex index, bool of_sheaf, Bytes bytes);
+
   LogIndex index_;
+  bool of_sheaf_;
   Bytes bytes_;
   std::vector<bool> acknowledged_;
   std::size_t missing_;
@@ -52,10 +69,15 @@ class SnapshotSender {
 
 class SnapshotReceiver {
  public:
-  /// The snapshot, if this was its last missing part.
-  std::optional<Snapshot> add(const seat::SnapshotPart& part);
+  /// The Snapshot or Sheaf, if this was its last missing part.
+  template <class Whole>
+  std::optional<Whole> add(const seat::SnapshotPart& part) {
+    return completes(part) ? decode<Whole>(std::exchange(bytes_, {})) : std::nullopt;
+  }
 
  private:
+  bool completes(const seat::SnapshotPart& part);
+
   std::pair<Epoch, LogIndex> name_;
   Bytes bytes_;
   std::vector<bool> held_;

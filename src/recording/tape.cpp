@@ -29,16 +29,26 @@ void Tape::follow(const Log& log, bool leading) {
   if (!ended_ && wanted) take(log);
 }
 
-const Bytes& Tape::unplaced_through(LogIndex index, const Log& log) {
-  if (std::exchange(handed_through_, index) == index) return handed_;
+const Sheaf& Tape::unplaced_through(LogIndex index, const Log& log) {
+  // Every tape cuts the opening for itself.
+  if (std::exchange(handed_through_, index) != index) handed_ = unplaced_between(1, index, log);
+  return handed_;
+}
+
+Sheaf Tape::unplaced_between(Position from, LogIndex index, const Log& log) {
   if (open_.label.span.first <= index.value) flush(log);
-  handed_ = Bytes{};
+  Sheaf sheaf;
   for (const auto& [label, weak] : unplaced_) {
     const std::shared_ptr<const Bytes> items = weak.lock();
-    const bool skipped = label.span.first > 0 && label.span.first <= index.value;
-    if (items && skipped && handed_.size() < kHandedBytesMax) Writer{handed_}(label, *items);
+    if (!items || label.span.first < from || label.span.first > index.value) continue;
+    // Pieces that begin together stay together.
+    if (std::exchange(from, label.span.first) != label.span.first && sheaf.pieces.size() >= kHandedBytesMax) {
+      sheaf.more_from = from;
+      break;
+    }
+    Writer{sheaf.pieces}(label, *items);
   }
-  return handed_;
+  return sheaf;
 }
 
 void Tape::inherit(ByteView pieces) {

@@ -5,18 +5,19 @@
 #include <map>
 
 #include "group/log.h"
+#include "group/snapshot.h"
 #include "recording/format.h"
 
 namespace tw::recording {
 
 /// Every seat of a recorded match has one, so whatever is committed is on as many tapes as logs. A seat that
-/// begins at a snapshot gets the earlier pieces with it, unless they are placed. So every seat's relay has
-/// all of the recording that is on no disk.
+/// begins at a snapshot gets the earlier pieces with it or after it, unless they are placed. So every seat's
+/// relay has all of the recording that is on no disk.
 class Tape {
  public:
   /// A piece is cut before it would pass this. Only a single record can make a longer one.
   static constexpr std::size_t kPieceBytesMax = 16 * 1024;
-  /// With one snapshot, which the match may be waiting for. It is four minutes of ten players' inputs.
+  /// In one sheaf. The match may be waiting for the first. It is four minutes of ten players' inputs.
   static constexpr std::size_t kHandedBytesMax = 1U << 20;
 
   /// Cuts the opening at once.
@@ -31,8 +32,10 @@ class Tape {
   void flush(const Log& log);
 
   /// For a snapshot of that record. Asked again, it gives the same bytes, since an index names a snapshot.
-  const Bytes& unplaced_through(LogIndex index, const Log& log);
-  /// Takes what that gave another seat.
+  const Sheaf& unplaced_through(LogIndex index, const Log& log);
+  /// For a sheaf that follows.
+  Sheaf unplaced_between(Position from, LogIndex index, const Log& log);
+  /// Takes what those gave another seat.
   void inherit(ByteView pieces);
 
  private:
@@ -50,7 +53,7 @@ class Tape {
   bool ended_ = false;
   std::map<Label, std::weak_ptr<const Bytes>> unplaced_;
   LogIndex handed_through_;
-  Bytes handed_;
+  Sheaf handed_;
 };
 
 }  // namespace tw::recording

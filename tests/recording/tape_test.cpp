@@ -95,12 +95,28 @@ TEST_F(Taping, BoundsAPieceWhateverTheRecordsHold) {
 TEST_F(Taping, GivesANewSeatOnlyWhatItSkipsAndIsNotPlaced) {
   play(600);
   cuts.erase(cuts.begin() + 1);
-  const Bytes handed = tape.unplaced_through(LogIndex{590}, log);
+  const Sheaf handed = tape.unplaced_through(LogIndex{590}, log);
   cuts.clear();
   EXPECT_EQ(tape.unplaced_through(LogIndex{590}, log), handed);
   Tape heir(recorded_id(1), {}, Log{}, false, [this](Cut cut) { cuts.push_back(std::move(cut)); });
-  for (int copy = 0; copy < 2; ++copy) heir.inherit(handed);
+  for (int copy = 0; copy < 2; ++copy) heir.inherit(handed.pieces);
   EXPECT_THAT(spans(), ElementsAre(Span{0, 1}, Span{256, 512}, Span{512, 601}));
+}
+
+TEST_F(Taping, GivesWhatOneSheafCannotHoldInOthers) {
+  play(3000, 1000);
+  std::vector<Cut> inherited;
+  Tape heir(recorded_id(1), {}, Log{}, false, [&](Cut cut) { inherited.push_back(std::move(cut)); });
+  int sheaves = 1;
+  for (Sheaf sheaf = tape.unplaced_through(LogIndex{3000}, log);; ++sheaves) {
+    EXPECT_LE(sheaf.pieces.size(), Tape::kHandedBytesMax + 2 * Tape::kPieceBytesMax);
+    heir.inherit(sheaf.pieces);
+    if (sheaf.more_from == 0) break;
+    sheaf = tape.unplaced_between(sheaf.more_from, LogIndex{3000}, log);
+  }
+  EXPECT_EQ(sheaves, 3);
+  cuts = std::move(inherited);
+  EXPECT_EQ(reach(spans(), 0), 3001U);
 }
 
 }  // namespace

@@ -263,20 +263,25 @@ TEST(RecordedMatches, AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPiece
   EXPECT_EQ(why, std::nullopt);
 }
 
-TEST(RecordedMatches, AreSoThoughThosePiecesAreMoreThanASnapshotCarries) {
-  Recording story(6);
+/// Each command adds a KiB to the recording. Returns the seats, none of whose pieces has gone anywhere.
+std::vector<RelayId> record_unplaced(Recording& story, int commands) {
   story.begin();
   const std::vector<RelayId> founders = story.roll(story.match).newest().seats;
   for (const RelayId founder : founders) story.machines[node_of(founder)]->loses_cuts = true;
   BackendOrder command{.bytes = Bytes(TW_COMMAND_BYTES_MAX)};
   const auto noise = [&] { return static_cast<std::uint8_t>(story.dice.next()); };
-  for (int count = 0; count < 1200; ++count) {
+  for (int count = 0; count < commands; ++count) {
     std::ranges::generate(command.key, noise);
     std::ranges::generate(command.bytes, noise);
     story.machines[0]->ask(request::Order{story.match, command}, [](const Reply& /*reply*/) {});
     story.run_for(40ms);
   }
-  for (const RelayId founder : founders) {
+  return founders;
+}
+
+TEST(RecordedMatches, AreSoThoughThosePiecesAreMoreThanASnapshotCarries) {
+  Recording story(6);
+  for (const RelayId founder : record_unplaced(story, 1200)) {
     fault::crash(story, node_of(founder), 10s);
     story.machines[node_of(founder)]->loses_cuts = false;
     ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founder); }, 5s));
@@ -284,8 +289,30 @@ TEST(RecordedMatches, AreSoThoughThosePiecesAreMoreThanASnapshotCarries) {
   story.run_for(15s);
   ASSERT_TRUE(story.saves(0, story.match));
   story.run_for(1min);
-  const std::optional<Why> why = story.why_missing(0);
-  KNOWN_BUG("F263") EXPECT_EQ(why, std::nullopt);
+  EXPECT_EQ(story.why_missing(0), std::nullopt);
+}
+
+TEST(RecordedMatches, AndThoughTheAuthorityDiesWhileItHandsThemOver) {
+  Recording story(6);
+  const std::vector<RelayId> founders = record_unplaced(story, 3300);
+  const auto crash = [&](RelayId founder) {
+    fault::crash(story, node_of(founder), kForGood);
+    story.machines[node_of(founder)]->loses_cuts = false;
+  };
+  const auto is_seated = [&](RelayId relay) {
+    return std::ranges::count(story.roll(story.match).newest().seats, relay) > 0;
+  };
+  crash(founders[2]);
+  ASSERT_TRUE(story.run_until([&] { return !is_seated(founders[2]); }, 5s));
+  ASSERT_FALSE(story.is_whole_without(founders[2]));
+  crash(founders[0]);
+  ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founders[0]); }, 10s));
+  crash(founders[1]);
+  story.run_for(15s);
+  const Node survivor = node_of(story.roll(story.match).newest().seats[0]);
+  ASSERT_TRUE(story.saves(survivor, story.match));
+  story.run_for(1min);
+  EXPECT_EQ(story.why_missing(survivor), std::nullopt);
 }
 
 TEST(RecordedMatches, F350AreWholeThoughNoDiskTookWhatTheSeatThatSavesThemSkipped) {

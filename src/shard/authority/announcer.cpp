@@ -5,6 +5,14 @@ namespace {
 
 constexpr int kRouteRepeats = 3;
 
+/// A seat votes before it has all of the recording that is on no disk, but cannot yet stand in for another.
+bool is_whole(const Membership& membership, const Office& office) {
+  return membership.whole() &&
+         std::ranges::none_of(office.leader.standbys(), [](const Leader::Standby& standby) {
+           return standby.is_member() && standby.lacks_pieces();
+         });
+}
+
 }  // namespace
 
 void Announcer::announce(report::Activity::Kind kind, RelayId other, Instant now) {
@@ -17,7 +25,7 @@ Whereabouts Announcer::whereabouts() const {
                    .epoch = epoch_,
                    .revision = seating.revision.value,
                    .seats = {office_.group.self().relay},
-                   .whole = membership_.whole(),
+                   .whole = is_whole(membership_, office_),
                    .ending = office_.referee.ledger().ending().has_value(),
                    .head = office_.referee.ledger().head()};
   for (const SeatId seat : seating.members()) {
@@ -33,10 +41,11 @@ bool Announcer::report_whereabouts(Instant now, Duration slack) {
   if (reported_.epoch == epoch_ && committed.former.size() == 1 && committed.seats.size() == 2) return false;
   const bool reseated =
       reported_.epoch != epoch_ || reported_.revision != log.seating_at(log.committed()).revision.value;
-  const bool changed = reseated || reported_.whole != membership_.whole() ||
+  const bool changed = reseated || reported_.whole != is_whole(membership_, office_) ||
                        reported_.ending != office_.referee.ledger().ending().has_value();
   if (!changed && now < next_refresh_) return false;
-  if (membership_.whole() && !reported_.whole) announce(report::Activity::Kind::kWhole, kNoRelay, now);
+  if (is_whole(membership_, office_) && !reported_.whole)
+    announce(report::Activity::Kind::kWhole, kNoRelay, now);
   if (reseated) routes_owed_ = kRouteRepeats;
   reported_ = whereabouts();
   next_refresh_ = now + report::kRefreshPeriod - slack;

@@ -16,6 +16,7 @@ class Seeder {
 
  private:
   [[nodiscard]] bool wants_snapshot() const;
+  [[nodiscard]] bool wants_sheaf() const;
 
   ShardContext& context_;
   const Office& office_;

@@ -60,8 +60,9 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
     state_.adopt(*received.snapshot, now_);
     note_condition();
     start_tape(false);
-    if (tape_) tape_->inherit(received.snapshot->pieces);
+    if (tape_) tape_->inherit(received.snapshot->sheaf.pieces);
   }
+  if (received.sheaf && tape_) tape_->inherit(received.sheaf->pieces);
   if (tape_) tape_->follow(group_.log(), false);
   if (std::holds_alternative<seat::Append>(message) && group_.log().end() != end) follow_clock(arrival);
   // Records that come with a vote do not say when they were written, so the voter does.
