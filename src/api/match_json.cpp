@@ -23,14 +23,31 @@ Json seats_json(const std::vector<reply::Seat>& seats) {
   return list;
 }
 
-Json network_json(const PlayerFigures& figures) {
+/// Results of 0.7 and earlier lack some figures, which are not therefore 0.
+Json if_known(bool known, Json value) {
+  return known ? std::move(value) : Json();
+}
+
+Json changes_json(const Reigns& reigns) {
+  Json list = Json::array();
+  for (const AuthorityChange& change : reigns.changes) {
+    list.push_back({{"after_tick", change.head.value},
+                    {"cause", change.cause == AuthorityChange::Cause::kHandoff ? "handoff" : "failover"},
+                    {"pause_ms", change.pause_ms}});
+  }
+  return list;
+}
+
+Json network_json(const PlayerFigures& figures, bool is_whole = true) {
   return {{"rtt_ms", figures.rtt_ms},
           {"loss_permille", figures.loss_permille},
+          {"downlink_loss_permille", if_known(is_whole, figures.downlink_loss_permille)},
           {"inputs", figures.inputs},
           {"late_inputs", figures.late_inputs},
           {"late_ticks", figures.late_ticks},
           {"moved_inputs", figures.moved_inputs},
           {"refused_inputs", figures.refused_inputs},
+          {"failover_inputs", if_known(is_whole, figures.failover_inputs)},
           {"joins", figures.joins},
           {"disconnects", figures.disconnects}};
 }
@@ -118,14 +135,14 @@ Json result_json(const MatchResult& result) {
                        {"team", player.team},
                        {"kicked", (result.orders.kicked >> place & 1) != 0},
                        {"since_tick", held_since(result, place).value},
-                       {"network", network_json(player.figures)}});
+                       {"network", network_json(player.figures, result.reigns.known)}});
   }
   Json former_players = Json::array();
   for (const OrderHistory::Former& former : result.orders.former_players) {
     former_players.push_back({{"player", former.player},
                               {"name", former.name},
                               {"replaced_at_tick", former.until.value},
-                              {"network", network_json(former.figures)}});
+                              {"network", network_json(former.figures, result.reigns.known)}});
   }
   return {{"match", to_string(result.match)},
           {"reference", result.reference},
@@ -141,7 +158,10 @@ Json result_json(const MatchResult& result) {
           {"outcome", outcome_json(result.outcome)},
           {"outcome_text", result.outcome},
           {"players", std::move(players)},
-          {"former_players", std::move(former_players)}};
+          {"former_players", std::move(former_players)},
+          {"failovers", if_known(result.reigns.known, result.reigns.failovers)},
+          {"handoffs", if_known(result.reigns.known, result.reigns.handoffs)},
+          {"authority_changes", if_known(result.reigns.known, changes_json(result.reigns))}};
 }
 
 }  // namespace tw::api

@@ -173,7 +173,7 @@ bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
     const bool lost_its_grounds = follows_withdrawn && now.verdict.fate == Fate::kOutOfOrder;
     if (seq >= from || now.applied_at > final_tick || lost_its_grounds) {
       follows_withdrawn = true;
-      count(entrant.figures, now.verdict, -1);
+      uncount(player, seq, now.verdict);
       now = {.verdict = {Fate::kMatchOver}};
     }
     rulings_[ruling_slot(player, seq)] = now;

@@ -8,7 +8,7 @@
 #include "protocol/link.h"
 #include "protocol/terms.h"
 #include "spec/backend_order.h"
-#include "spec/match_date.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 
@@ -113,10 +113,11 @@ struct Metered {
   std::uint32_t ticks = 0;
   std::uint32_t received = 0;  ///< This and the next count the player's datagrams.
   std::uint32_t lost = 0;
+  std::uint64_t downlink_losses = 0;  ///< In thousandths, one for each of `ticks`.
 
   Metered operator+(const Metered& more) const {
     return {round_trips_us + more.round_trips_us, ticks + more.ticks, received + more.received,
-            lost + more.lost};
+            lost + more.lost, downlink_losses + more.downlink_losses};
   }
   bool operator==(const Metered&) const = default;
   [[nodiscard]] std::uint32_t rtt_ms() const {
@@ -125,8 +126,14 @@ struct Metered {
   [[nodiscard]] std::uint32_t loss_permille() const {
     return static_cast<std::uint32_t>(std::uint64_t{1000} * lost / std::max(received + lost, 1U));
   }
+  [[nodiscard]] std::uint32_t downlink_loss_permille() const {
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(downlink_losses / std::max(ticks, 1U), 1000));
+  }
 
-  void fields(auto& io) { io(round_trips_us, ticks, received, lost); }
+  void fields(auto& io) {
+    io(round_trips_us, ticks, received, lost);
+    marked_part(io, 1, downlink_losses != 0, downlink_losses);
+  }
 };
 
 /// In recordings of 0.5 and earlier, in place of Metered. Each replaces the last.
@@ -242,6 +249,9 @@ struct Begun {
 
 using Declined = DeclinedOrder;
 
+/// An authority's first entry, unless the match is ending.
+using Acceded = AuthorityChange;
+
 /// The round trips to the match's sites of the newcomer whom the last order brought.
 struct Located {
   std::vector<SiteTrip> trips;
@@ -265,11 +275,11 @@ struct Hidden {
 
 }  // namespace entry
 
-using Entry =
-    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded,
-                 entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged, entry::Heard,
-                 entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked, entry::Stirred,
-                 entry::Issued, entry::Passed, entry::Metered, entry::Dated, entry::Declined, entry::Located,
-                 entry::Begun, entry::Overruled, entry::Hidden, entry::Announced, entry::Enacted>;
+using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
+                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
+                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
+                           entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated,
+                           entry::Declined, entry::Located, entry::Begun, entry::Overruled, entry::Hidden,
+                           entry::Announced, entry::Enacted, entry::Acceded>;
 
 }  // namespace tw

@@ -53,8 +53,12 @@ Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate, std::uint32_t 
   const bool accepted = is_accepted(verdict.fate);
   if (verdict != Verdict{} || stamp != entrant.streak.tick_of(seq)) [[unlikely]]
     end_streak(player, {accepted ? applied_at : Tick{}, verdict});
+  if (verdict == Verdict{}) [[likely]] {
+    entrant.figures.inputs += outcome_ ? 0 : 1;
+  } else if (!outcome_) {
+    count_exception(player, verdict);
+  }
   entrant.next_seq = seq + 1;
-  if (!outcome_) count(entrant.figures, verdict);
   if (!accepted) return true;
 
   entrant.last_stamp = stamp;
@@ -171,6 +175,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             if (!orders_.replacements.empty()) orders_.replacements.back().trips = located.trips;
             return !orders_.replacements.empty();
           },
+          [&](const entry::Acceded& acceded) {
+            accede(acceded);
+            return true;
+          },
           [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
           [&](const entry::Hidden& hidden) { return std::exchange(hidden_data_, hidden.data) < hidden.data; },
           [&](const entry::Checked& checked) {
@@ -189,6 +197,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             entrant.metered = entrant.metered + metered;
             entrant.figures.rtt_ms = entrant.metered.rtt_ms();
             entrant.figures.loss_permille = entrant.metered.loss_permille();
+            entrant.figures.downlink_loss_permille = entrant.metered.downlink_loss_permille();
             return true;
           },
           [&](const entry::Measured& measured) {
@@ -433,7 +442,7 @@ void Ledger::fields(Writer& io) const {
   if (is_dated) io(ended_);
   marked_part(io, 1, begun_ != MatchDate{}, begun_);
   marked_part(io, 2, hidden_data_ != HiddenData::kNone, hidden_data_);
-  io(outcome_, settlement_, fenced_, orders_, open_.size());
+  io(outcome_, settlement_, fenced_, reigns_, resumed_by_, excused_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -461,7 +470,8 @@ void Ledger::fields(Reader& io) {
   ended_ = (flags & kDatedFlag) != 0 ? io.read<MatchDate>() : MatchDate{};
   marked_part(io, 1, begun_ != MatchDate{}, begun_);
   marked_part(io, 2, true, hidden_data_);
-  io(outcome_, settlement_, fenced_, orders_);
+  io(outcome_, settlement_, fenced_, reigns_, resumed_by_, excused_, orders_);
+  io.require(excused_.empty() || excused_.size() == players_.size());
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const entry::Announced& one : orders_.announced) io.require(one.order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)

@@ -156,6 +156,7 @@ class Ledger {
   [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
   [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
   [[nodiscard]] const OrderBook& orders() const { return orders_; }
+  [[nodiscard]] const Reigns& reigns() const { return reigns_; }
   [[nodiscard]] bool diverged() const { return diverged_; }
   [[nodiscard]] HiddenData hidden_data() const { return hidden_data_; }
   [[nodiscard]] bool is_doubtful() const { return hidden_data_ == HiddenData::kMayBeLost; }
@@ -228,8 +229,13 @@ class Ledger {
   [[nodiscard]] Account account_of(PlayerIndex player) const;
   void settle(const entry::Settled& settled);
 
-  /// Adds a verdict to a player's figures, or with a `sign` of -1 takes it out again.
-  static void count(PlayerFigures& figures, Verdict verdict, int sign = 1);
+  // figures.cpp
+  void accede(const AuthorityChange& change);
+  /// Adds the verdict on a player's next input to its figures, if that was not simply on time.
+  void count_exception(PlayerIndex player, Verdict verdict);
+  /// Takes any verdict out of them again.
+  void uncount(PlayerIndex player, InputSeq seq, Verdict verdict);
+
   OpenTick* open_tick(Tick number) {
     const auto index = static_cast<std::size_t>(number - sealed_ - 1);
     return index < open_.size() ? &open_[index] : open_through(number);
@@ -260,23 +266,12 @@ class Ledger {
   MatchDate begun_;
   MatchDate ended_;
   Settlement settlement_;
+  Reigns reigns_;
+  Tick resumed_by_;  ///< Until the head has passed this, players may still be finding the last authority.
+  /// By player, a bit for each recent input that is among its `failover_inputs`. Empty until a change.
+  std::vector<std::uint64_t> excused_;
   std::vector<Fenced> fenced_;  ///< Oldest first.
 };
-
-inline void Ledger::count(PlayerFigures& figures, Verdict verdict, int sign) {
-  if (verdict.fate == Fate::kMatchOver) return;
-  const auto one = static_cast<std::uint32_t>(sign);
-  figures.inputs += one;
-  if (verdict == Verdict{}) return;
-  if (verdict.fate == Fate::kApplied) {
-    figures.late_inputs += one;
-    figures.late_ticks += one * verdict.late_ticks;
-  } else if (verdict.fate == Fate::kMoved) {
-    figures.moved_inputs += one;
-  } else {
-    figures.refused_inputs += one;
-  }
-}
 
 inline Ledger::Tenure Ledger::tenure(PlayerIndex player) const {
   if (players_[player].pass.empty()) [[likely]]

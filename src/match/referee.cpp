@@ -67,6 +67,11 @@ Referee::Referee(const HostedGame& hosted, Replica replica, Succession successio
     if (entrant.deferred_from && entrant.presence_tick > ledger_.head()) draft_.seated |= 1U << player;
     ++player;
   }
+  if (succession.cause && !ledger_.ending()) {
+    const std::int64_t pause_ms = std::max<std::int64_t>(0, to_ms(now - clock.due(ledger_.head() + 1)));
+    ledger_.write(0, entry::Acceded{*succession.cause, ledger_.head(), static_cast<std::uint32_t>(pause_ms)},
+                  draft_.entries);
+  }
   keep_time(now);
   due_ = std::max(clock_.tick_at(now), ledger_.head());
   admit_backlog();

@@ -34,6 +34,7 @@ class Referee {
     std::span<const Offer> arrived{};
     /// Where the clock stands, if the log has played through this outage already.
     std::optional<Tick> clock_limit{};
+    std::optional<AuthorityChange::Cause> cause{};  ///< If that is to be logged.
 
     static const Succession kOrderly;   ///< After a handoff, or at birth.
     static const Succession kTakeover;  ///< From one that fell silent.

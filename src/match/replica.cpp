@@ -155,7 +155,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
       .fills = fills_of(ledger.orders()),
       .begun = ledger.begun(),
       .doubtful = ledger.is_doubtful(),
-      .refusals = {static_cast<std::uint16_t>(ledger.orders().declined.size()), ledger.orders().declined}};
+      .refusals = {static_cast<std::uint16_t>(ledger.orders().declined.size()), ledger.orders().declined},
+      .reigns = ledger.reigns()};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "match/entries.h"
 
@@ -19,15 +20,20 @@ class ConnectionMeter {
     ticks_ += ticks;
     round_trips_ += ticks * round_trip;
   }
+  /// A client reports only spells of loss. Its line lost that share of what it was sent since the last.
+  void count_downlink_loss(std::int64_t lost, std::int64_t of) {
+    downlink_losses_ += 1000 * (ticks_ - std::exchange(reported_at_, ticks_)) * lost / of;
+  }
 
   [[nodiscard]] entry::Metered reading() const {
     return {static_cast<std::uint64_t>(to_us(round_trips_)), static_cast<std::uint32_t>(ticks_), received_,
-            static_cast<std::uint32_t>(std::max(lost_, 0))};
+            static_cast<std::uint32_t>(std::max(lost_, 0)), static_cast<std::uint64_t>(downlink_losses_)};
   }
   /// Datagrams that were logged as lost and have come since are taken off later losses.
   void clear() {
     round_trips_ = {};
-    ticks_ = received_ = 0;
+    reported_at_ -= ticks_;
+    downlink_losses_ = ticks_ = received_ = 0;
     lost_ = std::min(lost_, 0);
   }
 
@@ -36,6 +42,8 @@ class ConnectionMeter {
   std::int64_t ticks_ = 0;
   std::uint32_t received_ = 0;
   std::int32_t lost_ = 0;
+  std::int64_t downlink_losses_ = 0;
+  std::int64_t reported_at_ = 0;  ///< What `ticks_` was at the last report.
 };
 
 }  // namespace tw

@@ -244,6 +244,12 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   stream.alone_count = 0;
 }
 
+std::int64_t FrameStreams::take_datagram_count(PlayerIndex player) {
+  Stream& stream = streams_[player];
+  const FrameNumber after = std::max(stream.first, std::exchange(stream.counted_through, stream.last.own));
+  return (stream.last.own - after) * pieces_of(stream.last_bytes);
+}
+
 void FrameStreams::note_named_pieces(PlayerIndex player, Instant arrival) {
   Stream& stream = streams_[player];
   const bool is_first = std::exchange(stream.named_pieces_at, arrival) == kLongAgo;

@@ -46,6 +46,8 @@ class FrameStreams {
   [[nodiscard]] bool belies_our_clock(PlayerIndex player, FrameNumber number, Duration held,
                                       Instant arrival) const;
   void take_report(PlayerIndex player, const up::Report& report, Instant arrival);
+  /// About how many datagrams of frames it has been sent since the last call.
+  std::int64_t take_datagram_count(PlayerIndex player);
   void confirm_less(PlayerIndex player) { streams_[player].confirms_less = true; }
   void note_named_pieces(PlayerIndex player, Instant arrival);
   /// Pieces are reaching it one by one. So its path works, and whatever else is sent would wait behind them.
@@ -173,6 +175,7 @@ class FrameStreams {
     Instant named_pieces_at = kLongAgo;
     /// These two are kept if it `confirms_less`. A bit for each remembered frame that may confirm nothing.
     std::uint32_t cheap_frames = 0;
+    FrameNumber counted_through{};      ///< Its own. See take_datagram_count().
     Instant confirming_since = kNever;  ///< None of the other frames has been acknowledged since.
   };
 

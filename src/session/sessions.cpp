@@ -108,8 +108,12 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
 void Sessions::take_report(const Origin& origin, const up::Report& report) {
   if (origin.connection != entrant(origin.player).connection) return;
   streams_.take_report(origin.player, report, origin.arrival);
-  if (!origin.path.direct() || report.lost == 0) return;
+  if (report.lost == 0) return;
   Session& session = sessions_[origin.player];
+  session.meter.count_downlink_loss(
+      report.lost,
+      std::max<std::int64_t>(report.arrived + report.lost, streams_.take_datagram_count(origin.player)));
+  if (!origin.path.direct()) return;
   const float loss = static_cast<float>(report.lost) / static_cast<float>(report.arrived + report.lost);
   session.reported_loss += (loss - session.reported_loss) * kReportWeight;
   if (session.reported_loss > kLossHeavy) session.losing_at = origin.arrival;

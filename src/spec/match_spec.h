@@ -73,12 +73,48 @@ struct PlayerFigures {
   std::uint32_t moved_inputs = 0;
   std::uint32_t refused_inputs = 0;
   std::uint32_t joins = 0;
-  std::uint32_t disconnects = 0;  ///< Time-outs, and joins that replaced a live connection.
+  std::uint32_t disconnects = 0;             ///< Time-outs, and joins that replaced a live connection.
+  std::uint32_t downlink_loss_permille = 0;  ///< Of the datagrams to it, as far as its client reported.
+  /// Late, moved or refused just after a change of authority, and so not counted as any of those.
+  std::uint32_t failover_inputs = 0;
 
   void fields(auto& io) {
     io(rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins,
        disconnects);
+    // Stored results fix these bytes.
+    marked_part(io, 0x20, downlink_loss_permille != 0, downlink_loss_permille);
+    marked_part(io, 0x21, failover_inputs != 0, failover_inputs);
   }
+};
+
+/// A seat's taking office.
+struct AuthorityChange {
+  enum class Cause : std::uint8_t { kBirth, kHandoff, kFailover, kLast = kFailover };
+
+  Cause cause = Cause::kBirth;
+  Tick head;                   ///< Of the log that it inherited.
+  std::uint32_t pause_ms = 0;  ///< Since the next tick was due.
+
+  void fields(auto& io) { io(cause, head, pause_ms); }
+};
+
+/// What a result keeps of its match's changes of authority.
+struct Reigns {
+  static constexpr std::size_t kChangesMax = 32;
+
+  bool known = false;  ///< Releases up to 0.7 logged none of this, nor the last two of PlayerFigures.
+  std::uint32_t failovers = 0;
+  std::uint32_t handoffs = 0;
+  std::vector<AuthorityChange> changes;  ///< The last ones.
+
+  void add(const AuthorityChange& change) {
+    known = true;
+    if (change.cause == AuthorityChange::Cause::kBirth) return;
+    ++(change.cause == AuthorityChange::Cause::kHandoff ? handoffs : failovers);
+    if (changes.size() >= kChangesMax) changes.erase(changes.begin());
+    changes.push_back(change);
+  }
+  void fields(auto& io) { io(known, failovers, handoffs, changes); }
 };
 
 /// What a result keeps of the backend's orders.
@@ -161,6 +197,7 @@ struct MatchResult {
   MatchDate begun{};
   bool doubtful = false;  ///< Some authority may have lacked data that the game had kept outside its state.
   Refusals refusals{};
+  Reigns reigns{};
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
@@ -174,6 +211,7 @@ struct MatchResult {
     marked_part(io, 0x19, begun != MatchDate{}, begun);
     marked_flag(io, 0x1a, doubtful);
     marked_part(io, 0x1b, refusals.count != 0, refusals);
+    marked_part(io, 0x1c, reigns.known, reigns);
   }
 };
 

@@ -25,7 +25,11 @@ Kind accession_of(const Group& group) {
 Referee::Succession succession_of(const Group& group, std::span<const Referee::Offer> arrived = {},
                                   std::optional<Tick> clock_limit = {}) {
   const seat::Release* const release = release_of_predecessor(group);
-  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived, clock_limit};
+  const Kind kind = accession_of(group);
+  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived, clock_limit,
+          kind == Kind::kBorn        ? AuthorityChange::Cause::kBirth
+          : kind == Kind::kInherited ? AuthorityChange::Cause::kHandoff
+                                     : AuthorityChange::Cause::kFailover};
 }
 
 GameHost::Group beat_of(const MatchClock& clock, Instant now) {
