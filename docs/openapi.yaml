@@ -401,15 +401,17 @@ components:
       enum: [finished, ended_by_backend, expired, abandoned, too_long, nondeterministic, game_fault]
     Network:
       type: object
-      required: [rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins, disconnects]
+      required: [rtt_ms, loss_permille, downlink_loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, failover_inputs, joins, disconnects]
       properties:
         rtt_ms: &count {$ref: "#/components/schemas/Count"}
         loss_permille: *count
+        downlink_loss_permille: &later_count {type: [integer, "null"], minimum: 0, description: "Null if 0.7 or earlier saved it."}
         inputs: *count
         late_inputs: *count
         late_ticks: *count
         moved_inputs: *count
         refused_inputs: *count
+        failover_inputs: *later_count
         joins: *count
         disconnects: *count
 
@@ -481,7 +483,7 @@ components:
             properties: {name: *name, present: {type: boolean}, open: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
     Result:
       type: object
-      required: [match, reference, game, seed, reason, diverged, checked, doubtful, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players]
+      required: [match, reference, game, seed, reason, diverged, checked, doubtful, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players, failovers, handoffs, authority_changes]
       properties:
         match: *match
         reference: *name
@@ -508,6 +510,15 @@ components:
             type: object
             required: [player, name, replaced_at_tick, network]
             properties: {player: *index, name: *name, replaced_at_tick: *count, network: *network}
+        failovers: *later_count
+        handoffs: *later_count
+        authority_changes:
+          type: [array, "null"]
+          description: The last 32 of those, oldest first.
+          items:
+            type: object
+            required: [after_tick, cause, pause_ms]
+            properties: {after_tick: *count, cause: {type: string, enum: [failover, handoff]}, pause_ms: *count}
 
     PlayerOrder:
       type: object

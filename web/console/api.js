@@ -20,13 +20,15 @@
  *   matches: {match: string, epoch: number, seats: (string | null)[], whole: boolean}[],
  *   drain_waits_for: string, more_matches: boolean, events: Happening[]}} Inspection
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
- *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number}} Network
+ *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number,
+ *   downlink_loss_permille: number | null, failover_inputs: number | null}} Network
  * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, open?: boolean,
  *   player?: number, network: Network}} Player
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
  *   confirmed: number, seats: {relay: string, site: string}[], players: Player[]}} LiveMatch
  * @typedef {{reference: string, game: {name: string}, reason: string, final_tick: number,
  *   outcome_text: string, diverged: boolean, checked: boolean, doubtful: boolean, players: Player[],
+ *   failovers: number | null,
  *   former_players: {player: number, name: string, replaced_at_tick: number}[]}} Result
  */
 
