@@ -14,14 +14,29 @@
 
 **Test.** `EntriesTest.F873APingTicketNamesNoRelayThatHoldsSeatsUnlessAskedTo`. It replaces a test of the control plane, which the fix is above.
 
-## Open: once every joined entry relay has gone
+## Once every joined entry relay has gone
 
-The default goes by whether the mesh has an entry relay now. These were weighed, and none was built.
+Up to 0.7.0 the default went by whether the mesh had an entry relay at that moment. So whoever knocked out the joined entry relays was shown the seats a minute later, by the next ping ticket or reissue.
+A repeated creation or order named them too, though it said `"nearest"`.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Remember that there was one, and answer `503` | Nothing tells an outage from entry relays that were stopped for good, or for the night. Every backend of 0.6.0 would then get no ping ticket, for its direct players too. |
-| Remember it for some minutes | It has that cost for those minutes, and an attacker waits them out. |
+| Remember it for some minutes, or for the longest match | An attacker waits that out. |
 | Have the match remember how each player came in | It changes the log's format, and does nothing for pings. |
+| Let entry relays join only if the file lists one | It has no state, but every such mesh would need another machine before it could upgrade. |
+| `hide_seats = true` alone, which `mesh check` demands | It has no state either, and covers the time before the first join. But the operator who does not know of the line is the one who is exposed. |
+| **Remember for good that one has joined. `hide_seats` overrules that either way** | Built. |
 
-One entry relay in the mesh file avoids it, even while that is down. By reading, a repeated creation or order also names seats then, though it says `"nearest"`.
+The last two differ in who must write a line, and what happens to one who does not. With the line alone, it is whoever relies on entry relays, and the failure is a silent leak that cannot be taken back.
+With the memory, it is whoever gives them up or stops them for the night, and the failure is a `503` that names the line. Nothing tells that from an outage, which is why 0.7.0 did not build it. We now prefer the loud failure.
+
+`layout` keeps the fact, and beacons pass it to listed relays that lack it. It only ever becomes true, so no order of messages matters. Joined relays get it with their terms.
+Taking a listed entry relay out of the file is the operator's own word, and is not remembered.
+
+A call is refused before anything is done. If the last entry relay goes while one is under way, its ticket names those that there were.
+
+**Cost.** A backend that pings for direct players without `"entries": "none"` gets no ticket while such a mesh has no entry relay. A beacon of such a mesh has five more bytes.
+
+**Not covered without `hide_seats = true`.** The time before the first entry relay joins, the loss of every listed disk, and a relay with a new disk until it has heard one of the others.
+
+**Tests.** `Joining.F873*` on real relays, `HiddenSeats.*` on the mock mesh, and `EntriesTest.F873*`. They replace a test that gave the API two views by hand, which no memory below the API could pass.

@@ -2,16 +2,35 @@
 
 #include <fmt/format.h>
 
+#include "api/errors.h"
+
 namespace tw::api {
 
 using control::EntryWish;
+
+bool awaits_entries(const Mesh& mesh) {
+  return mesh.hide_seats.value_or(false) && !control::has_entries(mesh);
+}
+
+HttpResponse no_entry_relay() {
+  return come_back(
+      kUnavailable,
+      "the mesh has no entry relay just now. For a direct ticket, send \"entries\": \"none\". If the mesh "
+      "has given entry relays up, write hide_seats = false in its file",
+      1s);
+}
+
+std::shared_ptr<const MeshView> view_for_tickets(std::shared_ptr<const MeshView> when_asked,
+                                                 std::shared_ptr<const MeshView> now) {
+  return awaits_entries(*now->mesh) ? std::move(when_asked) : std::move(now);
+}
 
 std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh, Unsaid unsaid,
                                       Misfit& misfit) {
   const nlohmann::json* const value = player.find("entries");
   if (value == nullptr) {
-    const bool wanted =
-        unsaid == Unsaid::kNearest ? control::has_entries(mesh) : control::needs_entries(mesh);
+    const bool wanted = unsaid == Unsaid::kNearest ? control::has_entries(mesh) || awaits_entries(mesh)
+                                                   : control::needs_entries(mesh);
     return wanted ? std::optional(EntryWish{}) : std::nullopt;
   }
   if (*value == "none") {
@@ -23,7 +42,7 @@ std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh
     player.fail("entries", fmt::format(R"(must be "nearest", "none", or a list of 1 to {} relays or sites)",
                                        EntryWish::kNamedMax));
   }
-  if (!control::has_entries(mesh))
+  if (!control::has_entries(mesh) && !awaits_entries(mesh))
     misfit.note(player, "entries", "needs a relay with entry = true in the mesh file");
   EntryWish wish;
   if (!value->is_array()) return wish;
@@ -34,7 +53,8 @@ std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh
           excerpt(name.dump()));
     };
     if (!name.is_string()) player.fail("entries", complaint());
-    if (!control::is_way_in(mesh, name.get<std::string>())) misfit.note(player, "entries", complaint());
+    if (!control::is_way_in(mesh, name.get<std::string>()) && !awaits_entries(mesh))
+      misfit.note(player, "entries", complaint());
     wish.named.push_back(name);
   }
   return wish;

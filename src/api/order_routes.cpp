@@ -67,7 +67,8 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
     order.player = static_cast<PlayerIndex>(*player);
   }
   const bool issues_ticket = order.issues_ticket();
-  const std::shared_ptr<const Mesh> mesh = call.context.view()->mesh;
+  const std::shared_ptr<const MeshView> when_asked = call.context.view();
+  const std::shared_ptr<const Mesh> mesh = when_asked->mesh;
   Misfit misfit;
   // The match does not remember how the player came in, and must not show its seats to one who never saw
   // them. A fill describes its player in full, as a creation does.
@@ -82,12 +83,13 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
     if (entries) entries->near = near;
     echo["ignored_sites"] = ignored_sites;
   }
+  if (issues_ticket && entries && awaits_entries(*mesh)) return no_entry_relay();
   order.only_as_repeat = !misfit.why().empty();
   return ask(
       request::Order{match, std::move(order)},
-      [echo = std::move(echo), has_player, issues_ticket, near = std::move(near),
+      [echo = std::move(echo), has_player, issues_ticket, when_asked, near = std::move(near),
        entries = std::move(entries)](const reply::Applied& applied, const Context& context) {
-        const std::shared_ptr<const MeshView> view = context.view();
+        const std::shared_ptr<const MeshView> view = view_for_tickets(when_asked, context.view());
         Json reply_body = echo;
         if (has_player) reply_body["player"] = applied.player;
         reply_body["tick"] = applied.tick.value;

@@ -77,13 +77,17 @@ Outcome create(const Call& call) {
   Creation creation = read_creation(call.http.body, call.context, call.entropy, call.bearer());
   if (!creation.request.pin.empty() && call.bearer().scope != Scope::kOperate)
     return forbidden("pin", Scope::kOperate);
+  const std::shared_ptr<const MeshView> when_asked = call.context.view();
+  if (awaits_entries(*when_asked->mesh) &&
+      std::ranges::any_of(creation.entries, [](const auto& wish) { return wish.has_value(); }))
+    return no_entry_relay();
   Json echo = echo_json(creation);
   return ask(
       std::move(creation.request),
       [echo = std::move(echo), entries = std::move(creation.entries), near = std::move(creation.near),
-       bearer = call.bearer()](reply::Created created, const Context& context) {
+       when_asked, bearer = call.bearer()](reply::Created created, const Context& context) {
         if (created.origin && !bearer.may_see(created.origin->game_name)) return creation_id_reused();
-        const std::shared_ptr<const MeshView> view = context.view();
+        const std::shared_ptr<const MeshView> view = view_for_tickets(when_asked, context.view());
         for (Ticket& ticket : created.tickets)
           ticket = with_gateways(with_entries(ticket, entries.at(ticket.player), *view), *view,
                                  near.at(ticket.player));
@@ -136,8 +140,10 @@ Outcome ping_ticket(const Call& call) {
       const Relay* const relay = view->mesh->find(named.relay);
       return relay != nullptr && relay->entry;
     };
-    if (insists && std::ranges::none_of(ticket.relays, is_entry))
-      return come_back(kUnavailable, "the mesh has no entry relay just now", 1s);
+    if (std::ranges::none_of(ticket.relays, is_entry)) {
+      if (insists) return come_back(kUnavailable, "the mesh has no entry relay just now", 1s);
+      if (!is_direct && view->mesh->hide_seats.value_or(false)) return no_entry_relay();
+    }
     return json_response(201, {{"ticket", ticket_to_text(ticket)}});
   });
 }

@@ -356,7 +356,7 @@ MeshFile read_mesh(const TomlTable& top) {
   }
   top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
                   "token_file", "tokens", "seats", "retention_days", "expired_through", "games", "sites",
-                  "relays", "origins", "signing_key", "signing_key_file"});
+                  "relays", "origins", "signing_key", "signing_key_file", "hide_seats"});
   MeshFile file;
   read_secrets(top, file);
   read_signing_key(top, file);
@@ -373,6 +373,7 @@ MeshFile read_mesh(const TomlTable& top) {
     file.games.push_back({.path = table.path("path"), .options = table.text("options", "")});
   }
   file.origins = read_origins(top);
+  if (top.has("hide_seats")) file.hide_seats = top.flag("hide_seats");
   read_sites_and_relays(top, file);
   return file;
 }

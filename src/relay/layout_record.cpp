@@ -13,6 +13,7 @@
 //   end
 //   build 5aaf3b25...           each of Lineage::builds
 //   used 9c41d07e...            each of Lineage::secrets
+//   had entries                 if Lineage::fronted
 //   dropped 3                   each of Departures::dropped
 //   left 2                      Departures::going_back_from, if any, as a roster is written
 #include "relay/layout_record.h"
@@ -110,6 +111,7 @@ std::optional<Lineage> read_format_2(std::istream& words) {
       continue;
     }
     if (!(words >> digits)) break;
+    lineage.fronted |= word == "had" && digits == "entries";
     const Bytes bytes = from_hex(digits).value_or(Bytes{});
     if (const auto version = decode<GameVersion>(bytes); version && word == "build")
       lineage.builds.push_back(*version);
@@ -177,6 +179,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   text += "end\n";
   for (const GameVersion& version : lineage.builds) text += fmt::format("build {}\n", to_hex(version));
   for (const Secret& name : lineage.secrets) text += fmt::format("used {}\n", to_hex(name));
+  if (lineage.fronted) text += "had entries\n";
   for (const RelayId id : lineage.departures.dropped)
     text += fmt::format("dropped {}\n", static_cast<unsigned>(id));
   if (lineage.departures.going_back_from) text += text_of(*lineage.departures.going_back_from, "left");

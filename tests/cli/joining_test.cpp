@@ -127,6 +127,54 @@ TEST_F(Joining, F873APingTicketKeepsToEntryRelaysOrIsRefused) {
               ::testing::ElementsAre(::testing::Field(&TicketRelay::relay, ::testing::Gt(RelayId{3}))));
 }
 
+TEST_F(Joining, F873NoTicketNamesASeatOnceTheLastEntryRelayHasGone) {
+  start_relays();
+  join("london", {"--entry"});
+  join("paris");
+  const std::string orders = "/v1/matches/" + create();
+  Json lobby = lobby_near("paris");
+  lobby["players"][0]["entries"] = "nearest";
+  const auto expect_refusals = [&](api::Client api) {
+    ASSERT_TRUE(
+        eventually([&] { return api.ping_ticket().message().find("hide_seats") != std::string::npos; }));
+    for (const api::Answer& answer : {api.ping_ticket(), api.create(lobby),
+                                      api.post(orders + "/reissue", R"({"order_id": "1", "player": 0})"),
+                                      api.post(orders + "/replace", R"({"order_id": "2", "player": 0})")}) {
+      EXPECT_EQ(answer.status, 503);
+      EXPECT_THAT(answer.message(), HasSubstr("no entry relay"));
+    }
+    EXPECT_TRUE(api.post("/v1/ping-tickets", R"({"entries": "none"})").ok());
+  };
+  ASSERT_EQ(stop("london"), kSuccess);
+  expect_refusals(client("london-1"));
+  expect_refusals(joined("paris"));
+  EXPECT_TRUE(client("paris-1")
+                  .post(orders + "/reissue", R"({"order_id": "3", "player": 0, "entries": "none"})")
+                  .ok());
+  EXPECT_TRUE(client("paris-1").post(orders + "/kick", R"({"order_id": "4", "player": 0})").ok());
+  EXPECT_TRUE(client("paris-1").create(lobby_near("paris")).ok());
+
+  // Every relay restarts, and one has lost its disk.
+  ASSERT_TRUE(eventually(
+      [&] { return contents(file_.relays[1].data / "layout").find("had entries") != std::string::npos; }));
+  relays_.clear();
+  fs::remove_all(file_.relays[0].data);
+  start_relays();
+  for (const RelayEntry& relay : file_.relays) expect_refusals(client(relay.name));
+  file_.hide_seats = false;
+  reload_all();
+  EXPECT_TRUE(client("paris-1").ping_ticket().ok());
+}
+
+TEST_F(Joining, F873TheMeshFileCanHideSeatsBeforeAnyEntryRelayHasJoined) {
+  file_.hide_seats = true;
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  start_relays();
+  EXPECT_EQ(client("paris-1").ping_ticket().status, 503);
+  join("london", {"--entry"});
+  EXPECT_TRUE(eventually([&] { return client("paris-1").ping_ticket().ok(); }));
+}
+
 TEST_F(Joining, F952TheOldSecretAdmitsNobodyThoughARestartedRelayGetsItBack) {
   start_relays();
   const Secret old = file_.secret;

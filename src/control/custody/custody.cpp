@@ -39,6 +39,7 @@ std::optional<std::string> Custody::objection_to(const Mesh& next) const {
 void Custody::give_up_for(const Mesh& next) {
   const Lineage before = std::exchange(lineage_, given_up_for(next, lineage_));
   lineage_.joined = before.joined;
+  lineage_.fronted = before.fronted;
   lineage_.builds = before.builds;
   lineage_.secrets = before.secrets;
   lineage_.departures = before.departures;
@@ -140,7 +141,8 @@ Custody::Standing Custody::standing() const {
           lineage_.stranded,
           lineage_.absences.count_of(self_),
           lineage_.joined,
-          left ? left->key() : 0};
+          left ? left->key() : 0,
+          lineage_.fronted};
 }
 
 bool Custody::has_had_joined() const {
@@ -152,6 +154,7 @@ bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const 
   const auto holder = holders_.find(from);
   if (holder == holders_.end()) return false;
   learn_absence({from, standing.absence});
+  if (standing.fronted) note_fronted();
   if (!std::exchange(holder->second.layout, layout)) heard_most_.reset();
   if (!formers_.empty()) unwritten_ |= lineage_.first_runs.try_emplace(from, run).second;
   if (layout == homes_.layout()) {

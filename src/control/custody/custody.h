@@ -39,10 +39,12 @@ class Custody {
     Absences::Count absence = 0;
     bool joined = false;                ///< As in its Lineage.
     std::uint64_t going_back_from = 0;  ///< The key of that roster, if any. See Departures.
+    bool fronted = false;               ///< As in its Lineage.
 
     void fields(auto& io) {
       io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded, absence, joined);
       marked_part(io, 10, going_back_from != 0, going_back_from);
+      marked_flag(io, 11, fronted);
     }
   };
 
@@ -117,6 +119,9 @@ class Custody {
   void note_joined(bool lately) { unwritten_ |= std::exchange(lineage_.joined, lately) != lately; }
   /// By our lineage, or that of any relay that holds results.
   [[nodiscard]] bool has_had_joined() const;
+  /// Sets Lineage::fronted, which also spreads from any relay that holds results.
+  void note_fronted() { unwritten_ |= !std::exchange(lineage_.fronted, true); }
+  [[nodiscard]] bool is_fronted() const { return lineage_.fronted; }
 
   /// As Expiry::advance().
   void note_expiry(std::int64_t date_s, std::uint32_t retention_s) {

@@ -295,7 +295,13 @@ bool Directory::is_complete() const {
 }
 
 bool Directory::has_news() const {
-  return members_.have_changed() && context_.now >= composed_at_ + kDirectoryPeriod;
+  return (members_.have_changed() && context_.now >= composed_at_ + kDirectoryPeriod) ||
+         must_come_to_hide_seats(*context_.mesh);
+}
+
+/// A joined relay is told with the terms.
+bool Directory::must_come_to_hide_seats(const Mesh& mesh) const {
+  return !is_joined(context_.self) && !mesh.hide_seats && context_.custody.is_fronted();
 }
 
 std::shared_ptr<const Mesh> Directory::with_members(std::shared_ptr<const Mesh> mesh) {
@@ -303,6 +309,12 @@ std::shared_ptr<const Mesh> Directory::with_members(std::shared_ptr<const Mesh> 
   // A joined relay goes by what it was told, though it may have heard of other threads since.
   if (!is_joined(context_.self)) terms_digest_.reset();
   mesh = members_.add_to(std::move(mesh));
+  if (std::ranges::any_of(mesh->joined(), &Relay::entry)) context_.custody.note_fronted();
+  if (must_come_to_hide_seats(*mesh)) {
+    const auto hiding = std::make_shared<Mesh>(*mesh);
+    hiding->hide_seats = true;
+    mesh = hiding;
+  }
   rotation_.follow(*mesh, context_.custody.used_secrets(), context_.now);
   if (!mesh->joined().empty()) {
     had_members_at_ = context_.now;

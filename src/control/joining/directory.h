@@ -58,6 +58,7 @@ class Directory {
   void on(const joining::Bounce& bounced);
   void tell_terms(const joining::Envelope& asked, const Address& to, const Secret& signing_key,
                   std::uint64_t challenge);
+  [[nodiscard]] bool must_come_to_hide_seats(const Mesh& mesh) const;
   [[nodiscard]] std::uint64_t challenge_for(Question question) const;
   void answer(const joining::Envelope& asked, const Address& to, joining::Message message);
   /// Whether it answers a poll of ours, and no later one has been answered.
