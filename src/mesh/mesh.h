@@ -104,7 +104,9 @@ struct Mesh {
   bool limits_tokens = false;  ///< Some token is limited to games, so homes must know each match's.
   Secret signing_key{};        ///< It is never sent, so a joined relay's means nothing.
   std::optional<PublicKey> told_public_key{};  ///< What a joined relay has in its place.
-  std::optional<bool> hide_seats{};            ///< The file's word, which overrules MeshView::hides_seats.
+  /// A call that asks for entry relays, if only by default, is refused while there is none. Unless the file
+  /// says, a running relay sets it once one has joined.
+  std::optional<bool> hide_seats{};
   std::uint32_t expiry_check = 0;  ///< The digits after the date in `expired_through`. See Expiry.
   bool founded = false;  ///< It has stored results, so empty folders are not those of a first start.
 
@@ -211,8 +213,6 @@ struct MeshView {
   bool has_had_joined = false;
   /// The viewer has just started, and `mesh` may still lack joined relays.
   bool is_partial = false;
-  /// A ticket that goes through entry relays by default must do so even while there is none.
-  bool hides_seats = false;
   /// Joined relays with which the viewer shares matches, and whose processes are known to have ended.
   std::vector<RelayId> ended;
 
