@@ -289,7 +289,6 @@ void add_compare(CLI::App& app, int& status) {
   command->add_option("--matches", options->matches, "On each relay")->check(CLI::Range(1, 2000));
   command->add_option("--rounds", options->rounds, "Runs of both builds")->check(CLI::Range(1, 99));
   command->add_option("--seconds", options->seconds, "Timed in each round")->check(CLI::Range(1, 600));
-  command->add_flag("--apart", options->apart, "Give each build cores of its own");
   command->callback(
       [&status, options] { status = bench::run_compare(*options, std::cout) ? 0 : kCouldNotRun; });
 }

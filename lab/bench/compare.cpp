@@ -24,9 +24,11 @@ api::Json run_build(const CompareOptions& options, std::size_t build, std::size_
     ready.arrive_and_wait();
   };
   try {
-    const std::size_t first = options.apart ? place * kServers : 0;
+    // Sharing cores cools each other's caches, and makes a round three times as noisy.
+    const bool apart = lab::core_count() >= 4 * kServers;
+    const std::size_t first = apart ? place * kServers : 0;
     const Stage stage(medium_named(options.medium),
-                      {(options.apart ? 2 : 1) * kServers, {{first}, {first + 1}, {first + 2}}});
+                      {(apart ? 2 : 1) * kServers, {{first}, {first + 1}, {first + 2}}});
     const MeshLoad load{options.matches * kServers, false, options.game, options.relays[build], on_ready};
     const MeshMeasurement run = run_tidewater(stage, load, std::chrono::seconds(options.seconds), out);
     const double live = run.report.at("matches").at("mean_live");

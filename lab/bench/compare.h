@@ -18,9 +18,6 @@ struct CompareOptions {
   std::size_t matches = 30;  ///< On each relay.
   std::size_t rounds = 4;
   std::size_t seconds = 10;
-  /// Each mesh has cores of its own, so neither cools the other's caches. It is off because a busy host
-  /// then slows them unequally: turn it on only on a quiet machine. See journal/two-builds.md.
-  bool apart = false;
 };
 
 /// From rounds of the form {"old": RUN, "new": RUN}, where a run has `tick_us`, `void` and `full`. Gives each
