@@ -34,7 +34,8 @@ std::vector<LinkDrops::Drops> LinkDrops::take() {
   const auto increase = [&](const std::string& name) {
     return Drops{totals_.at(name).up - before.at(name).up, totals_.at(name).down - before.at(name).down};
   };
-  const std::uint64_t into_card = card_ ? increase(card_->near).up + increase(card_->far).down : 0;
+  const std::uint64_t into_card =
+      card_ ? increase(card_->near).up + increase(card_->far).down + increase(card_->tap).down : 0;
   std::vector<Drops> drops;
   for (const std::string& end : ends_) drops.emplace_back(increase(end)).up += into_card;
   return drops;

@@ -26,6 +26,7 @@ struct Venue {
   struct Card {
     std::string near;
     std::string far;
+    std::string tap;  ///< A cheaper way in, for whole packets.
   };
 
   /// Holds `tidewater`, with the games in ../lib. Empty for the running program's own folder.

@@ -24,6 +24,8 @@ constexpr std::size_t kHostsMax = 255;
 /// A pair within the players' namespace, whose far end turns what they send into frames.
 constexpr const char* kCardNear = "to-card";
 constexpr const char* kCardFar = "card";
+/// It makes a frame of what is written to it, with no socket buffer on the way.
+constexpr const char* kCardTap = "card-tap";
 
 /// How an end of a pair moderates its wake-ups, as a card does its interrupts.
 struct Moderation {
@@ -153,27 +155,30 @@ void VethNetwork::add_card() {
     ethtool -K {0} tx off >/dev/null
     ip link set {0} up
     ip link set {1} up
+    ip tuntap add {4} mode tap multi_queue
+    ip link set {4} up
     ip neighbour add 10.91.0.1 lladdr {3:02x} dev {0} nud permanent
     ip route add 10.91.0.0/16 via 10.91.0.1 dev {0} onlink src 10.78.0.1 table 7
     ip rule add from 10.76.0.1 lookup main priority 5
     ip rule add iif lo ipproto udp lookup 7 priority 6
   )",
-                           kCardNear, kCardFar, TW_DIVERT_SHARDS_MAX, fmt::join(kServersMac, ":")));
+                           kCardNear, kCardFar, TW_DIVERT_SHARDS_MAX, fmt::join(kServersMac, ":"), kCardTap));
   players_.inside([&] {
     std::array<std::uint32_t, kHostsMax + 1> interfaces{};
     for (std::size_t host = 0; host < hosts_.size(); ++host)
       interfaces[host + 1] = if_nametoindex(hosts_[host].players_interface.c_str());
     const net::BpfObject object = net::load_bpf(card_object(), std::as_bytes(std::span(interfaces)));
     const int program = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
-    card_.emplace(
-        net::checked(bpf_link_create(program, static_cast<int>(if_nametoindex(kCardFar)), BPF_XDP, nullptr),
-                     "cannot attach the card's program"));
+    for (const char* const way_in : {kCardFar, kCardTap})
+      card_.emplace_back(
+          net::checked(bpf_link_create(program, static_cast<int>(if_nametoindex(way_in)), BPF_XDP, nullptr),
+                       "cannot attach the card's program"));
   });
 }
 
 Venue VethNetwork::venue() const {
   Venue venue{.lab_ip = lab_ipv4(), .bots_prefix = bots_prefix()};
-  if (card_) venue.card = {kCardNear, kCardFar};
+  if (!card_.empty()) venue.card = {kCardNear, kCardFar, kCardTap};
   for (const Host& host : hosts_) {
     venue.bots_ends.push_back(host.players_interface);
     venue.hosts.push_back({.ip = host.ipv4,

@@ -1,7 +1,6 @@
 // Servers and players on one machine, with something like a network card between them.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/address.h"
@@ -71,7 +70,7 @@ class VethNetwork {
   NetworkNamespace home_ = NetworkNamespace::current();
   NetworkNamespace players_ = NetworkNamespace::make();
   std::vector<Host> hosts_;
-  std::optional<net::Descriptor> card_;  ///< Keeps its program attached.
+  std::vector<net::Descriptor> card_;  ///< They keep its program attached.
 };
 
 }  // namespace tw::lab

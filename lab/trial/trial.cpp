@@ -116,7 +116,7 @@ class Trial {
   std::unique_ptr<BotSockets> open_sockets(bool crowded) {
     const Address& prefix = options_.venue.bots_prefix;
     if (const std::optional<Venue::Card>& card = options_.venue.card)
-      return bots_end_->open_queue(card->near, VethNetwork::kServersMac, prefix);
+      return bots_end_->open_tap(card->tap, VethNetwork::kServersMac, prefix);
     return bots_end_ ? bots_end_->open_socket(prefix, crowded) : open_bot_sockets(prefix, crowded);
   }
 

@@ -1,7 +1,10 @@
 #include "lab/wire/bots_end.h"
 
 #include <bpf/bpf.h>
+#include <fcntl.h>
+#include <linux/if_tun.h>
 #include <net/if.h>
+#include <sys/ioctl.h>
 
 #include "lab/bots/ring_socket.h"
 #include "lab/bots/shared_socket.h"
@@ -30,33 +33,75 @@ class KernelSender final : public BotsEnd::Socket {
   SharedSocket socket_;
 };
 
-class QueueSender final : public BotsEnd::Socket {
+/// Makes whole Ethernet packets.
+class PacketSender : public BotsEnd::Socket {
  public:
-  QueueSender(BotsEnd& end, const std::string& interface, const net::Mac& to, const Address& prefix)
-      : Socket(end),
-        to_(to),
-        source_{prefix.ip, port()},
-        queue_({.name = interface, .index = if_nametoindex(interface.c_str())}, number(), false) {}
+  PacketSender(BotsEnd& end, const net::Mac& to, const Address& prefix)
+      : Socket(end), to_(to), source_{prefix.ip, port()} {}
 
-  void send(HostNumber from, const Address& to, ByteView bytes) override {
-    const ByteSpan packet = queue_.add(net::kIpv4HeadersBytes + bytes.size(), kNever);
-    if (packet.empty()) return void(++refused_);
+  [[nodiscard]] std::size_t room() const final { return SIZE_MAX; }
+  [[nodiscard]] std::uint64_t dropped() const override { return Socket::dropped() + refused_; }
+
+ protected:
+  /// All but the checksum.
+  void fill(ByteSpan packet, HostNumber from, const Address& to, ByteView bytes) {
     source_.ip[14] = static_cast<std::uint8_t>(from >> 8);
     source_.ip[15] = static_cast<std::uint8_t>(from);
     net::write_headers({BotsEnd::kMac, to_, source_, to}, packet);
     copy_bytes(bytes, &packet[net::kIpv4HeadersBytes]);
   }
-  void flush() override { queue_.flush(); }
-  [[nodiscard]] std::size_t room() const override { return SIZE_MAX; }
-  [[nodiscard]] std::uint64_t dropped() const override {
-    return Socket::dropped() + refused_ + queue_.counters().unsent;
-  }
+  void note_refusal() { ++refused_; }
 
  private:
   net::Mac to_;
   Address source_;
-  net::SendQueue queue_;
   std::uint64_t refused_ = 0;
+};
+
+class QueueSender final : public PacketSender {
+ public:
+  QueueSender(BotsEnd& end, const std::string& interface, const net::Mac& to, const Address& prefix)
+      : PacketSender(end, to, prefix),
+        queue_({.name = interface, .index = if_nametoindex(interface.c_str())}, number(), false) {}
+
+  void send(HostNumber from, const Address& to, ByteView bytes) override {
+    const ByteSpan packet = queue_.add(net::kIpv4HeadersBytes + bytes.size(), kNever);
+    if (packet.empty()) return note_refusal();
+    fill(packet, from, to, bytes);
+  }
+  void flush() override { queue_.flush(); }
+  [[nodiscard]] std::uint64_t dropped() const override {
+    return PacketSender::dropped() + queue_.counters().unsent;
+  }
+
+ private:
+  net::SendQueue queue_;
+};
+
+/// The kernel runs the device's XDP program on a write at once, if that cannot block.
+class TapSender final : public PacketSender {
+ public:
+  TapSender(BotsEnd& end, const std::string& interface, const net::Mac& to, const Address& prefix)
+      : PacketSender(end, to, prefix),
+        tap_(
+            net::checked(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open /dev/net/tun")) {
+    ifreq request{};
+    interface.copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_MULTI_QUEUE;
+    net::checked(ioctl(tap_.get(), TUNSETIFF, &request), "cannot use " + interface);
+  }
+
+  void send(HostNumber from, const Address& to, ByteView bytes) override {
+    const ByteSpan packet = ByteSpan{buffer_}.first(net::kIpv4HeadersBytes + bytes.size());
+    fill(packet, from, to, bytes);
+    net::finish_checksum(packet);
+    if (write(tap_.get(), packet.data(), packet.size()) < 0) note_refusal();
+  }
+  void flush() override {}
+
+ private:
+  net::Descriptor tap_;
+  std::array<std::uint8_t, net::kIpv4HeadersBytes + kDatagramBytesMax> buffer_{};
 };
 
 }  // namespace
@@ -111,6 +156,12 @@ std::unique_ptr<BotSockets> BotsEnd::open_queue(const std::string& interface, co
                                                 const Address& prefix) {
   if (sockets_ == TW_DIVERT_SHARDS_MAX) return open_bot_sockets(prefix);
   return std::make_unique<QueueSender>(*this, interface, to, prefix);
+}
+
+std::unique_ptr<BotSockets> BotsEnd::open_tap(const std::string& interface, const net::Mac& to,
+                                              const Address& prefix) {
+  if (sockets_ == TW_DIVERT_SHARDS_MAX) return open_bot_sockets(prefix);
+  return std::make_unique<TapSender>(*this, interface, to, prefix);
 }
 
 int BotsEnd::map(const char* name) const {

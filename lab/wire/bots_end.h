@@ -44,6 +44,9 @@ class BotsEnd {
   /// One that sends by AF_XDP, through a queue of its own on that interface. There may be up to 64.
   std::unique_ptr<BotSockets> open_queue(const std::string& interface, const net::Mac& to,
                                          const Address& prefix);
+  /// One that writes to a queue of its own on that tap device.
+  std::unique_ptr<BotSockets> open_tap(const std::string& interface, const net::Mac& to,
+                                       const Address& prefix);
 
  private:
   [[nodiscard]] int map(const char* name) const;
