@@ -38,10 +38,8 @@ class Link {
   /// shortened rtt(), as it does if the Hello had waited in a relay that stood still.
   bool bound_rtt(Instant answered);
   [[nodiscard]] Instant sent_at() const { return sent_at_; }
-  /// Nothing shows that the relay still had it after `time`.
-  [[nodiscard]] bool may_be_forgotten_since(Instant time) const {
-    return !is_open() || is_doubted() || heard_at_ < time;
-  }
+  /// The relay has shown that it still had the link then.
+  [[nodiscard]] bool is_heard_since(Instant time) const { return is_open() && heard_at_ >= time; }
 
   /// Greets the relay if the link is not open, or if a question has gone unanswered for so long that the
   /// relay may have forgotten it. Returns when to call again.

@@ -75,6 +75,8 @@ class Paths {
   /// Frames have come from a newer authority than the one that is known.
   [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
+  /// When it last learned that the authority or the seats had changed.
+  [[nodiscard]] Instant routed_at() const { return routed_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
   /// Sends a datagram of the present limit up the primary. A Filler answers it.
   void test_present_size(Instant now);

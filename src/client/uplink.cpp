@@ -261,15 +261,12 @@ void Uplink::copy_to_second_path(const Path& primary, Instant now) {
   ++duplicates_;
 }
 
-/// A relay that has restarted looks the same until it answers. It can lead only after frames have stopped, or
-/// by a handoff.
+/// A relay that has restarted looks the same until it answers. It can lead only after a change of seats, and
+/// then by a handoff or after frames have stopped. An alarm alone is no grounds: most are a full line's.
 bool Uplink::needs_unlinked(const Path& path) const {
-  const bool is_alarmed = alarmed_at_ != kNever;
-  if (!is_alarmed && &path != paths_.primary()) return false;
   const bool leads = path.relay == paths_.authority();
-  if (!is_alarmed && !leads) return false;
-  return path.link.may_be_forgotten_since(leads ? paths_.authority_changed_at() : alarmed_at_) &&
-         !paths_.is_entry(path);
+  return !path.link.is_heard_since(leads ? paths_.authority_changed_at() : paths_.routed_at()) &&
+         (alarmed_at_ != kNever || (leads && &path == paths_.primary())) && !paths_.is_entry(path);
 }
 
 std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
