@@ -11,7 +11,7 @@ waits for that as for any good moment. This needs nothing of the client, so rele
 |---|---|
 | Greet each seat again at every change of seats | It only narrows the gap, and adds handshakes just after a failure |
 | Have the winner wait for its links | It lengthens the pause for everybody, and needs a bound that far players would pass |
-| Seal inputs so that any relay can read them without a link | It is the complete cure, and a change of the player protocol |
+| Seal inputs so that any relay can read them without a link | It is a change of the player protocol, which [came later](F641-inputs-without-a-link.md) |
 
 **Cost.** A byte in a doubt. A handoff can come up to 400 ms later.
 

@@ -77,6 +77,7 @@ class Paths {
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
   /// When it last learned that the authority or the seats had changed.
   [[nodiscard]] Instant routed_at() const { return routed_at_; }
+  [[nodiscard]] Duration deaf_for(Instant now) const { return now - heard_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
   /// Sends a datagram of the present limit up the primary. A Filler answers it.
   void test_present_size(Instant now);

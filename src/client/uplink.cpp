@@ -45,6 +45,8 @@ constexpr Duration kSilence = 300ms;
 constexpr Duration kSilenceGap = 50ms;
 constexpr Duration kLongSilence = 1s;
 constexpr Duration kLongSilenceGap = 200ms;
+/// Unlinked inputs are no sign of life. By then the open inputs are as many as can be, at any tick rate.
+constexpr Duration kUnlinkedOnlyUntil = kPlayerTimeout - kLongSilence;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
 constexpr Duration kHandoffSettles = 250ms;
 /// Longer than nearly any round trip. An input is overdue after it, and suspected of its size after twice
@@ -263,29 +265,38 @@ void Uplink::copy_to_second_path(const Path& primary, Instant now) {
 
 /// A relay that has restarted looks the same until it answers. It can lead only after a change of seats, and
 /// then by a handoff or after frames have stopped. An alarm alone is no grounds: most are a full line's.
-bool Uplink::needs_unlinked(const Path& path) const {
-  const bool leads = path.relay == paths_.authority();
-  return !path.link.is_heard_since(leads ? paths_.authority_changed_at() : paths_.routed_at()) &&
-         (alarmed_at_ != kNever || (leads && &path == paths_.primary())) && !paths_.is_entry(path);
+bool Uplink::may_be_unreadable(const Path& path) const {
+  if (path.relay != paths_.authority())
+    return alarmed_at_ != kNever && !path.link.is_heard_since(paths_.routed_at());
+  return !path.link.is_heard_since(paths_.authority_changed_at()) &&
+         (alarmed_at_ != kNever || &path == paths_.primary());
 }
 
 std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
+  // A client that hears nothing has heard of no change either. But its line may bear no more datagrams.
+  const Duration deaf = paths_.deaf_for(now);
+  const bool is_blind = deaf > kLongSilence && deaf < kUnlinkedOnlyUntil && path.relay != paths_.authority();
+  if (!(is_blind || may_be_unreadable(path)) || from == play_.inputs().end() || paths_.is_entry(path))
+    return send_run(path, from, Form::kLinked, now);
+  if (!is_blind) send_run(path, from, Form::kLinked, now);
+  return send_run(path, from, Form::kUnlinked, now);
+}
+
+std::size_t Uplink::send_run(Path& path, InputSeq from, Form form, Instant now) {
   const OpenInputs& open = play_.inputs();
   const std::size_t size = now < small_until_ ? up::kDatagramSteps.back() : paths_.datagram_bytes_max();
-  const bool unlinked = from < open.end() && needs_unlinked(path);
-  const std::size_t room = size - kAcknowledgementBytesMax -
-                           (unlinked ? UnlinkedHeader::datagram_bytes(0) : UpHeader::datagram_bytes(0));
+  const std::size_t wrapping =
+      form == Form::kLinked ? UpHeader::datagram_bytes(0) : UnlinkedHeader::datagram_bytes(0);
   up::Inputs inputs = play_.acknowledgement(now);
   inputs.primary = &path == paths_.primary();
   std::size_t bytes = 0;
   do {
     inputs.skipped = from < open.end() ? static_cast<std::uint8_t>(from - open.first()) : 0;
-    from = open.write_run(from, room, run);
+    from = open.write_run(from, size - wrapping - kAcknowledgementBytesMax, run);
     inputs.run = run;
     const ByteView payload = encoder(up::Message{inputs});
-    path.link.send(payload, now);
-    if (unlinked) path.link.send_unlinked(payload);
-    bytes += UpHeader::datagram_bytes(payload.size()) + kPacketHeaderBytes;
+    form == Form::kLinked ? path.link.send(payload, now) : path.link.send_unlinked(payload);
+    bytes += wrapping + payload.size() + kPacketHeaderBytes;
     if (from < open.end() && inputs.primary && size < paths_.datagram_bytes_max()) test_size(now);
   } while (from < open.end());
   return bytes;

@@ -32,6 +32,8 @@ class Uplink {
  private:
   static constexpr Duration kUnmeasured = 1h;
 
+  enum class Form : std::uint8_t { kLinked, kUnlinked };
+
   /// Since the last frame, or news of another authority.
   [[nodiscard]] Duration silence(Instant now) const;
   [[nodiscard]] Duration least_gap(Instant now) const;
@@ -48,9 +50,10 @@ class Uplink {
   void copy_to_seats(const Path& primary, Instant now);
   void copy_to_second_path(const Path& primary, Instant now);
   /// Its relay might come to judge inputs that it could not read on that link.
-  [[nodiscard]] bool needs_unlinked(const Path& path) const;
-  /// Sends the open inputs from `from` on, and returns what that put on the wire.
+  [[nodiscard]] bool may_be_unreadable(const Path& path) const;
+  /// Sends the open inputs from `from` on, and returns what one form of them put on the wire.
   std::size_t transmit(Path& path, InputSeq from, Instant now);
+  std::size_t send_run(Path& path, InputSeq from, Form form, Instant now);
 
   Paths& paths_;
   Play& play_;

@@ -61,15 +61,37 @@ TEST(UnlinkedInputs, F641KeepTheirTicksAtAnHeirThatTheirPlayerCannotHear) {
   }
 }
 
-TEST(UnlinkedInputs, AreNotSentInHealthOrForABadLineAndFewInATakeover) {
+TEST(UnlinkedInputs, AreNotSentInHealthOrForABlipAndFewInATakeover) {
   UnlinkedStage stage;
   stage.run_for(30s);
-  fault::isolate(stage, stage.guests[0].node(), 2s);
+  fault::isolate(stage, stage.guests[0].node(), 800ms);
   stage.run_for(10s);
-  EXPECT_THAT(stage.unlinked, testing::IsEmpty());
+  EXPECT_EQ(stage.unlinked.size(), 0);
   fault::crash(stage, stage.seat(stage.match, 0), kForGood);
   stage.run_for(10s);
   EXPECT_THAT(stage.unlinked.size(), testing::Le(6));
+}
+
+TEST(UnlinkedInputs, F641ReachARelayThatWasSeatedAgainWhileThePlayerHeardNothing) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  layout.rules.tick_rate = 20;  // So that its 64 open inputs last.
+  for (Duration lasts = 1500ms; lasts < 2s; lasts += 50ms) {
+    Story story(layout);
+    MatchPlan plan = wired(1);
+    plan.pin = "a";
+    const Fixture& match = story.play(plan);
+    const std::vector<RelayId> seats = match.roll().newest().seats;
+    fault::isolate(story, match.players[0]->node(), 2s + lasts, fault::From::kAll, fault::Way::kInOnly);
+    for (const RelayId standby : {seats[1], seats[2]}) {
+      fault::crash(story, node_of(standby), 50ms);
+      story.run_for(750ms);
+    }
+    story.run_for(lasts - 1500ms);
+    fault::crash(story, node_of(seats[0]), kForGood);
+    story.run_for(6s);  // The auditor holds each input that arrived to its tick.
+    EXPECT_GT(match.roll().newest().epoch, Epoch{1});
+  }
 }
 
 TEST(UnlinkedInputs, ThatAreReplayedOrForgedGetNoAnswerAndDoNoHarm) {

@@ -1,0 +1,41 @@
+# F641: inputs that need no link
+
+**Problem.** A relay that has restarted cannot read its players' old links. [Passing it over](F641-a-successor-without-links.md) and [waiting for its links](F641-the-link-of-a-silent-player.md) left the cases in which it must lead all the same, about one simulated run in 25,000.
+
+**Seed 1799558009 of 0.7.0 is one.** a1 restarts at 2.95 s, and player 0 cannot hear it, so no Welcome ever tells the client. a1 is seated at 4.47 s, and the authority dies 11 ms later while the other standby is paused.
+The player's inputs reach a1 at 4.62 s, up the forgotten link. a1 takes over at 4.75 s, and three of them lose their ticks. No wait could have helped.
+
+## The datagram
+
+It names the match, player and connection, and holds an `Inputs` under a key from the player's key and that connection. A seat opens it with no state, and gives it to `Ingress::receive_unproven`.
+
+| Concern | Answer |
+|---|---|
+| Replay | Only inputs are taken, and each counts once. It is no sign of life and moves no path. A standby's store refused inputs once it had 128, so replays could have filled it. It now drops the oldest. |
+| Amplification | It is never answered or passed on. |
+| Nonces | No relay adds to the key, so with a counter two clients of one seed would repeat a nonce. The nonce is a keyed hash of the message. The simulator checks that equal nonces mean equal bytes. |
+| Budget | 10,000 a second for each thread, apart from the handshakes', which the same players need at that moment. Clients that have a link there draw on a second one, before any hashing. A relay with no seat hashes nothing, and only the newest ticket is tried. |
+| Relays of 0.7 | They count it as a bad datagram. Its type is 5, since a low nibble of 4 reads as a trunk of another version. |
+
+## When to send it
+
+The plan was to send it in every alarm, to each seat that had not answered since. That was a wrong guess: nearly all alarms come from a full line, and more datagrams then make more alarms. The table counts the seeds on which three stories fail.
+
+| Rule | A third of every link is lost | Blackout on a thin line | A pair's paused standby |
+|---|---|---|---|
+| Never | 1 of 16 | 2 of 16 | 1 of 16 |
+| In every alarm | 5 of 12 | 12 of 12 | 12 of 12 |
+| The same, out of a budget of 12 datagrams and 1/64 of the traffic | 6 of 16 | 9 of 16 | 4 of 16 |
+| Only in the first 150 ms of an alarm that follows 10 s of calm | 9 of 16 | 5 of 16 | 1 of 16 |
+| **Only to a seat that has not answered since the last Route** | 1 of 16 | 2 of 16 | 1 of 16 |
+
+A restarted relay can lead only after a change of seats, and each Route makes the client ask every seat. So silence since that Route is evidence, and an alarm is none.
+
+That left seed 720005392, whose player hears nothing for seconds, and so no Route. After a second of that, standbys get the unlinked form *in place of* the linked one. Sending both broke the blackout story's bound on bytes, however the second was trimmed.
+
+**Cost.** Nothing in health or in a blip. In a takeover or a handoff, a few datagrams for each player, until the heir has answered. The blackout story wants every frame back within 2 s on a line of twice the need, and misses that on 25 of 60 seeds where it missed on 15.
+
+**Left.** Clients of 0.7 and earlier keep the bug. So does a client that has not heard of the restarted relay's new seat when the authority dies, and has not been deaf for a second: its unlinked inputs begin with the candidate's Route, and older ones may then be late.
+That relay must also win the election with fewer links than its rival. A Route that left before the recruit could vote would narrow it further.
+
+**Tests.** `TimelyInputs.F641OutliveATakeover...` refused 24 inputs without the fix. `UnlinkedInputs.F641...` script the two seeds, and `Kept.RecordingsOfOldRuns...` the store. Each failed without its part.
