@@ -280,6 +280,20 @@ test("a wrong ticket, origin or certificate is named", async () => {
   );
 });
 
+test("a page learns the match's build, and is refused by one that it does not understand (F1311)", async () => {
+  const { path, tickets } = await createMatch(1);
+  const watching = (await mesh.api(`${path}/spectator-tickets`, {})).tickets[0];
+  const [player, newer, stranger] = [await openTab(), await openTab(), await openTab()];
+  await player.open("player", tickets[0], { game: "skyline-brawl", dialect: [0, 1] });
+  await newer.open("player", tickets[0], { dialect: 1 });
+  await stranger.open("spectator", watching, { game: "chess" });
+  await allConfirm([player], 30);
+  const build = await player.script.evaluate((own) => own.client.build());
+  assert.deepEqual([build.game, build.version.length, build.dialect], ["skyline-brawl", 32, 0]);
+  assert.match((await newer.record()).outcome, /runs dialect 0 of skyline-brawl .* understands dialect 1/);
+  assert.match((await stranger.record()).outcome, /this client is for "chess"/);
+});
+
 test("a certificate is renewed, and no connection is dropped", async () => {
   const { tickets } = await createMatch(2);
   const tabs = await Promise.all([openTab(), openTab()]);

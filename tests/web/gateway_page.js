@@ -1,7 +1,7 @@
 // Runs in the browser. It plays or watches Skyline Brawl through the installed package, and keeps a record.
 import { Client, Spectator } from "tidewater-client";
 
-/** @import { Event, Options, Screen, Transport } from "tidewater-client" */
+/** @import { Event, Screen, Transport, ViewerOptions } from "tidewater-client" */
 
 export { ping } from "tidewater-client";
 
@@ -59,7 +59,7 @@ export function hide(firings) {
   Object.assign(window, { setInterval: throttled });
 }
 
-/** @type {(role: "player" | "spectator", ticket: string, options?: Options) => Promise<void>} */
+/** @type {(role: "player" | "spectator", ticket: string, options?: ViewerOptions) => Promise<void>} */
 export async function open(role, ticket, options) {
   client = await (role === "player" ? Client : Spectator).open(ticket, options);
   const frame = () => {

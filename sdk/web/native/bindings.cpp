@@ -51,7 +51,8 @@ class Session {
   std::string fault_;
 };
 
-template <class Object, auto Open, auto Close, auto Update, auto NextCall, auto Poll, auto Screen>
+template <class Object, auto Open, auto Close, auto Update, auto NextCall, auto Poll, auto Screen,
+          auto GetBuild, auto Understand>
 class Viewer : public Session<Tunnel, Object, Open, Close> {
  public:
   Viewer(const std::string& ticket, const val& dialer, std::uint32_t lanes)
@@ -61,6 +62,18 @@ class Viewer : public Session<Tunnel, Object, Open, Close> {
   bool connect() {
     this->dial();
     return this->transport_.way_of(0) != nullptr;
+  }
+
+  /// An empty name stands for any.
+  void understand(const std::string& game, std::uint32_t oldest, std::uint32_t newest) {
+    if (this->object_ != nullptr)
+      Understand(this->object_, game.empty() ? nullptr : game.c_str(), oldest, newest);
+  }
+
+  [[nodiscard]] val build() const {
+    tw_build read;
+    GetBuild(this->object_, &read);
+    return value_of(read);
   }
 
   /// False once it has closed, and has had one more turn for its last words to leave.
@@ -101,8 +114,9 @@ class Viewer : public Session<Tunnel, Object, Open, Close> {
   virtual bool is_lost() = 0;
 };
 
-class Player final : public Viewer<tw_client, tw_client_open, tw_client_close, tw_client_update,
-                                   tw_client_next_call_ns, tw_client_poll, tw_client_screen> {
+class Player final
+    : public Viewer<tw_client, tw_client_open, tw_client_close, tw_client_update, tw_client_next_call_ns,
+                    tw_client_poll, tw_client_screen, tw_client_get_build, tw_client_understand> {
  public:
   Player(const std::string& ticket, const val& dialer) : Viewer(ticket, dialer, TW_INTERFACES_MAX) {
     if (object_ != nullptr) tw_client_info(object_, &info_);
@@ -155,9 +169,9 @@ class Player final : public Viewer<tw_client, tw_client_open, tw_client_close, t
   std::uint64_t frames_ = 0;
 };
 
-class Spectator final
-    : public Viewer<tw_spectator, tw_spectator_open, tw_spectator_close, tw_spectator_update,
-                    tw_spectator_next_call_ns, tw_spectator_poll, tw_spectator_screen> {
+class Spectator final : public Viewer<tw_spectator, tw_spectator_open, tw_spectator_close,
+                                      tw_spectator_update, tw_spectator_next_call_ns, tw_spectator_poll,
+                                      tw_spectator_screen, tw_spectator_get_build, tw_spectator_understand> {
  public:
   Spectator(const std::string& ticket, const val& dialer) : Viewer(ticket, dialer, 1) {}
 
@@ -214,6 +228,11 @@ emscripten::class_<Bound> bind_session(const char* name) {
 template <class Bound>
 emscripten::class_<Bound> bind_viewer(const char* name) {
   return bind_session<Bound>(name)
+      .function(
+          "understand", +[](Bound& self, const std::string& game, std::uint32_t oldest,
+                            std::uint32_t newest) { self.understand(game, oldest, newest); })
+      .function(
+          "build", +[](const Bound& self) { return self.build(); })
       .function(
           "poll", +[](Bound& self) { return self.poll(); })
       .function(

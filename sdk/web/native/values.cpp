@@ -7,8 +7,9 @@ constexpr std::array kFates{"applied", "moved", "too_late", "too_far_ahead", "ou
 constexpr std::array kMatchEvents{"player_joined", "player_left", "player_timed_out", "game_event"};
 constexpr std::array kEndReasons{"finished", "by_backend",       "expired",   "abandoned",
                                  "too_long", "nondeterministic", "game_fault"};
-constexpr std::array kCloseCauses{"saved",       "left",    "replaced", "presumed_lost",      "no_such_match",
-                                  "unreachable", "revoked", "no_view",  "datagrams_too_large"};
+constexpr std::array kCloseCauses{
+    "saved",       "left",    "replaced", "presumed_lost",       "no_such_match",
+    "unreachable", "revoked", "no_view",  "datagrams_too_large", "wrong_build"};
 constexpr std::array kPhases{"seeking", "waiting", "watching", "closed"};
 constexpr std::array kScopes{"everyone", "team", "player"};
 
@@ -121,6 +122,12 @@ val value_of(const tw_match_info& info) {
                     {"playerCount", info.player_count},
                     {"tickRate", info.tick_rate},
                     {"viewBytes", info.view_bytes}});
+}
+
+val value_of(const tw_build& build) {
+  return object_of({{"game", std::string(build.game)},
+                    {"version", std::string(build.version)},
+                    {"dialect", build.dialect}});
 }
 
 val value_of(const tw_client_stats& stats) {

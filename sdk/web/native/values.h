@@ -21,6 +21,7 @@ val value_of(const tw_event& event, std::size_t view_bytes);
 val value_of(const tw_screen& screen, std::size_t view_bytes);
 val value_of(const tw_input& input);
 val value_of(const tw_match_info& info);
+val value_of(const tw_build& build);
 val value_of(const tw_client_stats& stats);
 val value_of(const tw_spectator_status& status);
 

@@ -1,6 +1,6 @@
 // What native/bindings.cpp exports.
 import type { Dialer } from "./channels.js";
-import type { Event, Gateway, MatchInfo, Predict, Screen, SpectatorStatus, Stats } from "./types.js";
+import type { Build, Event, Gateway, MatchInfo, Predict, Screen, SpectatorStatus, Stats } from "./types.js";
 
 export interface Session {
   trouble(): string;
@@ -11,6 +11,8 @@ export interface Session {
 }
 
 export interface Viewer extends Session {
+  understand(game: string, oldest: number, newest: number): void;
+  build(): Build;
   poll(): Event[];
   screen(): Screen | null;
   gateway(): Gateway | null;

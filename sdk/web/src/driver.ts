@@ -30,8 +30,13 @@ export class Driver<Name extends keyof Sessions> {
     this.#session = new core[name](ticket, { carriers, dial });
   }
 
-  /** Resolves once a gateway has let it in. */
-  static async open<Name extends keyof Sessions>(name: Name, ticket: string, options: Options) {
+  /** Resolves once a gateway has let it in. `prepare` comes before its first update. */
+  static async open<Name extends keyof Sessions>(
+    name: Name,
+    ticket: string,
+    options: Options,
+    prepare?: (session: Sessions[Name]) => void,
+  ) {
     if (typeof ticket !== "string") throw new TypeError("the ticket must be a string");
     const carriers = usable(options.transports ?? TRANSPORTS);
     loading ??= load().catch((cause) => {
@@ -41,6 +46,7 @@ export class Driver<Name extends keyof Sessions> {
       });
     });
     const driver = new Driver(await loading, name, ticket.trim(), carriers);
+    prepare?.(driver.session);
     await driver.until((session) => session.trouble() !== "" || session.connect());
     const trouble = driver.session.trouble();
     if (trouble === "") return driver;

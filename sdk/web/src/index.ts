@@ -1,7 +1,19 @@
 // Tidewater's client library, for browsers. Each call is its namesake in include/tidewater/client.h, on the
 // clock of performance.now(). Bytes that it returns are yours to keep.
+import type { Sessions } from "./core.js";
 import { Driver } from "./driver.js";
-import type { Event, Gateway, MatchInfo, Options, Predict, Screen, SpectatorStatus, Stats } from "./types.js";
+import type {
+  Build,
+  Event,
+  Gateway,
+  MatchInfo,
+  Options,
+  Predict,
+  Screen,
+  SpectatorStatus,
+  Stats,
+  ViewerOptions,
+} from "./types.js";
 
 export { loadPredict } from "./predict.js";
 export type * from "./types.js";
@@ -24,6 +36,14 @@ function numberOf(answer: number, limit: string): number | null {
   return answer < 0 ? null : answer;
 }
 
+function understanding({ game = "", dialect = 0 }: ViewerOptions) {
+  if (typeof game !== "string") throw new TypeError("game must be a string");
+  const [first, last] = Array.isArray(dialect) ? dialect : [dialect, dialect];
+  const [oldest, newest] = [whole("dialect", first), whole("dialect", last)];
+  if (oldest > newest) throw new RangeError("dialect must have the oldest first");
+  return (session: Sessions["Player" | "Spectator"]) => session.understand(game, oldest, newest);
+}
+
 class Viewer<Name extends "Player" | "Spectator"> {
   #inTrouble = false;
   #closed = false;
@@ -40,6 +60,11 @@ class Viewer<Name extends "Player" | "Spectator"> {
       events.unshift({ kind: "no_way_in", message, arrivedMs: performance.now() });
     this.#inTrouble = message !== "";
     return events;
+  }
+
+  /** The one that the match runs. */
+  build(): Build {
+    return this.driver.session.build();
   }
 
   /** Null before the first view. */
@@ -60,8 +85,8 @@ class Viewer<Name extends "Player" | "Spectator"> {
 
 export class Client extends Viewer<"Player"> {
   /** Rejects, and says why, if the ticket is bad or no gateway lets it in. */
-  static async open(ticket: string, options: Options = {}): Promise<Client> {
-    return new Client(await Driver.open("Player", ticket, options));
+  static async open(ticket: string, options: ViewerOptions = {}): Promise<Client> {
+    return new Client(await Driver.open("Player", ticket, options, understanding(options)));
   }
 
   info(): MatchInfo {
@@ -120,8 +145,8 @@ export class Client extends Viewer<"Player"> {
 }
 
 export class Spectator extends Viewer<"Spectator"> {
-  static async open(ticket: string, options: Options = {}): Promise<Spectator> {
-    return new Spectator(await Driver.open("Spectator", ticket, options));
+  static async open(ticket: string, options: ViewerOptions = {}): Promise<Spectator> {
+    return new Spectator(await Driver.open("Spectator", ticket, options, understanding(options)));
   }
 
   status(): SpectatorStatus {

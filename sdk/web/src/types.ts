@@ -7,6 +7,20 @@ export interface Options {
   transports?: readonly Transport[];
 }
 
+/** Which builds a player or a spectator can read. With a match of any other, it closes with "wrong_build". */
+export interface ViewerOptions extends Options {
+  /** The game's name. By default, any. */
+  game?: string;
+  /** One dialect, or the oldest and the newest. By default, 0. */
+  dialect?: number | readonly [number, number];
+}
+
+export interface Build {
+  game: string;
+  version: string;
+  dialect: number;
+}
+
 export interface Gateway {
   url: string;
   transport: Transport;
@@ -53,7 +67,8 @@ export type CloseCause =
   | "unreachable"
   | "revoked"
   | "no_view"
-  | "datagrams_too_large";
+  | "datagrams_too_large"
+  | "wrong_build";
 
 /** `arrivedMs` is on the clock of performance.now(). Skip kinds that you don't know. */
 export type Event = { arrivedMs: number } & (
