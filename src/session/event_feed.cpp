@@ -80,7 +80,11 @@ void EventFeed::take_receipt(const up::Receipt& receipt, Instant arrival) {
 }
 
 std::size_t EventFeed::send_stream(const Source& source, const EventStream::Send& send, Instant now) {
-  return stream_->send({source.ledger, next_, source.confirmed, source.tick_rate, hearing_of(source)}, send,
+  // A stream leaves out events that seem about to be forgotten. But a newcomer's are kept for it, and a frame
+  // may have brought it the first.
+  const EventNumber from =
+      next_ == EventNumber{} ? std::min(source.ledger.oldest_event(), source.confirmed) : next_;
+  return stream_->send({source.ledger, from, source.confirmed, source.tick_rate, hearing_of(source)}, send,
                        now);
 }
 
@@ -116,9 +120,12 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
   in_frame_at_ = now;
   offered_since_ = std::min(offered_since_, now);
   // The frames between the batches may be arriving.
-  const bool stalled = now > std::min(unanswered_since_, offered_since_) + patience(source) + kStalledAfter;
+  const Duration stall = patience(source) + kStalledAfter;
+  const bool stalled = now > std::min(unanswered_since_, offered_since_) + stall;
   if (large == 0 && may_be_small && (stalled || stays_small)) {
-    if (stalled) small_until_ = now + kSmallerFor;
+    if (stalled && next_ > small_from_ && now < small_at_ + 2 * stall) small_until_ = now + kSmallerFor;
+    small_at_ = now;
+    small_from_ = next_;
     return batch_of(source, next_, source.confirmed, kStalledBatch);
   }
   const std::size_t room =

@@ -92,7 +92,10 @@ class EventFeed {
   bool apart_ = false;
   bool given_up_ = false;
   LargeBatches large_;
-  /// A client that does not ask for events apart would stall again on the next batch of the usual size.
+  /// If a small batch ends a stall and another stall follows at once, the usual size is the cause. A client
+  /// that does not ask for events apart then gets only small ones for a while.
+  Instant small_at_ = kLongAgo;
+  EventNumber small_from_;
   Instant small_until_ = kLongAgo;
   std::unique_ptr<EventStream> stream_;
   struct Carried {

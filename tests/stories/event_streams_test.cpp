@@ -14,18 +14,20 @@ struct WithoutReceipts {
     if (const std::optional<Hello> hello = peek_hello(datagram)) hellos[hello->tag] = *hello;
     for (const auto& [tag, hello] : hellos) {
       if (const std::optional<Welcome> welcome = read_welcome(datagram, hello, key))
-        up_keys[welcome->handle] = up_key(key, hello, *welcome);
+        up_keys.insert(up_key(key, hello, *welcome));
     }
     const std::optional<UpHeader> header = UpHeader::peek(datagram);
     if (!header) return true;
-    Bytes copy(datagram.begin(), datagram.end());
-    return !holds<Receipt, Message>(
-        Opener(up_keys.at(header->link)).open(header->number, copy, UpHeader::kBytes).value());
+    return std::ranges::any_of(up_keys, [&](const Secret& one) {
+      Bytes copy(datagram.begin(), datagram.end());
+      const std::optional<ByteView> payload = Opener(one).open(header->number, copy, UpHeader::kBytes);
+      return payload && !holds<Receipt, Message>(*payload);
+    });
   }
 
   Secret key;
   std::map<std::uint8_t, Hello> hellos{};
-  std::map<std::uint32_t, Secret> up_keys{};
+  std::set<Secret> up_keys{};  ///< Two relays may give out one handle.
 };
 
 struct Hardship {
@@ -112,15 +114,20 @@ TEST(EventStreams, F1142BeginSoonForALateJoinerWhosePathDropsTheUsualBatch) {
 }
 
 /// A released client asks for no stream until a batch of the usual size, or a piece of one, gets through.
+std::function<bool(ByteView)> never_asking(const Ticket& ticket) {
+  return [first = WithoutReceipts<up::Message>{ticket.key},
+          second = WithoutReceipts<up::Message, up::EventsApart>{ticket.key}](ByteView datagram) mutable {
+    return first(datagram) && second(datagram);
+  };
+}
+
 TEST(EventStreams, F1142LikewiseIfItsClientNeverAsks) {
   const QuirkyGame game({.events_per_tick = 2, .event_bytes = 28});
   Stage stage(region());
   const Ticket ticket = stage.create(stage.lobby(1)).tickets[0];
   stage.run_for(2s);
   Guest guest(stage, ticket, {.access = {.delay = 25ms, .mtu = 928}});
-  guest.filter = [first = WithoutReceipts<up::Message>{ticket.key},
-                  second = WithoutReceipts<up::Message, up::EventsApart>{ticket.key}](
-                     ByteView datagram) mutable { return first(datagram) && second(datagram); };
+  guest.filter = never_asking(ticket);
   std::uint32_t newest = 0;
   guest.on_event = [&](const tw_event& event) {
     EXPECT_NE(event.kind, TW_EVENT_GAP);
@@ -130,6 +137,22 @@ TEST(EventStreams, F1142LikewiseIfItsClientNeverAsks) {
   EXPECT_GT(guest.frames, 150U);
   stage.run_for(25s);
   EXPECT_GT(newest, 30U * 60);
+}
+
+TEST(EventStreams, OneOutageDoesNotHoldSuchAClientToSmallBatches) {
+  const QuirkyGame game({.events_per_tick = 8, .event_bytes = 28});
+  Stage stage(region());
+  const Ticket ticket = stage.create(stage.lobby(1)).tickets[0];
+  Guest guest(stage, ticket, {.access = {.delay = 25ms}});
+  guest.filter = never_asking(ticket);
+  std::uint32_t newest = 0;
+  guest.on_event = [&](const tw_event& event) {
+    newest = event.kind == TW_EVENT_MATCH ? event.match.tick : newest;
+  };
+  stage.run_for(5s);
+  fault::isolate(stage, guest.node(), 1s);
+  stage.run_for(3s);
+  EXPECT_GT(newest + 30, guest.head);
 }
 
 TEST_OVER_SEEDS(EventStreams, F1144LeaveTheFramesSmallEnoughForANarrowPath) {

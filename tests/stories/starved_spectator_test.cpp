@@ -80,11 +80,12 @@ TEST(Starving, F872SoItIsWhateverTheSizeOfTheScenes) {
 }
 
 TEST(Starving, F872SoItIsWhereTheStatesPassAndOnlyTheEventsDoNot) {
-  const QuirkyGame game({.events_per_tick = 4, .event_bytes = TW_EVENT_BYTES_MAX});
-  Stage stage(region());
-  const MatchId match = stage.open(stage.lobby(1));
-  BareViewer viewer(stage, ticket_for(stage, match), {.delay = 25ms, .mtu = 228});
+  Stage stage(prop_region({}, 2));
+  const MatchId match = stage.open(stage.lobby(1, {.events_per_tick = 32}));
+  stage.run_for(3s);
+  BareViewer viewer(stage, ticket_for(stage, match), {.delay = 25ms, .mtu = 188});
   stage.run_for(10s);
+  EXPECT_GT(viewer.states, 100U);
   EXPECT_TRUE(viewer.has_starved);
 }
 
