@@ -12,4 +12,12 @@
 
 **Left.** The label is still old if that datagram is lost and the `Scene` is not.
 
-**Tests.** `FramelessEnd.F1140*`. The first one's case was seen to fail before, and the second is expected to fail.
+**Tests.** `FramelessEnd.F1140*`. The first one's case was seen to fail before, and the second was expected to fail.
+
+## The rest
+
+A player's `Scene` has no events, and no released library reads its batch. So an empty batch now carries the epoch, and the label cannot be lost apart from the state. It costs three bytes.
+
+**Not chosen.** A new message for a client that asks. The client in question has just come back to an authority that never heard it, so its request could be lost in place of the `Standing`. Sending both forms would double a view of up to 16 KiB.
+
+The `Standing` stays, since clients of 0.7.0 get their label from it. Those of 0.6 and earlier keep the old one.
