@@ -666,8 +666,8 @@ components:
           type: array
           items:
             type: object
-            required: [name, version, players_max, tick_rate]
-            properties: {name: {type: string}, version: {type: string}, players_max: *count, tick_rate: *count}
+            required: [name, version, dialect, players_max, tick_rate]
+            properties: {name: {type: string}, version: {type: string}, dialect: *count, players_max: *count, tick_rate: *count}
         sites:
           type: array
           items:

@@ -42,6 +42,7 @@ Json games_json(const GameList& games) {
   for (const auto& game : games) {
     list.push_back({{"name", game->table().name},
                     {"version", to_hex(game->version())},
+                    {"dialect", game->table().dialect},
                     {"players_max", game->table().players_max},
                     {"tick_rate", game->table().tick_rate}});
   }
