@@ -46,3 +46,21 @@ Such relays have exactly the inputs of a new mesh: a mesh file, and empty folder
 | The match's id, with a check that tells a real one from a random one, and a mark of its mesh | Old ids have none. A recorded match's id has no bits to spare (see [limited tokens](tokens-limited-to-games.md)). A mesh that was wiped on purpose would say `unavailable` for ever. |
 
 Nothing is deleted in this case, and the old folders answer again once they are put back. `Guard.RelaysThatAllStartWithEmptyFolders...` shows the denial, and is expected to fail.
+
+## `founded`
+
+One more design that needs no line was worked through first. The three bytes of an id that the seal uses are free in every id, recorded or not. They could hold a check, which tells a real id from a made-up one, and a mark of the founder's disk. Relays would pass on the marks that they know, and deny no real id with an unknown mark.
+But 24 bits must be shared between the two: at 12 each, one made-up id in 4,096 is `unavailable` for ever, and each known mark denies one lost result in 4,096. And it covers none of the results that are already stored. So it was not built.
+
+The mesh file outlives every disk, so it now says `founded = true`, and `mesh check` demands that once a result is stored. An empty folder then learns the past only from a relay that knows it (`Custody::awaits_the_past`).
+
+- Comparing with every relay no longer proves the past known, and no longer ends the refill. That is what carries the doubt through a restart, with no new field in `layout`.
+- A relay that is added to such a mesh used to conclude from an inherited roster that its disk had never held anything, and so would have come to know the past and told the others. It now needs a peer that knows.
+- A deleted `layout` is the operator giving the past up, as before.
+- Once all have compared and none knows, they found no match. Its result would be left behind in turn when the true folders came back. While a relay is down they do found matches, as a mesh that has lost two disks must.
+
+**Left.** A file without the line still has the inputs of a first start. `Guard.RelaysThatAllStartWithEmptyFolders...` keeps showing that.
+
+**Cost.** One line for the operator. A restore of every disk needs the line taken out for a moment, and so does a copy of the file that is to found another mesh.
+
+**Tests.** `Founded.*` and `Program.F61AFoundedMesh...`.

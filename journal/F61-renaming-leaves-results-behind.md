@@ -14,6 +14,6 @@ harmless renames of relays that set `data`.
 
 **Cost.** Two meshes that keep their folders side by side, and share an id, meet the refusal at a first start. Setting `data` avoids it.
 
-**Not covered.** Pointing `data` itself at empty folders on every relay at once. That looks the same as a new mesh.
+**Not covered.** Pointing `data` itself at empty folders on every relay at once. That looks the same as a new mesh, unless the file says [`founded`](F1-guard-passes-with-no-holder-left.md#founded).
 
 **Test.** `Program.ARenamedRelayDoesNotStartWithoutItsResults`.

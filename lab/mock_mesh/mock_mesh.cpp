@@ -171,6 +171,18 @@ void MockMesh::rewrite_retention(std::uint32_t retention_s) {
   mesh_ = std::move(mesh);
 }
 
+void MockMesh::drop_expiry_check() {
+  auto mesh = std::make_shared<Mesh>(*mesh_);
+  mesh->expiry_check = 0;
+  mesh_ = std::move(mesh);
+}
+
+void MockMesh::rewrite_founded(bool founded) {
+  auto mesh = std::make_shared<Mesh>(*mesh_);
+  mesh->founded = founded;
+  mesh_ = std::move(mesh);
+}
+
 void MockMesh::limit_a_token() {
   auto mesh = std::make_shared<Mesh>(*mesh_);
   mesh->limits_tokens = true;
@@ -185,9 +197,13 @@ void MockMesh::add_expired_through(const std::vector<RelayId>& relays) {
     const std::string why = machine(id).plane
                                 ? offer_mesh(id).value_or(Refusal{}).why
                                 : expiry.objection_to(*mesh_, now().time_since_epoch() / 1s).value_or("");
-    if (const std::size_t at = why.find(kKey); at != std::string::npos)
-      mesh->expired_through_s =
-          std::max<std::int64_t>(mesh->expired_through_s, std::stoll(why.substr(at + kKey.size())));
+    const std::size_t at = why.find(kKey);
+    if (at == std::string::npos) continue;
+    const std::int64_t date_s = std::stoll(why.substr(at + kKey.size()));
+    if (date_s < mesh->expired_through_s) continue;
+    mesh->expired_through_s = date_s;
+    mesh->expiry_check =
+        static_cast<std::uint32_t>(std::stoul(why.substr(why.find('_', at + kKey.size()) + 1)));
   }
   mesh_ = std::move(mesh);
 }

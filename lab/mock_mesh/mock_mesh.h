@@ -99,6 +99,9 @@ class MockMesh {
   /// As an operator would: offers the file to these relays, or tries to start those that are down, and adds
   /// the line that they ask for.
   void add_expired_through(const std::vector<RelayId>& relays);
+  /// Leaves the plain date in that line.
+  void drop_expiry_check();
+  void rewrite_founded(bool founded);
   std::optional<Refusal> offer_mesh(RelayId id, bool given_up = false);
   /// The relay must take it.
   void reload(RelayId id);

@@ -176,6 +176,20 @@ void check_stranded(const Json& status, Findings& findings) {
   }
 }
 
+/// Relays that all have empty folders can tell a first start from a loss only by the file.
+void check_founded(const MeshFile& file, const std::vector<Json>& statuses, Findings& findings) {
+  const auto stores = [](const Json& status) { return status.at("results").value("stored", 0.0) > 0; };
+  const auto is_caught_up = [](const Json& status) { return status.at("results").value("caught_up", true); };
+  if (std::ranges::any_of(statuses, stores)) {
+    if (!file.founded)
+      findings.insert("results are stored, so put `founded = true` at the top of this file, and reload");
+  } else if (file.founded && !statuses.empty() && std::ranges::none_of(statuses, is_caught_up)) {
+    findings.insert(
+        "the mesh is founded, but no relay that answered has a result; restart them on their old data "
+        "folders, or take `founded` out for one reload");
+  }
+}
+
 void check_games(const std::vector<Json>& statuses, Findings& findings) {
   for (const Json& status : statuses) {
     if (status.at("games") == statuses.front().at("games")) continue;
@@ -243,6 +257,7 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
   if (!statuses.empty()) check_joined(statuses.front(), findings);
   check_copies(file, statuses, findings);
   check_trunks(statuses, findings);
+  check_founded(file, statuses, findings);
   check_games(statuses, findings);
   check_builds(file, statuses, findings);
   return {findings.begin(), findings.end()};

@@ -51,6 +51,8 @@ Mesh MeshFile::mesh() const {
   mesh.retention_s = static_cast<std::uint32_t>(std::ceil(retention_days.value_or(0) * 24 * 3600));
   mesh.signing_key = signing_key.value_or(derive({}, "signing key", token));
   mesh.expired_through_s = expired_through;
+  mesh.expiry_check = expiry_check;
+  mesh.founded = founded;
   mesh.hide_seats = hide_seats;
   mesh.limits_tokens =
       std::ranges::any_of(tokens, [](const ScopedToken& each) { return !each.games.empty(); });
@@ -82,6 +84,7 @@ std::string MeshFile::fingerprint() const {
   const Mesh shared = mesh();
   Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s, expired_through);
   if (hide_seats) chain = derive(chain, "hide seats", *hide_seats);
+  if (expiry_check != 0 || founded) chain = derive(chain, "past", expiry_check, founded);
   if (signing_key) chain = derive(chain, "signing key", *signing_key);
   for (const ScopedToken& entry : tokens) {
     chain =

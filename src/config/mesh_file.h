@@ -111,8 +111,10 @@ struct MeshFile {
   std::vector<ScopedToken> tokens;
   std::uint8_t seats = 3;
   std::optional<double> retention_days;  ///< Results are kept for ever without it.
-  std::int64_t expired_through = 0;      ///< As in Mesh.
-  std::vector<GameEntry> games;          ///< None means Skyline Brawl.
+  std::int64_t expired_through = 0;      ///< As in Mesh, like the next two.
+  std::uint32_t expiry_check = 0;
+  bool founded = false;
+  std::vector<GameEntry> games;  ///< None means Skyline Brawl.
   std::vector<std::string> sites;
   std::map<std::string, Place> places;  ///< Of those sites that have one.
   std::vector<RelayEntry> relays;

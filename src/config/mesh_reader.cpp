@@ -349,14 +349,25 @@ void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
   }
 }
 
+/// A date in seconds, which may be followed by the digits that check it.
+void read_expiry_line(const TomlTable& top, MeshFile& file) {
+  constexpr std::int64_t kTenDigitsMin = 1'000'000'000;
+  file.expired_through = top.integer("expired_through", 0, INT64_MAX, 0);
+  if (file.expired_through <= UINT32_MAX) return;
+  file.expiry_check = static_cast<std::uint32_t>(file.expired_through % kExpiryChecks);
+  file.expired_through /= kExpiryChecks;
+  if (file.expired_through < kTenDigitsMin || file.expired_through > UINT32_MAX)
+    top.fail("expired_through", "has too few or too many digits; copy it as the relay gave it");
+}
+
 MeshFile read_mesh(const TomlTable& top) {
   // Before the keys, since a later format may have others.
   if (top.integer("version", 1, 1'000'000, kMeshFileVersion) != kMeshFileVersion) {
     top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
   }
   top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
-                  "token_file", "tokens", "seats", "retention_days", "expired_through", "games", "sites",
-                  "relays", "origins", "signing_key", "signing_key_file", "hide_seats"});
+                  "token_file", "tokens", "seats", "retention_days", "expired_through", "founded", "games",
+                  "sites", "relays", "origins", "signing_key", "signing_key_file", "hide_seats"});
   MeshFile file;
   read_secrets(top, file);
   read_signing_key(top, file);
@@ -367,7 +378,8 @@ MeshFile read_mesh(const TomlTable& top) {
   if (top.has("retention_days")) file.retention_days = top.number("retention_days", 0, kRetentionDaysMax);
   if (file.retention_days == 0.0)
     top.fail("retention_days", "must be over 0; leave it out to keep results for ever");
-  file.expired_through = top.integer("expired_through", 0, UINT32_MAX, 0);
+  read_expiry_line(top, file);
+  file.founded = top.flag("founded", false);
   for (const TomlTable& table : tables_up_to(top, "games", kGamesMax)) {
     table.allow_only({"path", "options"});
     file.games.push_back({.path = table.path("path"), .options = table.text("options", "")});

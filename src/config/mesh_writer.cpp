@@ -99,7 +99,11 @@ std::string to_toml(const MeshFile& file) {
   out.put_secret("token", file.token, file.token_file);
   out.put("seats", std::int64_t{file.seats});
   if (file.retention_days) out.line(fmt::format("retention_days = {}", *file.retention_days));
-  if (file.expired_through != 0) out.line(fmt::format("expired_through = {}", file.expired_through));
+  if (file.expired_through != 0) {
+    out.line(fmt::format("expired_through = {}{}", file.expired_through,
+                         file.expiry_check != 0 ? fmt::format("_{:06}", file.expiry_check) : ""));
+  }
+  if (file.founded) out.line("founded = true");
   if (file.hide_seats) out.line(fmt::format("hide_seats = {}", *file.hide_seats));
   if (!file.origins.empty()) out.line(fmt::format(R"(origins = ["{}"])", fmt::join(file.origins, R"(", ")")));
   for (const ScopedToken& token : file.tokens) {

@@ -1,6 +1,5 @@
 // The feed of endings and the retention of results, on a mock mesh.
 #include "control/endings/endings_feed.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -474,7 +473,7 @@ TEST(Retention, F773WhatHadExpiredIsEmptiedAgainThoughEveryDiskIsRestored) {
   world.run_for(1min);
   ASSERT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
   const auto kept = std::ranges::count_if(world.homes_of(match), keeps_contents);
-  KNOWN_BUG("F773") EXPECT_EQ(kept, 0);
+  EXPECT_EQ(kept, 0);
 }
 
 }  // namespace

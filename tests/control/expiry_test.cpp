@@ -261,19 +261,23 @@ TEST(Expiry, WhatWentJustBeforeAStopStaysGoneUnderALongerRetention) {
 }
 
 TEST(Expiry, WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt) {
-  Aging world(cities(0, kCities.size()));
-  const MatchId match = world.play();
-  const std::vector<RelayId> homes = world.homes_of(match);
-  for (const RelayId home : homes) world.kill(home);
-  world.age(1h);
-  world.set_retention(1min);
-  world.set_retention({});
-  for (const RelayId home : homes) world.start(home);
-  ASSERT_TRUE(world.all_catch_up());
-  const Reply reply = world.ask(world.any(), request::ReadResult{match});
-  EXPECT_TRUE(is<reply::Expired>(reply));
-  EXPECT_TRUE(world.gives_or_calls_expired(match));
-  EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
+  for (const bool proven : {false, true}) {
+    SCOPED_TRACE(proven);
+    Aging world(cities(0, kCities.size()));
+    const MatchId match = world.play();
+    const std::vector<RelayId> homes = world.homes_of(match);
+    for (const RelayId home : homes) world.kill(home);
+    world.age(1h);
+    world.set_retention(1min);
+    world.set_retention({});
+    if (!proven) world.drop_expiry_check();
+    for (const RelayId home : homes) world.start(home);
+    ASSERT_TRUE(world.all_catch_up());
+    const Reply reply = world.ask(world.any(), request::ReadResult{match});
+    EXPECT_TRUE(is<reply::Expired>(reply));
+    EXPECT_TRUE(world.gives_or_calls_expired(match));
+    EXPECT_EQ(world.machine(homes[0]).disk.copies().at(match).expired(), proven);
+  }
 }
 
 TEST(Expiry, AFewSitesThatAreCutOffWithAShortRetentionCostTheOthersNothing) {

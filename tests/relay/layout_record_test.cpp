@@ -159,7 +159,7 @@ TEST_F(LayoutFile, WithNoRetentionAsksForTheLineOnlyIfThatWasLengthened) {
   for (const std::uint32_t longer_s : {0, 2 * 86'400}) {
     mesh.retention_s = longer_s;
     EXPECT_THAT(expiry.objection_to(mesh, now_s).value_or(""),
-                testing::EndsWith("expired_through = 1790000000"));
+                testing::ContainsRegex("expired_through = 1790000000_[0-9]{6}$"));
   }
   mesh.expired_through_s = 1'790'000'000;
   EXPECT_EQ(expiry.objection_to(mesh, now_s), std::nullopt);

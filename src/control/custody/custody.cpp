@@ -52,6 +52,7 @@ void Custody::give_up_for(const Mesh& next) {
 }
 
 void Custody::take_up(const Mesh& mesh) {
+  founded_ = mesh.founded;
   unwritten_ = true;
   if (!lineage_.take_up(mesh, self_)) return;
   if (formers_.size() < lineage_.former.size()) formers_.emplace_back(lineage_.former.back());
@@ -225,7 +226,8 @@ bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
         name = relay != nullptr ? relay->name : fmt::format("#{}", static_cast<unsigned>(id));
       }
     }
-    if (origin_ == Origin::kUnknown && lineage_.past == Past::kUnknown && !legacy.former->includes(self_)) {
+    if (origin_ == Origin::kUnknown && lineage_.past == Past::kUnknown && !legacy.former->includes(self_) &&
+        (legacy.known || !founded_)) {
       origin_ = Origin::kJoined;
       set_refilling(false);
     }
@@ -292,7 +294,7 @@ std::vector<RelayId> Custody::homes_away_from(Slot slot) const {
 
 std::optional<Lineage> Custody::review() {
   if (is_going_back()) review_going_back();
-  if (lineage_.past == Past::kUnknown && is_thorough()) {
+  if (lineage_.past == Past::kUnknown && is_thorough() && !awaits_the_past()) {
     lineage_.past = Past::kKnown;
     unwritten_ = true;
   }
@@ -309,12 +311,12 @@ std::optional<Lineage> Custody::review() {
   unwritten_ |= std::erase_if(lineage_.absences.counts,
                               [&](const auto& entry) { return is_gone_for_good(entry.first); }) > 0;
   // Until then, a copy that we lost as a former home has yet to be made again on the present ones.
-  if (refilled_ && formers_.empty()) set_refilling(false);
+  if (refilled_ && formers_.empty() && !awaits_the_past()) set_refilling(false);
   return std::exchange(unwritten_, false) ? std::optional(lineage_) : std::nullopt;
 }
 
 bool Custody::accounts_for_the_past() const {
-  return is_agreed() &&
+  return is_agreed() && !awaits_the_past() &&
          (is_settled() || (is_thorough() && lineage_.past != Past::kUnreadable && !may_anyone_be_stranded()));
 }
 

@@ -139,6 +139,8 @@ class Custody {
 
   /// Our file lists a relay that we had dropped, and most sites have yet to agree. See Departures.
   [[nodiscard]] bool is_going_back() const { return lineage_.departures.going_back_from.has_value(); }
+  /// The mesh has been founded, and every relay in the file has begun with an empty folder since.
+  [[nodiscard]] bool has_mislaid_the_past() const { return awaits_the_past() && is_thorough(); }
   [[nodiscard]] bool is_refilling() const { return lineage_.refilling; }
   [[nodiscard]] bool knows_the_past() const { return lineage_.past == Lineage::Past::kKnown; }
   /// Every saved result is where the present roster would have put it.
@@ -181,6 +183,10 @@ class Custody {
   };
 
   [[nodiscard]] bool is_thorough() const { return unseen_.empty(); }
+  /// Only a relay that knows it can tell us. But whoever deleted our record has given it up.
+  [[nodiscard]] bool awaits_the_past() const {
+    return founded_ && lineage_.past == Lineage::Past::kUnknown && lineage_.refilling;
+  }
   /// It is out of the file, and whatever was saved in its place is on the present homes.
   [[nodiscard]] bool is_gone_for_good(RelayId relay) const {
     return is_settled() && relay != self_ && !holders_.contains(relay);
@@ -214,6 +220,7 @@ class Custody {
   /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.
   enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
   bool unrecorded_ = lineage_.past != Lineage::Past::kKnown;  ///< At the start, and until note_slots().
+  bool founded_ = false;                                      ///< As in Mesh.
   bool away_ = false;
   bool seen_absences_ = lineage_.absences.any();
   std::vector<RelayId> absence_news_;

@@ -7,6 +7,11 @@
 
 namespace tw {
 
+/// The line for a date that a relay of this mesh has found due.
+[[nodiscard]] std::string expiry_line(const Mesh& mesh, std::int64_t through_s);
+/// The date in the mesh's line if that is such a one, and so neither mistyped nor another mesh's.
+[[nodiscard]] std::int64_t proven_expiry_s(const Mesh& mesh);
+
 struct Expiry {
   std::int64_t through_s = store::kUndated;  ///< This relay may have called results expired up to this date.
   std::uint32_t retention_s = 0;             ///< Under which it last did. 0 if that was not recorded.

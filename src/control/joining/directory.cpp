@@ -81,7 +81,7 @@ void Directory::receive(ByteView datagram, const Address& from) {
 
 void Directory::on(const Envelope& asked, const joining::Application& application) {
   // We may be about to learn that we were removed. It will ask again.
-  if (context_.listing_in_doubt) return;
+  if (context_.listing_in_doubt || context_.custody.is_going_back()) return;
   const Relay& relay = application.member.relay;
   const Mesh& mesh = *context_.mesh;
   std::optional<std::string> objection =

@@ -133,10 +133,11 @@ bool Tidying::may_empty(const Dates::Held& ours, const Due& due) const {
   if (context_.calendar.horizon_s(context_.now) < horizon_s_) return false;
   if (due.marks() >= context_.homes.copies_needed()) return true;
   if (ours.dating == Dating::kOpen) return due.count(Dating::kEmptied) > 0;
-  // The line may be mistyped. So by that alone we empty only what a home has, or what we had found due.
+  // A line with no proof may be mistyped. By that we empty only what a home has, or what we had found due.
   const bool by_line = ours.stored_at_s <= context_.calendar.expired_through_s();
   if (by_line && due.count(Dating::kEmptied) > 0) return true;
-  const bool was_due = by_line && ours.stored_at_s <= context_.custody.expiry().through_s;
+  const bool was_due = by_line && ours.stored_at_s <= std::max(context_.custody.expiry().through_s,
+                                                               proven_expiry_s(*context_.mesh));
   if (ours.stored_at_s > horizon_s_ && !was_due) return false;
   const std::span<const RelayId> homes = context_.homes.of(ours.match);
   const auto has_date = [&](RelayId home) {

@@ -27,6 +27,7 @@ void Upkeep::note_file_taken(const Mesh& next) {
   if (context_.custody.expiry().objection_to(next, context_.calendar.date_s(context_.now)))
     context_.custody.forget_expiry();  // The operator has disowned it.
   longer_terms_.reset();
+  line_reviewed_ = false;
   context_.custody.note_reload();
 }
 
@@ -38,6 +39,24 @@ void Upkeep::mesh_changed() {
 
 void Upkeep::note_expiry() {
   context_.custody.note_expiry(context_.calendar.date_s(context_.now), context_.calendar.retention_s());
+}
+
+/// One from an earlier release has no proof, nor has one from before the secret was rotated.
+void Upkeep::review_line() {
+  const Mesh& mesh = *context_.mesh;
+  if (is_joined(context_.self) || proven_expiry_s(mesh) == mesh.expired_through_s ||
+      context_.custody.expiry().through_s < mesh.expired_through_s)
+    return;
+  context_.host.log(ControlHost::Severity::kWarning,
+                    fmt::format("expiry_line_unproven advice=\"to empty restored backups too, write {}\"",
+                                expiry_line(mesh, mesh.expired_through_s)));
+}
+
+void Upkeep::review_past() {
+  if (std::exchange(past_mislaid_, context_.custody.has_mislaid_the_past()) || !past_mislaid_) return;
+  context_.host.log(ControlHost::Severity::kWarning,
+                    "all_folders_new advice=\"the mesh is founded, so restart the relays on their old data "
+                    "folders. If those are gone, take `founded` out of the mesh file for one reload\"");
 }
 
 std::optional<Refusal> Upkeep::check_retention(const Mesh& next, bool given_up) {
@@ -73,6 +92,8 @@ void Upkeep::beat() {
   context_.time_disk();
   if (context_.disks.hear(context_.self, state())) watch_.tell_all();
   note_expiry();
+  if (!std::exchange(line_reviewed_, true)) review_line();
+  review_past();
   if (busy_) return;
   if (context_.now >= count_at_) return take_stock();
   if (!to_scrub_.empty() && context_.now >= scrub_at_) scrub();

@@ -29,6 +29,8 @@ class Upkeep {
   [[nodiscard]] Disks::State state() const;
   [[nodiscard]] Calendar::Terms terms() const;
   void note_expiry();
+  void review_line();
+  void review_past();
   void take_stock();
   void scrub();
 
@@ -42,7 +44,9 @@ class Upkeep {
   Growth growth_;
   std::vector<Slot> to_scrub_;
   bool dates_fixed_ = false;
-  bool busy_ = false;  ///< Taking stock, or scrubbing.
+  bool past_mislaid_ = false;
+  bool line_reviewed_ = false;  ///< Since the start, or the last file.
+  bool busy_ = false;           ///< Taking stock, or scrubbing.
   Instant count_at_ = kLongAgo;
   Instant scrub_at_ = kLongAgo;
   Duration scrub_gap_{};
