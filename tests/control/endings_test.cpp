@@ -396,6 +396,30 @@ TEST(Retention, F854SoDoesOneWhoseKeepersLeftWhileTheHomesFeedsWereEmpty) {
   EXPECT_TRUE(reader.missed || reader.ended.contains(match));
 }
 
+TEST(Retention, F1203AKeeperThatReturnsWithANewDiskAfterFourQuietDaysHidesNothing) {
+  World world;
+  set_retention(world, 1min);
+  Follower reader{world};
+  for (std::uint64_t round = 0; round < 2; ++round) {
+    age(world, 24h * 8);
+    world.run_for(20s);
+    finish_some(world, 5 * round, 5);
+    reader.follow_for(3s);
+  }
+  const RelayId replaced = keepers(world).at(reader.keeper() == keepers(world).at(0) ? 1 : 0);
+  world.kill(replaced);
+  age(world, 24h * 4);
+  reader.follow_for(20s);
+  ASSERT_FALSE(reader.missed);
+  world.machine(replaced).disk = {};
+  world.start(replaced);
+  reader.follow_for(10s);
+  finish_some(world, 10, 5);
+  reader.follow_for(5s);
+  EXPECT_EQ(reader.ended.size(), 15U);
+  EXPECT_FALSE(reader.missed);
+}
+
 TEST(Retention, AReaderWhoKeepsUpMissesNothingAsEveryDiskIsReplaced) {
   World world;
   set_retention(world, 1min);

@@ -116,8 +116,9 @@ std::optional<SecondCopies> EndingsFeed::second_copies_for(RelayId source, const
       continue;
     }
     has_third = true;
-    const auto read = read_through_at_.find(relay.id);
-    if (read == read_through_at_.end() || context_.now - read->second >= std::chrono::seconds(kLongUnreadS))
+    const auto read = read_through_on_s_.find(relay.id);
+    if (read == read_through_on_s_.end() ||
+        context_.calendar.date_s(context_.now) - read->second >= kLongUnreadS)
       copies.unread.push_back(relay.id);
   }
   // Our own log had the second copies. If that one has trimmed what we never took, ours is from a backup.
@@ -126,7 +127,7 @@ std::optional<SecondCopies> EndingsFeed::second_copies_for(RelayId source, const
 }
 
 void EndingsFeed::reached_end(RelayId source, Question question) {
-  read_through_at_[source] = context_.now;
+  read_through_on_s_[source] = context_.calendar.date_s(context_.now);
   read_through_.insert(source);
   if (needs_log_of(source) && question > taking_.at(source)) taking_.erase(source);
 }

@@ -77,13 +77,13 @@ class EndingsFeed {
   const Watch& watch_;
   std::map<RelayId, LogMark> marks_;  ///< As our disk last gave them. It refuses a page from any other.
   std::map<RelayId, Pull> pulls_;
-  std::map<RelayId, Question> taking_;          ///< Only a pull with a later question will do.
-  std::set<RelayId> read_through_;              ///< Since the homes last changed.
-  std::map<RelayId, Instant> read_through_at_;  ///< The last time.
-  std::set<RelayId> whole_keepers_;             ///< As each last said.
-  std::set<RelayId> sampled_;                   ///< Our disk knows whether their logs lack older endings.
-  bool partial_ = false;                        ///< Our disk has been told so.
-  std::size_t turn_ = 0;                        ///< In the mesh's relays.
+  std::map<RelayId, Question> taking_;                 ///< Only a pull with a later question will do.
+  std::set<RelayId> read_through_;                     ///< Since the homes last changed.
+  std::map<RelayId, std::int64_t> read_through_on_s_;  ///< A date, since our clock may stand still.
+  std::set<RelayId> whole_keepers_;                    ///< As each last said.
+  std::set<RelayId> sampled_;  ///< Our disk knows whether their logs lack older endings.
+  bool partial_ = false;       ///< Our disk has been told so.
+  std::size_t turn_ = 0;       ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;
 };
 
