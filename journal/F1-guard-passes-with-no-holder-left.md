@@ -63,4 +63,4 @@ The mesh file outlives every disk, so it now says `founded = true`, and `mesh ch
 
 **Cost.** One line for the operator. A restore of every disk needs the line taken out for a moment, and so does a copy of the file that is to found another mesh.
 
-**Tests.** `Founded.*` and `Program.F61AFoundedMesh...`.
+**Tests.** `Founded.F1RelaysThatAllStart...` failed with the line ignored. The rest of `Founded.*` guard the ways out, and `Program.F61AFoundedMesh...` runs real relays.

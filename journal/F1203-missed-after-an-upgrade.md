@@ -25,4 +25,4 @@ In a mesh of two the second copy was in the keeper's own log. If the other log h
 
 **Left.** `missed` means "may have". A keeper still says it when two sites' logs were out of reach for the same 3.5 days and one comes back with a new disk, since the disks in reach are then the same whether or not an ending is gone.
 
-**Tests.** `SqliteStore.F1203ALogThatWasOnlyDown...` was expected to fail until now, and now also names the other logs, as the feed does. Two more hold the true gaps.
+**Tests.** `SqliteStore.F1203ALogThatWasOnlyDown...` was expected to fail until now, and now also names the other logs, as the feed does. Two more hold the true gaps. `Retention.F1203...` shows it on a mock mesh, and failed without the fix.
