@@ -50,3 +50,8 @@ The old tests of the guess went with it, since their renamings are now moves. In
 | `RandomEdits.*` | 1,000 walks of 12 edits by an operator who writes an id only when a refusal asks for it. Sites take each other's names and those of removed sites, and relays come, go and move. After each edit a match admits exactly the relays of its true sites. The old walk allowed losses, and never reused a removed name. |
 | `RandomRenamings.*`, `ARenamedSite.*` | The same in the simulator, with restarts, and with every relay on a different file. |
 | `SiteIds.*` | On real relays: the refusal at a reload and at a start, a renaming by reload alone, no id in any reply, and a `layout` with former names. |
+
+Six real relays of 0.7.0 saved 20 results, restarted with two sites' names exchanged and a third renamed, and were killed while each `layout` still had both rosters. This release started on those folders with the same file, and served all 20.
+
+Two scripts for earlier bugs move a relay to another site, which is now refused without an id: `moved-relay-takes-forbidden-seats` no longer sets up, and `other-file-drain-loses-results` holds without making its move.
+Their copies differ only in writing every site's `id` out, and both hold.
