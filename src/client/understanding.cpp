@@ -1,6 +1,6 @@
 #include "client/understanding.h"
 
-#include "base/bytes.h"
+#include ""
 
 namespace tw::client {
 namespace {
