@@ -33,7 +33,7 @@ A restarted relay can lead only after a change of seats, and each Route makes th
 
 That left seed 720005392, whose player hears nothing for seconds, and so no Route. After a second of that, standbys get the unlinked form *in place of* the linked one. Sending both broke the blackout story's bound on bytes, however the second was trimmed.
 
-**Cost.** Nothing in health or in a blip. In a takeover or a handoff, a few datagrams for each player, until the heir has answered. The blackout story wants every frame back within 2 s on a line of twice the need, and misses that on 25 of 60 seeds where it missed on 15.
+**Cost.** Nothing in health or in a blip. In a takeover or a handoff, a few datagrams for each player, until the heir has answered. The blackout story wants every frame back within 2 s on a line of twice the need, and misses that on 21 of 60 seeds where it missed on 15.
 
 **Left.** Clients of 0.7 and earlier keep the bug. So does a client that has not heard of the restarted relay's new seat when the authority dies, and has not been deaf for a second: its unlinked inputs begin with the candidate's Route, and older ones may then be late.
 That relay must also win the election with fewer links than its rival. A Route that left before the recruit could vote would narrow it further.
