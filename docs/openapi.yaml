@@ -234,6 +234,7 @@ paths:
       operationId: drain
       summary: Have this relay hand off its matches and exit
       x-scope: operate
+      parameters: [{$ref: "#/components/parameters/GiveUpSeats"}]
       responses:
         "202": {$ref: "#/components/responses/Draining"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -281,6 +282,7 @@ paths:
       operationId: drainRelay
       summary: Have any relay hand off its matches and exit
       x-scope: operate
+      parameters: [{$ref: "#/components/parameters/GiveUpSeats"}]
       responses:
         "202": {$ref: "#/components/responses/Draining"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -328,6 +330,7 @@ components:
 
   parameters:
     Match: {name: match, in: path, required: true, schema: {$ref: "#/components/schemas/MatchId"}}
+    GiveUpSeats: {name: give_up_seats, in: query, schema: {type: integer, minimum: 0, maximum: 1, default: 0}, description: "With 1, do not wait for matches that have fallen silent."}
     Relay: {name: relay, in: path, required: true, schema: {type: string}}
 
   # `x-codes` lists the values of `error.code` that come with each.

@@ -48,7 +48,6 @@ void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
                  [&](const order::ProbeLink&) {},
                  [&](const order::LimitMemory&) {},
                  [&](const order::SeatCopy&) {},
-                 [&](const order::LastSeen&) {},
                  [&](const order::Found& birth) { found(relay, port, birth); },
                  [&](const order::End& end) {
                    Match* const match = led(end.match);

@@ -429,11 +429,6 @@ void Machine::start() {
   start_process();
 }
 
-void Machine::join_again(std::shared_ptr<const Mesh> mesh) {
-  file_ = around_.mesh = std::move(mesh);
-  start_process();
-}
-
 void Machine::start_process() {
   around_.timeline.note("{} starts", relay().name);
   started_at_ = around_.timeline.now();

@@ -67,8 +67,6 @@ class Machine : public Host {
 
   /// Does nothing if the process is running, or is a joined relay's and has run.
   void start();
-  /// Starts a joined relay that has run, under the new id that `mesh` gives it.
-  void join_again(std::shared_ptr<const Mesh> mesh);
   /// Writes that were not yet reported durable may or may not be.
   void crash();
   /// The same, but the machine lives, and its watcher tells the standbys after `delay`.

@@ -89,15 +89,6 @@ NodeSet Rolls::holders(const MatchId& match, const Machines& machines) const {
   return nodes;
 }
 
-bool Rolls::has_lost_a_joined_holder(const MatchId& match, const Machines& machines) const {
-  return std::ranges::any_of(holders_, [&](const auto& entry) {
-    const auto& [its_match, seat] = entry.second;
-    const Instant crashed_at = machines[seat.node]->crashed_at(seat.process_started);
-    return its_match == match && is_joined(machines[seat.node]->relay().id) && crashed_at != kNever &&
-           crashed_at != kLongAgo;
-  });
-}
-
 void Rolls::overhear(const Machine& sender, const between::Message& message, Instant now) {
   const Roll::Seat seat{sender.node(), sender.started_at()};
   if (const auto* invite = std::get_if<between::Invite>(&message)) {

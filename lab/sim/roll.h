@@ -77,8 +77,6 @@ class Rolls {
   [[nodiscard]] const MatchId& match_of(SeatToken seat) const { return holders_.at(seat).match; }
   /// The relays whose present process has ever accepted one of its seats.
   [[nodiscard]] NodeSet holders(const MatchId& match, const Machines& machines) const;
-  /// Whether a joined relay that ever accepted one has crashed.
-  [[nodiscard]] bool has_lost_a_joined_holder(const MatchId& match, const Machines& machines) const;
   const Roll& of(const MatchId& match) { return rolls_[match]; }
 
  private:

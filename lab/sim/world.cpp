@@ -61,9 +61,7 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
       game(layout.game ? layout.game : make_witness_game(layout.rules)),
       mesh(mesh_of(layout, draw_secret(dice))),
       wiretap_(mesh, *this) {
-  network.on_send = [this](const Datagram& datagram) {
-    if (is_tapped_) wiretap_.sent(datagram, timeline.now());
-  };
+  network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram, timeline.now()); };
   for (std::size_t index = 0; index < mesh->relays.size(); ++index) {
     const auto node = static_cast<Node>(index);
     auto machine = std::make_unique<Machine>(Machine::Surroundings{timeline,
@@ -153,20 +151,6 @@ bool World::restart_relays() {
   return std::ranges::none_of(machines, &Machine::is_draining);
 }
 
-void World::restart_joined_relays() {
-  is_tapped_ = false;
-  const auto renewed = std::make_shared<Mesh>(*mesh);
-  const auto is_down = [&](const Relay& relay) {
-    return is_joined(relay.id) && !machines[node_of(relay.id)]->is_running();
-  };
-  for (Relay& relay : renewed->relays) {
-    if (is_down(relay)) relay.id = joined_id(number_of(relay.id), dice.next());
-  }
-  for (const Relay& relay : renewed->relays) {
-    if (is_down(relay)) machines[node_of(relay.id)]->join_again(renewed);
-  }
-}
-
 void World::end_unplayed_matches(Machine& via) {
   for (const MatchId& match : led_) {
     if (fixture_of(match) == nullptr) via.ask(request::End{match}, [](const Reply& /*reply*/) {});
@@ -188,17 +172,13 @@ void World::conclude() {
 
   const bool all_saved = std::ranges::all_of(fixtures, [](const auto& match) { return !!match->result(); });
   const Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
-  // A joined relay that has vanished may only be cut off, so the seats of a match that went with it wait for
-  // its restart. A failed creation's recruits do so only until it is forgotten.
-  NodeSet recruits = 0;
+  // With joined relays nothing proves a match lost, so the seats of one that is wait for the operator's word.
   NodeSet waiting = 0;
   for (const MatchId& match : led_) {
     const Roll& roll = rolls_.of(match);
-    if (sites_that_stored(match) >= 2 && disk_losses <= 1) continue;
-    if (roll.is_majority(~NodeSet{0}, machines) || !rolls_.has_lost_a_joined_holder(match, machines))
-      continue;
-    (roll.newest().seats.size() > 1 || roll.newest().epoch > Epoch{1} ? waiting : recruits) |=
-        rolls_.holders(match, machines);
+    const bool is_saved = sites_that_stored(match) >= 2 && disk_losses <= 1;
+    if (!mesh->joined().empty() && !is_saved && !roll.is_majority(~NodeSet{0}, machines))
+      waiting |= rolls_.holders(match, machines);
   }
   Duration waited{};
   const auto expect_drained = [&](NodeSet nodes, Duration limit) {
@@ -211,11 +191,13 @@ void World::conclude() {
         failures.add("drain", "{} has not left {} ms after the end", machine->relay().name, to_ms(limit));
     }
   };
-  expect_drained(~(recruits | waiting), patience);
-  if (recruits != 0) expect_drained(recruits & ~waiting, patience + kJoinedForgottenAfter);
+  expect_drained(~waiting, patience);
   check_feed(*this);
   if (waiting != 0 && !restart_relays()) {
-    restart_joined_relays();
+    for (const auto& machine : machines) {
+      if (machine->is_draining())
+        machine->ask(request::Drain{.give_up_seats = true}, [](const Reply& /*status*/) {});
+    }
     expect_drained(waiting, waited + kDrainMax);
   }
   tally.simulated_ms = to_ms(timeline.now().time_since_epoch());
@@ -234,7 +216,6 @@ std::size_t World::sites_that_stored(const MatchId& match) const {
 }
 
 void World::queued(const Machine& machine, const Datagram& datagram) {
-  if (!is_tapped_) return;
   const Node from = node_of(datagram.from);
   if (from >= machines.size()) return wiretap_.queued(datagram, machine.started_at());
   wiretap_.queued_on_trunk(datagram, machine.life());

@@ -133,13 +133,10 @@ class World : MachineObserver, Wiretap::Listener {
   [[nodiscard]] Auditor::Post post_of(Node relay) const;
   /// Restarts those that are down, and says whether no drain is left.
   bool restart_relays();
-  /// Restarts the joined relays that are down. The wiretap cannot follow their new ids, and stops.
-  void restart_joined_relays();
   /// A repeated creation makes a match that nobody joins, and a drain may rightly wait for that too.
   void end_unplayed_matches(Machine& via);
 
   Wiretap wiretap_;
-  bool is_tapped_ = true;
   Rolls rolls_;
   std::set<MatchId> led_;
   std::map<MatchId, Stored> stored_;

@@ -177,9 +177,13 @@ Outcome activity(const Call& call) {
   });
 }
 
-Outcome drain(const Call& call) {
+request::Drain drain_of(const Call& call) {
   refuse_keys(call);
-  return ask(request::Drain{}, [](const reply::Status&, const Context&) {
+  return {parameter(call, "give_up_seats", 1, 0) == 1};
+}
+
+Outcome drain(const Call& call) {
+  return ask(drain_of(call), [](const reply::Status&, const Context&) {
     return json_response(202, {{"draining", true}});
   });
 }
@@ -215,8 +219,8 @@ Outcome read_states(const Call& call) {
 }
 
 Outcome drain_relay(const Call& call) {
-  refuse_keys(call);
-  return ask_relay(call, {.drain = true}, [](const auto&... /*heard*/) {
+  const request::Inspect order{.drain = true, .give_up_seats = drain_of(call).give_up_seats};
+  return ask_relay(call, order, [](const auto&... /*heard*/) {
     return json_response(202, {{"draining", true}});
   });
 }
@@ -257,10 +261,10 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/ping-tickets", Scope::kMatchmake, ping_ticket},
     Route{"GET", "/v1/status", Scope::kRead, status},
     Route{"GET", "/v1/activity", Scope::kRead, activity, {"cursor", "limit"}},
-    Route{"POST", "/v1/drain", Scope::kOperate, drain},
+    Route{"POST", "/v1/drain", Scope::kOperate, drain, {"give_up_seats"}},
     Route{"GET", "/v1/relays/NAME", Scope::kRead, inspect_relay, {"after", "match"}},
     Route{"GET", "/v1/relays/NAME/states", Scope::kMatchmake, read_states, {"match", "offset"}},
-    Route{"POST", "/v1/relays/NAME/drain", Scope::kOperate, drain_relay},
+    Route{"POST", "/v1/relays/NAME/drain", Scope::kOperate, drain_relay, {"give_up_seats"}},
     Route{"GET", "/metrics", Scope::kRead, metrics},
     Route{"GET", "/healthz", std::nullopt, health},
     Route{"GET", "/readyz", std::nullopt, readiness},

@@ -34,6 +34,6 @@ void end_match(const Target& target, const std::string& match);
 void print_result(const Target& target, const std::string& match, bool wait);
 
 void print_status(const Target& target, bool as_json);
-void drain(const Target& target, bool wait);
+void drain(const Target& target, bool wait, bool give_up_seats);
 
 }  // namespace tw::cli

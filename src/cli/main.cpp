@@ -38,6 +38,7 @@ struct Arguments {
   std::string creation_id;
   std::string standby;
   bool flag = false;
+  bool give_up_seats = false;
 };
 
 /// Not CLI11's `envname`: that also fills in the options of commands that do not run, over what was typed.
@@ -150,7 +151,9 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
 
   CLI::App& leave = add_call(app, "drain", "Make a relay hand its matches over and exit", args.target);
   leave.add_flag("--wait", args.flag, "Return once it has exited");
-  leave.callback([&] { drain(args.target, args.flag); });
+  leave.add_flag("--give-up-seats", args.give_up_seats,
+                 "Do not wait for matches that have fallen silent. Any that is only cut off may be lost");
+  leave.callback([&] { drain(args.target, args.flag, args.give_up_seats); });
 }
 
 void add_mesh_commands(CLI::App& app, Arguments& args) {

@@ -120,8 +120,15 @@ bool is_refusal(const api::Answer& answer) {
   return answer.code() == "refused" || (is_silence(answer) && (answer.status == 502 || answer.status == 503));
 }
 
+/// Says once that only the operator can end the wait.
+void tell_if_stuck(const api::Json& status, bool& told) {
+  const std::string debt = status.value("drain_waits_for", "");
+  if (debt.find("--give-up-seats") != std::string::npos && !std::exchange(told, true))
+    fmt::print(stderr, "{} waits for {}\n", text(status, "relay"), debt);
+}
+
 /// Until the process that was drained is gone, even if another has taken its place.
-void await_exit(api::Client& client, const api::Json& first) {
+void await_exit(api::Client& client, const api::Json& first, bool told) {
   // Up to 0.4.0 a relay did not say.
   bool drained = !first.contains("drained");
   for (Instant refused_since = kNever;; std::this_thread::sleep_for(kStatusPollPeriod)) {
@@ -135,6 +142,7 @@ void await_exit(api::Client& client, const api::Json& first) {
                                            text(first, "relay"),
                                            replaced ? "was restarted" : "stopped answering"));
     }
+    if (status.ok()) tell_if_stuck(status.body, told);
     if (status.ok()) drained |= shows_end_of_drain(status.body);
     if (!is_outage(status)) body_of(status);
   }
@@ -166,10 +174,13 @@ void print_inspection(Joined& joined, bool as_json) {
              seen.at("draining") == true ? ", draining" : "", uptime(seen));
   fmt::print("  matches  {} leading, {} standing by, room for {}; {:.0f}% busy\n", count(seen, "leading"),
              count(seen, "standing_by"), count(seen, "room"), 100 * seen.at("busy").get<double>());
+  if (const std::string debt = seen.value("drain_waits_for", ""); !debt.empty())
+    fmt::print("  drain    waits for {}\n", debt);
   print_ticks(seen.at("counters"));
 }
 
-void await_departure(Joined& joined) {
+void await_departure(Joined& joined, bool told) {
+  Instant inspected_at = net::now();
   const api::Json& id = joined.peer.at("id");
   const auto is_heard = [&](const api::Json& peer) { return peer.at("id") == id && peer.at("up") == true; };
   for (Instant heard_at = net::now(); net::now() < heard_at + kRefusedMax;
@@ -179,6 +190,10 @@ void await_departure(Joined& joined) {
     const api::Json status = body_of(answer);
     if (std::ranges::count(status.at("departed"), id) != 0) return;
     if (std::ranges::any_of(status.at("peers"), is_heard)) heard_at = net::now();
+    if (told || heard_at < inspected_at + kRefusedMax) continue;
+    inspected_at = heard_at;
+    if (const api::Answer seen = joined.via.get("/v1/relays/" + text(joined.peer, "relay")); seen.ok())
+      tell_if_stuck(seen.body, told);
   }
   throw std::runtime_error(fmt::format("{} fell silent, and no word came that its drain had ended well",
                                        text(joined.peer, "relay")));
@@ -197,17 +212,19 @@ void print_status(const Target& target, bool as_json) {
   print_peers(status.at("peers"));
 }
 
-void drain(const Target& target, bool wait) {
+void drain(const Target& target, bool wait, bool give_up_seats) {
   if (target.relay.empty() && target.url.empty())
     throw std::runtime_error("say which relay, with --relay or --api");
   std::optional<Joined> joined = find_joined(target);
   std::optional<api::Client> client = joined ? std::nullopt : std::optional(connect(target));
   const api::Json status = joined ? joined->peer : body_of(client->status());
-  body_of(joined ? joined->via.post(fmt::format("/v1/relays/{}/drain", target.relay)) : client->drain());
+  const std::string query = give_up_seats ? "?give_up_seats=1" : "";
+  body_of(joined ? joined->via.post(fmt::format("/v1/relays/{}/drain{}", target.relay, query))
+                 : client->post("/v1/drain" + query));
   fmt::print("{} is handing over {} matches\n", text(status, "relay"), count(status, "leading"));
   if (!wait) return;
   static_cast<void>(std::fflush(stdout));
-  joined ? await_departure(*joined) : await_exit(*client, status);
+  joined ? await_departure(*joined, give_up_seats) : await_exit(*client, status, give_up_seats);
   fmt::print("{} has exited\n", text(status, "relay"));
 }
 

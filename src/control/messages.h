@@ -468,8 +468,9 @@ struct Inspect {
   Question question = 0;
   Inspection::Filter filter;
   std::optional<std::uint64_t> drain_run;  ///< Drain first, if this is still your Inspection::run.
+  bool give_up_seats = false;              ///< In that drain.
 
-  void fields(auto& io) { io(question, filter, drain_run); }
+  void fields(auto& io) { io(question, filter, drain_run, give_up_seats); }
 };
 
 struct Inspected {

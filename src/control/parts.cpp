@@ -1,5 +1,7 @@
 #include "control/parts.h"
 
+#include "control/peers/drain_wait.h"
+
 namespace tw::control {
 namespace {
 
@@ -126,12 +128,13 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   inquiries_.mesh_changed();
 }
 
-void Parts::drain() {
-  if (std::exchange(context.draining, true)) return;
+void Parts::drain(request::Drain wish) {
+  drain_order_.gives_up_seats |= wish.give_up_seats;
+  if (std::exchange(context.draining, true)) return order_all(drain_order_);
   drain_announced_at_ = drain_began_at_ = context.now;
   watch.announce_drain();
   publish();
-  order_all(order::Drain{});
+  order_all(drain_order_);
 }
 
 /// Our seats may be waiting for the restart of a relay that leaves before us, whose own have nowhere else to
@@ -158,7 +161,16 @@ bool Parts::has_emptied() {
   return !placing && std::ranges::none_of(capacity_.reports(), owes_a_show);
 }
 
+void Parts::note_stranded_seats() {
+  const auto has_any = [](const report::Load& load) { return load.stranded > 0; };
+  if (said_stranded_ || drain_order_.gives_up_seats || std::ranges::none_of(capacity_.reports(), has_any))
+    return;
+  said_stranded_ = true;
+  context.host.log(ControlHost::Severity::kWarning, "drain_waits for=\"" + drain_waits_for(status()) + '"');
+}
+
 void Parts::review_drain() {
+  note_stranded_seats();
   review_relief();
   const bool emptied = has_emptied();
   mesh_stop_.beat(emptied);

@@ -50,7 +50,7 @@ class Parts {
   std::optional<Refusal> check_retention(const Mesh& next, bool given_up) {
     return upkeep_.check_retention(next, given_up);
   }
-  void drain();
+  void drain(request::Drain wish = {});
   void set_cores(double cores) { capacity_.set_cores(cores); }
   void set_memory(const Memory& memory);
 
@@ -72,6 +72,7 @@ class Parts {
   void publish();
   void order_all(const Order& order);
   void review_drain();
+  void note_stranded_seats();
   /// Whether nothing but its disk holds the drain up.
   bool has_emptied();
   [[nodiscard]] std::string drain_debt() const;
@@ -114,6 +115,7 @@ class Parts {
   Instant beat_at_;
   Instant published_at_ = kLongAgo;
   order::Drain drain_order_;  ///< The last that the shards were given.
+  bool said_stranded_ = false;
   Instant drain_announced_at_ = kNever;
   Instant drain_began_at_ = kNever;  ///< When they last stopped taking seats.
   Instant emptied_at_ = kNever;

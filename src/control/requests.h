@@ -96,7 +96,11 @@ struct Endings {
 struct PingTicket {};
 
 /// Status, at once. ControlPlane::drained() says when the relay may exit.
-struct Drain {};
+struct Drain {
+  /// The operator's word that the matches which have fallen silent are lost. It holds for the rest of the
+  /// drain.
+  bool give_up_seats = false;
+};
 
 /// Status.
 struct Status {};
@@ -112,6 +116,7 @@ struct Inspect {
   RelayId relay{};
   Inspection::Filter filter;
   bool drain = false;
+  bool give_up_seats = false;  ///< With `drain`: see Drain.
 };
 
 }  // namespace request

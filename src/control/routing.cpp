@@ -59,7 +59,7 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Take& take) { taker_.on(from, take); },
                  [&](Taken& taken) { hand_over_.on(from, taken); },
                  [&](Inspect& inspect) {
-                   if (inspections_.orders_drain(inspect)) drain();
+                   if (inspections_.orders_drain(inspect)) drain({inspect.give_up_seats});
                    inspections_.answer(from, inspect, status());
                  },
                  [&](recording::Message& inner) { recorder.on(from, std::move(inner)); },
@@ -148,8 +148,8 @@ void Parts::ask(RequestId id, Request& request) {
                  [&](request::PingTicket&) {
                    host.reply(id, reply::PingTicket{issue_ping_ticket(*watch.view(), context.random)});
                  },
-                 [&](request::Drain&) {
-                   drain();
+                 [&](request::Drain& wish) {
+                   drain(wish);
                    host.reply(id, status());
                  },
                  [&](request::Status&) { host.reply(id, status()); },

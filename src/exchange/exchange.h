@@ -79,16 +79,11 @@ struct Sighting {
   std::optional<Whereabouts> lingering{};
 };
 
-/// Answers report::Seeking if the match has fallen silent: its seats when the homes last heard of it.
-struct LastSeen {
-  MatchId match;
-  std::vector<RelayId> seats;
-};
-
 /// Hand off every match, give up every seat, and take no more.
 struct Drain {
   bool relieves =
       false;  ///< But for now take those that another relay needs to be rid of, whose turn is first.
+  bool gives_up_seats = false;  ///< See request::Drain.
 };
 
 /// Try for a moment whether the relay's link carries so much more from this shard. Its Load tells.
@@ -121,7 +116,7 @@ struct Obey {
 
 using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
                            order::SeatCopy, order::Sighting, order::Drain, order::Describe, order::Obey,
-                           order::ProbeLink, order::LimitMemory, order::LastSeen>;
+                           order::ProbeLink, order::LimitMemory>;
 
 /// By which one version of a game is judged.
 struct BuildCounters {
@@ -339,6 +334,7 @@ struct Load {
   std::uint32_t standing_by = 0;
   std::uint32_t lacking_a_seat = 0;  ///< Of those that it leads: see Membership::lacks_a_seat().
   std::uint32_t over = 0;            ///< Of those too: saved, and so not in `games`.
+  std::uint32_t stranded = 0;        ///< Of those that stand by: see Seat::is_stranded().
   std::uint32_t last_ways_in = 0;    ///< While an entry relay drains: links whose players may have no other.
   /// At an entry relay: its links, by the entry relay that their players come in by now.
   std::map<RelayId, std::uint32_t> linked{};

@@ -213,8 +213,6 @@ struct MeshView {
   bool has_had_joined = false;
   /// The viewer has just started, and `mesh` may still lack joined relays.
   bool is_partial = false;
-  /// Joined relays with which the viewer shares matches, and whose processes are known to have ended.
-  std::vector<RelayId> ended;
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }

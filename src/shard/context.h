@@ -27,6 +27,7 @@ struct ShardContext {
   WallClock wall_clock{};
   bool draining = false;
   bool relieves = false;                      ///< See order::Drain.
+  bool gives_up_seats = false;                ///< Likewise.
   std::uint32_t last_ways_in = 0;             ///< See report::Load.
   std::map<RelayId, std::uint32_t> linked{};  ///< Likewise.
   bool readdressed = false;  ///< Some relay's public address has changed since the shard started.

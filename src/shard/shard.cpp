@@ -168,13 +168,11 @@ void Shard::Parts::obey(Order order) {
                    directions_.relay_sighting(sighting);
                    spectators_.hear(sighting);
                  },
-                 [&](const order::LastSeen& seen) {
-                   if (Seat* const seat = seat_of(seen.match)) seat->hear(seen, moment_.now);
-                 },
                  [&](const order::ProbeLink& probe) { governor_.probe_link(probe); },
                  [&](const order::Drain& drain) {
                    context_.draining = true;
                    context_.relieves = drain.relieves;
+                   context_.gives_up_seats = drain.gives_up_seats;
                  },
                  [&](const order::LimitMemory& limit) { matches_.limit_memory(limit); },
                  [&](const order::Describe& question) { describe(question); },
@@ -417,7 +415,7 @@ void Shard::Parts::answer_call(Peer from, const between::Call& call) {
   if (!context_.egress.is_self(context_.view->self, call.match)) return;
   const Seat* const seat = seat_of(call.match);
   context_.egress.send(from, Traffic::kLog,
-                       RollCall::answer(call, context_.mesh(), seat != nullptr ? &seat->group() : nullptr));
+                       RollCall::answer(call, *context_.view, seat != nullptr ? &seat->group() : nullptr));
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {

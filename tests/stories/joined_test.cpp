@@ -1,5 +1,4 @@
 // Matches on relays that are in no mesh file, and never come back.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 #include "tests/stories/story.h"
 
@@ -262,14 +261,38 @@ TEST(JoinedRelays, F921TellListedOnesOfMatchesThatLackASeat) {
   EXPECT_EQ(view->of(*view->mesh->find(authority)).load.lacking_a_seat, 1);
 }
 
-TEST(JoinedSeats, ThatVanishWithAMatchHoldUpADrainOnlyUntilTheirRelaysRestart) {
+TEST(JoinedSeats, ThatVanishWithAMatchHoldUpADrainUntilItIsToldToGiveThemUp) {
   Story story(three_sites_with_joined());
   const std::vector<RelayId> seats = play_on_joined(story).roll().newest().seats;
   for (const RelayId seat : {seats[0], seats[1]}) fault::crash(story, node_of(seat), kForGood);
   Machine& last = *story.machines[node_of(seats[2])];
   last.drain();
-  story.conclude();
+  story.run_for(2 * kJoinedForgottenAfter);
+  std::string waits_for;
+  story.machines[0]->ask(request::Inspect{.relay = seats[2]}, [&](const Reply& reply) {
+    waits_for = std::get<reply::Inspected>(reply).inspection.drain_waits_for;
+  });
+  story.run_for(1s);
+  EXPECT_THAT(waits_for, testing::HasSubstr("--relay " + last.relay().name + " --give-up-seats"));
+
+  story.machines[0]->ask(
+      request::Inspect{.relay = seats[2], .drain = true, .give_up_seats = true},
+      [](const Reply& reply) { EXPECT_TRUE(std::holds_alternative<reply::Inspected>(reply)); });
+  EXPECT_TRUE(story.run_until([&] { return !last.is_running(); }, 10s));
+}
+
+TEST(JoinedSeats, OfAMatchThatPlaysAreHandedOverEvenByADrainThatGivesSeatsUp) {
+  Story story(three_sites_with_joined());
+  const Fixture& match = play_on_joined(story);
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  fault::crash(story, node_of(seats[0]), kForGood);
+  fault::isolate(story, node_of(seats[1]), 10s);
+  Machine& last = *story.machines[node_of(seats[2])];
+  last.drain();
+  last.ask(request::Drain{.give_up_seats = true}, [](const Reply& /*status*/) {});
+  story.run_for(20s);
   EXPECT_FALSE(last.is_running());
+  story.expect_smooth_play(*match.players[0]);
 }
 
 Layout with_one_to_join() {
@@ -299,10 +322,12 @@ MatchId seat_one_unknown(Stage& stage, Duration cut_for) {
 
 TEST(JoinedSeats, F706HoldUpADrainThoughNoHomeKnowsOfThem) {
   Stage stage(with_one_to_join());
-  seat_one_unknown(stage, 2min);
+  const MatchId match = seat_one_unknown(stage, 2min);
   stage.machines[2]->drain();
   stage.run_for(2min - 1s);
-  KNOWN_BUG("F706") EXPECT_TRUE(stage.machines[2]->is_running());
+  EXPECT_TRUE(stage.machines[2]->is_running());
+  stage.run_for(10s);
+  EXPECT_TRUE(stage.saves(0, match));
 }
 
 TEST(JoinedSeats, F1080AreWaitedForThoughNobodyKnowsOfThem) {
@@ -312,7 +337,7 @@ TEST(JoinedSeats, F1080AreWaitedForThoughNobodyKnowsOfThem) {
   EXPECT_TRUE(stage.saves(0, match));
 }
 
-TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchHoldUpADrainOnlyUntilTheyAreForgotten) {
+TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchDoNotHoldUpADrainThatGivesSeatsUp) {
   Story story(three_sites_with_joined());
   const std::vector<RelayId> seats = story.play(via_first_relay(wired(2))).roll().newest().seats;
   for (const RelayId fellow : {seats[0], seats[1]}) fault::crash(story, node_of(fellow), 200ms);
@@ -325,6 +350,7 @@ TEST(JoinedRelays, ThatVanishWithNoSeatOfAMatchHoldUpADrainOnlyUntilTheyAreForgo
   }
   story.machines[3]->crash();
   EXPECT_TRUE(last.is_running());
+  last.ask(request::Drain{.give_up_seats = true}, [](const Reply& /*status*/) {});
   EXPECT_TRUE(story.run_until([&] { return !last.is_running(); }, 15s));
 }
 

@@ -401,13 +401,12 @@ void Directory::review_fellows() {
   const MeshView& view = *watch_.view();
   std::set<RelayId> fellows;
   for (const auto& [shard, its] : fellows_) fellows.insert(its.begin(), its.end());
-  std::vector<RelayId> ended = members_.ended_among(fellows, view);
+  const std::vector<RelayId> ended = members_.ended_among(fellows, view);
   joining::Missed missed{context_.self};
   std::ranges::copy_if(fellows, std::back_inserter(missed.relays), [&](RelayId id) {
     const Relay* const relay = view.mesh->find(id);
     return (relay == nullptr || !view.of(*relay).up) && std::ranges::count(ended, id) == 0;
   });
-  watch_.set_ended(std::move(ended));
   if (missed.relays.empty()) return;
   const auto first = static_cast<std::ptrdiff_t>(context_.random() % missed.relays.size());
   std::rotate(missed.relays.begin(), missed.relays.begin() + first, missed.relays.end());

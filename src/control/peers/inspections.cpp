@@ -40,12 +40,15 @@ void Inspections::on(RelayId from, Inspected inspected) {
   const auto found = pending_.find(inspected.question);
   if (found == pending_.end() || found->second.request.relay != from) return;
   Pending& pending = found->second;
-  if (pending.request.drain && !inspected.inspection.draining) {
-    // The order names one run, so that a repeat cannot drain the relay again after it has restarted.
-    if (pending.message.drain_run) return;
-    pending.message.drain_run = inspected.inspection.run;
-    return send(pending);
+  if (pending.request.drain && !pending.message.drain_run) {
+    // The order names one run, so that a repeat cannot drain the relay again after it has restarted. It is a
+    // new question, so that a late answer to the first does not pass for obedience.
+    Pending order = std::move(pending_.extract(found).mapped());
+    order.message = {context_.new_question(), order.request.filter, inspected.inspection.run,
+                     order.request.give_up_seats};
+    return send(pending_[order.message.question] = order);
   }
+  if (pending.request.drain && !inspected.inspection.draining) return;
   context_.host.reply(pending.id, reply::Inspected{std::move(inspected.inspection)});
   pending_.erase(found);
 }

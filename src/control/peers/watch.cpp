@@ -540,7 +540,6 @@ void Watch::publish(const Shedding& shedding) {
   view->is_partial =
       context_.mesh_is_partial && (is_joined(context_.self) || context_.custody.has_had_joined());
   view->has_had_joined = context_.custody.has_had_joined();
-  view->ended = ended_;
   view_ = view;
   distances_ = distances_from_here(*view);
   round_trips_.learn(context_.me().site, distances_, context_.now);

@@ -54,8 +54,6 @@ class Watch {
   /// The same object until the next call of publish().
   [[nodiscard]] const std::shared_ptr<const MeshView>& view() const { return view_; }
   void publish(const Shedding& shedding);
-  /// For MeshView::ended.
-  void set_ended(std::vector<RelayId> ended) { ended_ = std::move(ended); }
   /// A relay has come, gone or begun to drain since then.
   [[nodiscard]] bool view_is_outdated() const { return outdated_; }
 
@@ -163,7 +161,6 @@ class Watch {
   Instant neighbours_chosen_at_ = kLongAgo;
   Instant lost_checked_at_ = kLongAgo;
 
-  std::vector<RelayId> ended_;
   std::shared_ptr<const MeshView> view_;
   bool outdated_ = false;
   bool mesh_outdated_ = false;

@@ -249,12 +249,10 @@ void Inquiries::beat() {
 void Inquiries::finish(Open::iterator entry, Reply reply, ByteView packed) {
   const auto closed = open_.extract(entry);
   const Evidence& evidence = *closed.mapped().evidence;
-  const Whereabouts* const last = evidence.weigh().whereabouts;
   if (auto* const expired = std::get_if<reply::Expired>(&reply)) expired->game = evidence.game();
   if (auto* const lost = std::get_if<reply::PresumedLost>(&reply)) lost->game = evidence.game();
   if (auto* const unsure = std::get_if<reply::Unavailable>(&reply)) unsure->game = evidence.game();
-  closed.mapped().then({std::move(reply), packed, evidence.lingering(),
-                        last != nullptr ? last->seats : std::vector<RelayId>{}});
+  closed.mapped().then({std::move(reply), packed, evidence.lingering()});
 }
 
 }  // namespace tw::control

@@ -29,7 +29,6 @@ class Inquiries {
     Reply reply;
     ByteView packed{};                       ///< What is saved under the id, if anything.
     std::optional<Whereabouts> lingering{};  ///< As in Tell.
-    std::vector<RelayId> last_seats{};       ///< The newest that any home told of.
   };
 
   struct Query {

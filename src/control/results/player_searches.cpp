@@ -39,8 +39,6 @@ void PlayerSearches::conclude(const MatchId& match, const Inquiries::Finding& fo
     tell(order::Sighting{match, live->details.whereabouts});
   } else if (std::optional<down::Closed> closed = closure_in(found.reply)) {
     tell(order::Sighting{match, std::move(*closed), found.lingering});
-  } else if (std::ranges::any_of(found.last_seats, is_joined)) {
-    tell(order::LastSeen{match, found.last_seats});
   }
 }
 

@@ -50,6 +50,7 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     if (role == Role::kNone) return;
 
     seat.name_fellows(load.fellows);
+    if (role == Role::kStandingBy && seat.is_stranded(now)) ++load.stranded;
     ++(role == Role::kLeading ? load.leading : load.standing_by);
     if (role == Role::kLeading && seat.authority()->duties().lacks_a_seat()) ++load.lacking_a_seat;
     report::GameLoad& game = load.of(meter.game->version());

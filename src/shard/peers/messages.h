@@ -204,12 +204,13 @@ struct Present {
   SeatToken seat{};  ///< Zero if it holds none.
   Position end{};    ///< Of that seat's log.
   std::optional<Seating> seating{};
-  std::uint64_t roll = 0;         ///< A digest of the relays that can hold a seat, by the sender's mesh file.
-  std::uint64_t joined_roll = 0;  ///< And of the joined ones that it knows of.
-  Epoch settled_in{};             ///< Of its last committed record, if that includes the seating.
+  std::uint64_t roll = 0;        ///< A digest of the relays that can hold a seat, by the sender's mesh file.
+  bool knows_of_joined = false;  ///< Its mesh has had relays that the file does not list.
+  Epoch settled_in{};            ///< Of its last committed record, if that includes the seating.
 
   void fields(auto& io) {
-    io(Fixed<kSeatTokenBytes>(to), called_ms, Fixed<kSeatTokenBytes>(seat), end, seating, roll, joined_roll);
+    io(Fixed<kSeatTokenBytes>(to), called_ms, Fixed<kSeatTokenBytes>(seat), end, seating, roll,
+       knows_of_joined);
     if (seating) io(settled_in);
   }
 };

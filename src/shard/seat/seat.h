@@ -95,15 +95,14 @@ class Seat {
     if (has_led_its_pair() != (bequest_ != nullptr) || (bequest_ && bequest_->is_outdated_by(*context_.view)))
       revise_bequest();
   }
+  /// Its match has been silent for so long that it would go, if it were sure not to be needed.
+  [[nodiscard]] bool is_stranded(Instant now) const;
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
   /// Its result is on this relay's disk and another site's, so a drain need not wait for the homes.
   void copy() { copies_ = true; }
   /// What the homes say. It may show that the match has no more use for this seat.
   void hear(const order::Sighting& sighting, Instant now);
-  void hear(const order::LastSeen& seen, Instant now) {
-    if (roll_call_) roll_call_->hear(seen, now);
-  }
   /// Adds those of report::Load::fellows.
   void name_fellows(std::set<RelayId>& relays) const;
   void hear(RelayId from, const between::Present& present) {

@@ -54,9 +54,11 @@ bool Seat::finished(Instant now) const {
   if (!state_.seeded()) return context_.draining || silence(now) > kSnapshotWait;
   if (!roll_call_ || group_.is_wanted(now)) return false;
   if (roll_call_->is_left_over() || roll_call_->is_passed_over()) return true;
-  if (!roll_call_->is_spare()) return false;
-  // A joined relay that is cut off is in no roll once all who knew it have restarted.
-  if (context_.view->has_had_joined && !context_.draining) return false;
+  return (roll_call_->is_spare() || context_.gives_up_seats) && is_stranded(now);
+}
+
+bool Seat::is_stranded(Instant now) const {
+  if (!roll_call_ || group_.is_wanted(now)) return false;
   // The shorter wait gives this relay time to feed the loss, if it is the only home that knows of the match.
   const bool hurries = context_.draining && !state_.replica().ledger.outcome();
   return silence(now) > (hurries ? kSightingAgeMax : kOrphanWait);
@@ -89,7 +91,6 @@ void Seat::name_fellows(std::set<RelayId>& relays) const {
       if (is_joined(seat.relay)) relays.insert(seat.relay);
     }
   }
-  if (roll_call_) roll_call_->name_fellows(relays);
 }
 
 void Seat::revise_bequest() {
@@ -144,7 +145,7 @@ void Seat::review_stay() {
   if (silence(now_) <= kOrphanedAfter || group_.is_wanted(now_)) {
     roll_call_.reset();
   } else if (!roll_call_) {
-    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_, in_touch_at(now_));
+    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_);
     if (!copies_)
       context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_), charter_.game->table().name});
   }
