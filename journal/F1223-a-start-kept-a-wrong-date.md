@@ -25,3 +25,17 @@ Logging every slip would settle it, but changes the log and the recordings. That
 **Cost.** Nothing in a tick. If slow trunks hold the agreed date back as a match ends, its start is as early as its end, as in 0.6.0.
 
 **Tests.** Three `RefereeTest.F1223*` failed before their fixes. `F1223NorDoesAStepForward*` is expected to fail.
+
+## Every seat knows when the match began
+
+This closes what was open. An invitation carries the match's age, and the seat counts on from it by its monotonic clock, which no slip of the match's clock touches. So whichever authority concludes dates the start as the founder would.
+The successor's bound, its care not to follow a step twice, and the difference between a founder and a successor are deleted.
+
+| Option | |
+|---|---|
+| Log every slip | It changes the log and the recordings, for a date. |
+| The age in the snapshot | Dropped on paper. A snapshot keeps its bytes while it is repeated, and can take seconds. |
+
+**Cost.** Up to four bytes in an invitation. A seat's reckoning is late by its promptest invitation's time on the way, and that adds up over a chain of new seats. Clocks whose rates differ add their difference.
+
+**Tests.** `F1223NorDoesAStepForward*` was expected to fail. It now gives the referee the instant, so `StartDates.F1223*` tests how a seat comes by it: after a slip of 10 s, a step, and the death of each founder.

@@ -31,22 +31,15 @@ void Referee::date_the_start() {
 
 void Referee::follow_calendar() {
   const std::int64_t before_ms = std::exchange(followed_offset_ms_, wall_clock_->offset_ms.value_or(0));
-  MatchDate begun = ledger_.begun();
-  if (before_ms == 0 || !begun.agreed || ledger_.outcome()) return date_the_start();
-  // A predecessor may have followed it already. A step forward that is followed twice is undone at the end.
-  if (followed_offset_ms_ < before_ms && begun.date_s <= wall_clock_->date_at(began_at_).date_s + 1) return;
-  begun.date_s += std::chrono::round<std::chrono::seconds>((followed_offset_ms_ - before_ms) * 1ms).count();
-  ledger_.write(0, entry::Begun{begun}, draft_.entries);
+  if (before_ms == 0 || !ledger_.begun().agreed || ledger_.outcome()) return date_the_start();
+  ledger_.write(0, entry::Begun{wall_clock_->date_at(began_at_)}, draft_.entries);
 }
 
-/// An inherited clock may have slipped, so it shows only how late the start can have been.
 void Referee::date_the_start_as_the_end() {
-  if (has_another_date()) follow_calendar();
   date_the_start();
   if (wall_clock_ == nullptr || !wall_clock_->agreed) return;
-  const MatchDate latest = wall_clock_->date_at(began_at_);
-  if (led_from_the_start_ ? latest != ledger_.begun() : latest.date_s < ledger_.begun().date_s)
-    ledger_.write(0, entry::Begun{latest}, draft_.entries);
+  const MatchDate begun = wall_clock_->date_at(began_at_);
+  if (begun != ledger_.begun()) ledger_.write(0, entry::Begun{begun}, draft_.entries);
 }
 
 void Referee::conclude(entry::Ending ending, std::string outcome) {

@@ -59,8 +59,7 @@ Referee::Referee(const HostedGame& hosted, Replica replica, Succession successio
       first_limit_(succession.clock_limit.value_or(ledger_.head() + kOutageTicksMax)),
       closed_(ledger_.closed()),
       sealed_hash_(rollback_.hash(ledger_.sealed())),
-      backlog_(succession.arrived.begin(), succession.arrived.end()),
-      began_at_(clock.due(Tick{})) {
+      backlog_(succession.arrived.begin(), succession.arrived.end()) {
   std::ranges::transform(ledger_.players(), inherited_seq_.begin(), &Ledger::Player::next_stepped_seq);
   for (PlayerIndex player = 0; const Ledger::Player& entrant : ledger_.players()) {
     // Its join was logged in the middle of a rewind.

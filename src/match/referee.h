@@ -95,8 +95,11 @@ class Referee {
   void note_outcome(std::uint64_t hash);
   /// While it is held, a match that has reached its final tick is not concluded. A broken game's is.
   void hold_result(bool held) { result_held_ = held; }
-  /// It must outlive us. Without one, the result has no date.
-  void date_by(const WallClock& clock) { wall_clock_ = &clock; }
+  /// The clock must outlive us. Without one, the result has no date. Tick 0 was first due at `began_at`.
+  void date_by(const WallClock& clock, Instant began_at) {
+    wall_clock_ = &clock;
+    began_at_ = began_at;
+  }
   void end_once_empty_for(Duration span) { unattended_max_ = span; }
   /// Until somebody joins it or gives it an order, the game's word does not end it.
   void note_that_it_may_be_spare() { may_be_spare_ = true; }
@@ -327,8 +330,7 @@ class Referee {
   Bytes payload_;
   std::vector<Offer> uncommitted_;
   std::vector<Offer> backlog_;
-  Instant began_at_;  ///< Unless the clock had slipped before it came to us.
-  bool led_from_the_start_ = ledger_.head() == Tick{};
+  Instant began_at_;
   Duration unattended_max_ = std::chrono::seconds(MatchSpec::kUsualEmptyTimeoutS);
   std::array<InputSeq, TW_PLAYERS_MAX> inherited_seq_{};  ///< first_unstepped() before our first record.
 };

@@ -112,7 +112,7 @@ class Shard::Parts {
   void answer_call(Peer from, const between::Call& call);
   void review_peers(Instant heard_until);
   void update_company();
-  void answer_invite(RelayId from, const between::Invite& invite);
+  void answer_invite(RelayId from, const between::Invite& invite, Instant arrival);
   Authority* authority_of(const MatchId& match);
   void describe(const order::Describe& question);
 
@@ -354,7 +354,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
           [&](const between::Vouch& vouch) {
             context_.transport.peer({from, vouch.port}).hear(arrival);
           },
-          [&](const between::Invite& invite) { answer_invite(from, invite); },
+          [&](const between::Invite& invite) { answer_invite(from, invite, arrival); },
           [&](const between::Reply& reply) {
             LocalMatch* const local = matches_.find(reply.to);
             if (local == nullptr || local->seat->authority() == nullptr) return;
@@ -418,7 +418,7 @@ void Shard::Parts::answer_call(Peer from, const between::Call& call) {
                        RollCall::answer(call, *context_.view, seat != nullptr ? &seat->group() : nullptr));
 }
 
-void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
+void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite, Instant arrival) {
   between::Reply reply{.to = invite.from};
   std::shared_ptr<const Game> game = context_.game(invite.game);
   // The authority's mesh file may be older or newer than ours.
@@ -431,6 +431,7 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   if (local != nullptr) {
     if (local->seat) local->seat->wanted_again(moment_.now);
     if (!local->seat) matches_.add_seat(*local, context_, std::move(game), random_, moment_.now);
+    local->seat->hear_of_start(arrival - invite.age_ms * 1ms);
     reply.accepted = true;
     reply.seat = local->seat->group().self().token;
     scheduler_.tend(*local);

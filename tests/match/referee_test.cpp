@@ -247,12 +247,12 @@ TEST_F(RefereeTest, AStepThatFailsInASlowHostEndsOnAStateWithJustTheInputsThatWe
 }
 
 TEST_F(RefereeTest, F1204ASuccessorWhoseClockLagsDoesNotDateTheStart) {
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   const MatchDate start = calendar.date_at(clock.origin);
-  clock.origin += 3s;
+  const Instant began_at = std::exchange(clock.origin, clock.origin + 3s);
   succeed(Referee::Succession::kTakeover, clock.due(Tick{21}));
-  referee->date_by(calendar);
+  referee->date_by(calendar, began_at);
   referee->end(EndReason::kEndedByBackend);
   for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
   ASSERT_TRUE(standby.ledger.outcome());
@@ -260,10 +260,10 @@ TEST_F(RefereeTest, F1204ASuccessorWhoseClockLagsDoesNotDateTheStart) {
 }
 
 TEST_F(RefereeTest, F1204TheStartFollowsACalendarThatIsSetRight) {
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   for (const bool fails_over : {false, true}) {
     if (fails_over) succeed(Referee::Succession::kOrderly, clock.due(standby.ledger.head()));
-    referee->date_by(calendar);
+    referee->date_by(calendar, clock.origin);
     frames_through(standby.ledger.head().value + 20);
     calendar.offset_ms = calendar.offset_ms.value() - 3'600'000;
     frames_through(standby.ledger.head().value + 20);
@@ -272,7 +272,7 @@ TEST_F(RefereeTest, F1204TheStartFollowsACalendarThatIsSetRight) {
 }
 
 TEST_F(RefereeTest, F1204EvenInTheLastTick) {
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   referee->end(EndReason::kEndedByBackend);
   for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) {
@@ -285,11 +285,11 @@ TEST_F(RefereeTest, F1204EvenInTheLastTick) {
 
 TEST_F(RefereeTest, F1204ButNotADateThatSlowTrunksHeldBack) {
   const MatchDate start = calendar.date_at(clock.origin);
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   calendar.offset_ms = calendar.offset_ms.value() - 4000;
   succeed(Referee::Succession::kOrderly, clock.due(Tick{20}));
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(40);
   calendar.offset_ms = calendar.offset_ms.value() + 4000;
   frames_through(60);
@@ -297,7 +297,7 @@ TEST_F(RefereeTest, F1204ButNotADateThatSlowTrunksHeldBack) {
 }
 
 TEST_F(RefereeTest, F1223TheFounderFollowsASmallStepAtTheEnd) {
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   calendar.offset_ms = calendar.offset_ms.value() + 20'000;
   referee->end(EndReason::kEndedByBackend);
@@ -307,11 +307,11 @@ TEST_F(RefereeTest, F1223TheFounderFollowsASmallStepAtTheEnd) {
 }
 
 TEST_F(RefereeTest, F1223AStepBackInAnElectionLeavesNoStartAfterTheEnd) {
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   calendar.offset_ms = calendar.offset_ms.value() - 600'000;
   succeed(Referee::Succession::kTakeover, clock.due(Tick{21}));
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   referee->end(EndReason::kEndedByBackend);
   for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
   ASSERT_TRUE(standby.ledger.outcome());
@@ -321,13 +321,13 @@ TEST_F(RefereeTest, F1223AStepBackInAnElectionLeavesNoStartAfterTheEnd) {
 TEST_F(RefereeTest, F1223AStepBackThatTheSuccessorHearsOfLaterIsFollowedOnce) {
   const WallClock fast = calendar;
   const WallClock right{fast.offset_ms.value() - 600'000, true};
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   calendar = right;
   frames_through(40);
   calendar = fast;
   succeed(Referee::Succession::kOrderly, clock.due(Tick{40}));
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(60);
   calendar = right;
   frames_through(80);
@@ -335,15 +335,15 @@ TEST_F(RefereeTest, F1223AStepBackThatTheSuccessorHearsOfLaterIsFollowedOnce) {
 }
 
 TEST_F(RefereeTest, F1223NorDoesAStepForwardLeaveItEarly) {
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   frames_through(20);
   calendar.offset_ms = calendar.offset_ms.value() + 600'000;
   succeed(Referee::Succession::kTakeover, clock.due(Tick{21}));
-  referee->date_by(calendar);
+  referee->date_by(calendar, clock.origin);
   referee->end(EndReason::kEndedByBackend);
   for (std::uint32_t tick = 21; tick < 80 && !standby.ledger.outcome(); ++tick) frame(tick);
   ASSERT_TRUE(standby.ledger.outcome());
-  KNOWN_BUG("F1223") EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
+  EXPECT_EQ(standby.ledger.begun(), calendar.date_at(clock.origin));
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {

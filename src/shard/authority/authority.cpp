@@ -64,7 +64,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       seeder_(context, office_),
       orders_(context, charter, referee_, sessions_),
       duties_(context, charter, office_, moment.now) {
-  referee_.date_by(context.wall_clock);
+  referee_.date_by(context.wall_clock, charter.began_at);
   do {
     write_record(moment);
   } while (referee_.has_backlog());

@@ -45,8 +45,9 @@ struct Invite {
   SeatToken from{};
   GameVersion game{};
   std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
+  std::uint32_t age_ms = 0;  ///< Of the match.
 
-  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site); }
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site, age_ms); }
 };
 
 struct Reply {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/time.h"
 #include "game/game.h"
 #include "spec/match_spec.h"
 
@@ -12,6 +13,8 @@ struct Charter {
   MatchId id;
   MatchSpec spec;
   std::shared_ptr<const Game> game;
+  /// When tick 0 was due, by this machine's clock. Unlike the match's own clock, it never slips.
+  Instant began_at = kNever;
 };
 
 }  // namespace tw

@@ -36,6 +36,7 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
 void Seat::found(MatchSpec spec, HostedStates state, MatchClock clock, const Moment& moment) {
   now_ = moment.now;
   charter_.spec = std::move(spec);
+  charter_.began_at = clock.due(Tick{});
   state_.found(std::move(state));
   group_.found();
   note_condition();

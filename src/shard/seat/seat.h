@@ -54,6 +54,8 @@ class Seat {
   void leave(Instant now);
 
   void wanted_again(Instant now);
+  /// From each invitation. Each is late by its time on the way.
+  void hear_of_start(Instant began_at) { charter_.began_at = std::min(charter_.began_at, began_at); }
   /// When an authority last asked for it.
   [[nodiscard]] Instant invited_at() const { return invited_at_; }
 
