@@ -144,6 +144,8 @@ void check_progress(Case& c);
 void check_leases(Case& c);
 void check_commands(Case& c);
 void check_orders(Case& c);
+// Whether a late input would have landed on or after the tick of an order that revokes its ticket.
+bool would_move_past_an_order(const Case& c, const Fate& fate);
 void check_presence(Case& c);
 void check_spectators(Case& c);
 void check_sites(Case& c);

@@ -137,6 +137,17 @@ void check_roster(Case& c, size_t applied) {
 
 }  // namespace
 
+bool would_move_past_an_order(const Case& c, const Fate& fate) {
+  return std::ranges::any_of(c.match.orders, [&](const Order& order) {
+    if (order.kind == TW_ORDER_COMMAND || order.player != fate.connection->player ||
+        order.ticket != fate.connection->ticket || order.answers.front().asked > fate.verdict->at)
+      return false;
+    const Answer* receipt = receipt_of(order);
+    if (receipt != nullptr) return fate.input->stamp + fate.verdict->late_ticks >= tick_in(*receipt);
+    return order.answers.back().status != 409 || fate.input->at < order.answers.back().answered;
+  });
+}
+
 void check_orders(Case& c) {
   std::vector<Mark> marks = c.marks_since(c.newest.node, 0);
   std::erase_if(marks, [](const Mark& mark) { return mark.kind < kOrderMark; });

@@ -50,7 +50,7 @@ bool has_grounds(const Case& c, const Fate& fate, const Standing& standing) {
     case TW_FATE_MOVED:
       return in_order && input.move_if_late && late > 0;
     case TW_FATE_TOO_LATE:
-      return !input.move_if_late;
+      return !input.move_if_late || would_move_past_an_order(c, fate);
     case TW_FATE_TOO_FAR_AHEAD:
       return !fate.judging_epoch() || input.stamp >= fate.frame_at_submission()->head + 2 * kWindowTicks;
     case TW_FATE_OUT_OF_ORDER:

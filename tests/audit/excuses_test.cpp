@@ -162,6 +162,27 @@ TEST_F(Excuses, ARelayThatWasKilledIsExcusedOnlyWhatMayHaveBeenSentWhileItWasAwa
   EXPECT_TRUE(breaks(kWindowCheck));
 }
 
+TEST_F(Excuses, AnInputThatMayMoveIsRefusedOnlyIfItWouldPassAnOrderAboutItsPlayer) {
+  constexpr const char* kCheck = "verdict-has-grounds";
+  Connection& player = match_.connections.front();
+  player.inputs.at(198).move_if_late = true;
+  player.verdicts.at(198).late_ticks = 10;
+  refuse(200);
+  EXPECT_TRUE(breaks(kCheck));
+  const auto kick = [&](uint8_t place, Time at, uint32_t tick) {
+    const Answer receipt{.asked = at, .answered = at, .status = 200, .body = json{{"tick", tick}}.dump()};
+    match_.orders = {{.kind = TW_ORDER_KICK, .player = place, .answers = {receipt}}};
+  };
+  kick(0, due(199), 210);
+  EXPECT_FALSE(breaks(kCheck));
+  kick(0, due(199), 211);
+  EXPECT_TRUE(breaks(kCheck));
+  kick(0, due(201), 210);
+  EXPECT_TRUE(breaks(kCheck));
+  kick(1, due(199), 210);
+  EXPECT_TRUE(breaks(kCheck));
+}
+
 TEST_F(Excuses, ARepeatedOrderKeepsItsKeyAcrossTheSwapOfTheSecret) {
   const auto receipt = [](Time at, char key) {
     const json body = {{"tick", kTicks + 1}, {"ticket", std::string(200, key)}};
