@@ -404,7 +404,7 @@ components:
       enum: [finished, ended_by_backend, expired, abandoned, too_long, nondeterministic, game_fault]
     Network:
       type: object
-      required: [rtt_ms, loss_permille, downlink_loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, failover_inputs, joins, disconnects]
+      required: [rtt_ms, loss_permille, downlink_loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, failover_inputs, failover_refusals, joins, disconnects]
       properties:
         rtt_ms: &count {$ref: "#/components/schemas/Count"}
         loss_permille: *count
@@ -415,6 +415,7 @@ components:
         moved_inputs: *count
         refused_inputs: *count
         failover_inputs: *later_count
+        failover_refusals: *later_count
         joins: *count
         disconnects: *count
 

@@ -48,6 +48,7 @@ Json network_json(const PlayerFigures& figures, bool is_whole = true) {
           {"moved_inputs", figures.moved_inputs},
           {"refused_inputs", figures.refused_inputs},
           {"failover_inputs", if_known(is_whole, figures.failover_inputs)},
+          {"failover_refusals", if_known(is_whole, figures.failover_refusals)},
           {"joins", figures.joins},
           {"disconnects", figures.disconnects}};
 }

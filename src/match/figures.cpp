@@ -20,7 +20,7 @@ void count(PlayerFigures& figures, Verdict verdict, bool is_excused, int sign) {
   figures.inputs += one;
   if (verdict == Verdict{}) return;
   if (is_excused) {
-    figures.failover_inputs += one;
+    (is_accepted(verdict.fate) ? figures.failover_inputs : figures.failover_refusals) += one;
   } else if (verdict.fate == Fate::kApplied) {
     figures.late_inputs += one;
     figures.late_ticks += one * verdict.late_ticks;

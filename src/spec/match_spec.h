@@ -75,8 +75,9 @@ struct PlayerFigures {
   std::uint32_t joins = 0;
   std::uint32_t disconnects = 0;             ///< Time-outs, and joins that replaced a live connection.
   std::uint32_t downlink_loss_permille = 0;  ///< Of the datagrams to it, as far as its client reported.
-  /// Late, moved or refused just after a change of authority, and so not counted as any of those.
+  /// Late or moved just after a change of authority, and so counted as neither.
   std::uint32_t failover_inputs = 0;
+  std::uint32_t failover_refusals = 0;  ///< Likewise, in place of `refused_inputs`.
 
   void fields(auto& io) {
     io(rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins,
@@ -84,6 +85,7 @@ struct PlayerFigures {
     // Stored results fix these bytes.
     marked_part(io, 0x20, downlink_loss_permille != 0, downlink_loss_permille);
     marked_part(io, 0x21, failover_inputs != 0, failover_inputs);
+    marked_part(io, 0x22, failover_refusals != 0, failover_refusals);
   }
 };
 
@@ -102,7 +104,7 @@ struct AuthorityChange {
 struct Reigns {
   static constexpr std::size_t kChangesMax = 32;
 
-  bool known = false;  ///< Releases up to 0.7 logged none of this, nor the last two of PlayerFigures.
+  bool known = false;  ///< Releases up to 0.7 logged none of this, nor the last three of PlayerFigures.
   std::uint32_t failovers = 0;
   std::uint32_t handoffs = 0;
   std::vector<AuthorityChange> changes;  ///< The last ones.

@@ -20,7 +20,7 @@ TEST(ResultsOfRelease07, ReadWholeAndClaimNoFigureThatTheyLack) {
   const Json& network = json.at("players").at(0).at("network");
   EXPECT_EQ(network.at("late_inputs"), 41);
   EXPECT_EQ(network.at("disconnects"), 3);
-  for (const char* const key : {"downlink_loss_permille", "failover_inputs"})
+  for (const char* const key : {"downlink_loss_permille", "failover_inputs", "failover_refusals"})
     EXPECT_TRUE(network.at(key).is_null()) << key;
   for (const char* const key : {"failovers", "handoffs", "authority_changes"})
     EXPECT_TRUE(json.at(key).is_null()) << key;

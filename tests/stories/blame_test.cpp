@@ -61,6 +61,7 @@ TEST(Blame, InputsThatAFailoverMadeLateAreNotChargedToTheirPlayer) {
   const MatchResult result = saved_result(stage, created.match);
   const PlayerFigures& after = result.players[0].figures;
   EXPECT_GT(after.failover_inputs, 0U);
+  EXPECT_EQ(after.inputs - after.refused_inputs - after.failover_refusals, punctual.applied);
   EXPECT_EQ(after.late_inputs, before.late_inputs);
   EXPECT_EQ(after.refused_inputs, before.refused_inputs);
   EXPECT_EQ(after.loss_permille + after.downlink_loss_permille, 0U);

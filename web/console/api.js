@@ -21,7 +21,8 @@
  *   drain_waits_for: string, more_matches: boolean, events: Happening[]}} Inspection
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
  *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number,
- *   downlink_loss_permille: number | null, failover_inputs: number | null}} Network
+ *   downlink_loss_permille: number | null, failover_inputs: number | null,
+ *   failover_refusals: number | null}} Network
  * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, open?: boolean,
  *   player?: number, network: Network}} Player
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,

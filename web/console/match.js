@@ -100,7 +100,7 @@ const playerCard = (players) =>
         network.late_inputs > 0 ? amount(network.late_ticks / network.late_inputs, "", 1) : "–",
         amount(network.moved_inputs),
         amount(network.refused_inputs),
-        amount(network.failover_inputs),
+        amount((network.failover_inputs ?? Number.NaN) + (network.failover_refusals ?? 0)),
         amount(network.disconnects),
       ]),
     ),
