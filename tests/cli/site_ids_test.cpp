@@ -218,7 +218,7 @@ class CarelessOperator {
 
   std::string free_name() {
     for (;;) {
-      const std::string name(1, static_cast<char>('a' + dice_.below(26) / (places_.size() < 8 ? 3 : 1)));
+      std::string name(1, static_cast<char>('a' + dice_.below(26) / (places_.size() < 8 ? 3 : 1)));
       if (std::ranges::count(places_, name, &Place::name) == 0) return name;
     }
   }
