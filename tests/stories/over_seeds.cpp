@@ -1,9 +1,7 @@
 #include "tests/stories/over_seeds.h"
 
-#include <cstdlib>
 #include <iostream>
 #include <map>
-#include <memory>
 #include <string>
 
 namespace tw::sim {
@@ -26,27 +24,29 @@ struct MarkTally {
   bool has_failed() const { return bug == nullptr && misses > misses_max; }
 };
 
+/// The marks of the story that is being told, by file and line.
 struct Telling {
-  int run = 0;
+  Telling() { current = this; }
+  Telling(const Telling&) = delete;
+  Telling& operator=(const Telling&) = delete;
+  ~Telling() {
+    current = nullptr;
+    shift_of_this_run = 0;
+  }
+
+  static inline Telling* current = nullptr;
   std::map<std::pair<std::string, int>, MarkTally> marks;
 };
 
-std::optional<Telling> telling;
-
 }  // namespace
-
-std::uint64_t shifted(std::uint64_t seed) {
-  const char* const shift = std::getenv("SEED_SHIFT");
-  return seed + (shift != nullptr ? std::stoull(shift) : 0) + (telling ? telling->run * kSeedStride : 0);
-}
 
 Mark::~Mark() {
   interceptor_.reset();
-  if (!telling) {
+  if (Telling::current == nullptr) {
     ADD_FAILURE_AT(file_, line_) << "This mark needs TEST_OVER_SEEDS";
     return;
   }
-  MarkTally& tally = telling->marks[{file_, line_}];
+  MarkTally& tally = Telling::current->marks[{file_, line_}];
   tally.misses_max = misses_max_;
   tally.bug = bug_;
   tally.missed_this_run = tally.missed_this_run.value_or(false);
@@ -61,11 +61,11 @@ Mark::~Mark() {
 }
 
 void over_seeds(const std::function<void()>& story) {
-  telling.emplace();
-  const std::unique_ptr<std::optional<Telling>, void (*)(std::optional<Telling>*)> ends(
-      &telling, [](std::optional<Telling>* ended) { ended->reset(); });
-  auto& marks = telling->marks;
-  for (bool is_open = true; is_open && telling->run < kSeedsSearchedMax; ++telling->run) {
+  Telling telling;
+  auto& marks = telling.marks;
+  bool is_open = true;
+  for (int run = 0; is_open && run < kSeedsSearchedMax; ++run) {
+    shift_of_this_run = run * kSeedStride;
     const testing::ScopedTrace trace(__FILE__, __LINE__, "SEED_SHIFT=" + std::to_string(shifted(0)));
     story();
     is_open = false;

@@ -4,13 +4,21 @@
 #include <gtest/gtest-spi.h>
 
 #include <cstdint>
+#include <cstdlib>
 #include <functional>
 #include <optional>
+#include <string>
 
 namespace tw::sim {
 
+/// What over_seeds() adds to seeds just now.
+inline std::uint64_t shift_of_this_run = 0;
+
 /// A story's seed for this run. SEED_SHIFT in the environment is added, to show whether it passes by luck.
-std::uint64_t shifted(std::uint64_t seed);
+inline std::uint64_t shifted(std::uint64_t seed) {
+  const char* const shift = std::getenv("SEED_SHIFT");
+  return seed + (shift != nullptr ? std::stoull(shift) : 0) + shift_of_this_run;
+}
 
 /// Tells the story on one seed after another, until each of its marks is decided. Whatever is not marked must
 /// hold on all of them.
