@@ -50,6 +50,8 @@ void check_joined(const Json& status, Findings& findings) {
       ++counts[{peer.at("site"), "lack the new secret in their --secret-file"}];
     } else if (peer.at("up") != true) {
       ++counts[{peer.at("site"), "are not heard"}];
+    } else if (!peer.value("ailing", "").empty()) {
+      ++counts[{peer.at("site"), "are ailing"}];
     } else if (peer.value("has_closed_port", false)) {
       ++counts[{peer.at("site"), "cannot be reached at a thread's UDP port"}];
     } else if (peer.value("lacking_a_seat", Json()) > 0) {
@@ -127,6 +129,12 @@ void check_standby(const MeshFile& file, const Json& status, Findings& findings)
 }
 
 void check_complaints(const Json& status, Findings& findings) {
+  if (const std::string cause = status.value("ailing", ""); !cause.empty()) {
+    findings.insert(fmt::format("{} is ailing: {}", name_of(status),
+                                cause == "line"    ? "its line loses or holds up datagrams"
+                                : cause == "clock" ? "its clock runs at the wrong rate"
+                                                   : "its machine keeps stopping it"));
+  }
   if (const int matches = status.value("lacking_a_seat", 0); matches > 0)
     findings.insert(
         fmt::format("{} lacks a seat for {} of the matches that it leads", name_of(status), matches));

@@ -73,7 +73,6 @@ bool Follower::obeys(RelayId from, const seat::Heading& heading, Instant arrival
   }
   Instant& heard = std::get<Following>(role_).heard;
   heard = std::max(heard, arrival);
-  group_.blames_players_lines = heading.blames_players_lines;
   if (group_.release().epoch < heading.epoch) in_touch_at_ = now;
   return true;
 }

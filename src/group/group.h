@@ -134,9 +134,6 @@ class Group {
   const std::uint32_t tick_rate;  ///< The log grows by at least so many records a second.
   /// Kept up to date by the owner, and told to the other seats.
   seat::Condition condition;
-  /// The players have lost frames at two relays in turn, and still do, so moving the match will not help. The
-  /// authority tells its standbys.
-  bool blames_players_lines = false;
 
  private:
   SeatId self_;

@@ -137,7 +137,7 @@ bool Leader::can_wait(const Standby& standby, Instant now) const {
 
 seat::Heading Leader::heading(const Standby& standby) const {
   const bool pledged = standby.answered && standby.pledge == standby.peer->granted_term();
-  return {group_.epoch(), standby.tag, !pledged, group_.self().token, group_.blames_players_lines};
+  return {group_.epoch(), standby.tag, !pledged, group_.self().token};
 }
 
 void Leader::pump_snapshot(Standby& standby, Instant now) {

@@ -28,16 +28,10 @@ struct Heading {
   std::uint8_t tag = 0;     ///< The authority's short name for this standby, echoed in answers.
   bool introduces = false;  ///< `from` is sent, and a pledge asked for, only until the standby has given one.
   SeatToken from{};
-  bool blames_players_lines = false;  ///< See Group.
 
   void fields(auto& io) {
-    auto packed = static_cast<std::uint8_t>(tag << 1 | (blames_players_lines ? 1 : 0));
     io(epoch);
-    with_flag(io, packed, introduces);
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      tag = packed >> 1;
-      blames_players_lines = (packed & 1) != 0;
-    }
+    with_flag(io, tag, introduces);
     if (introduces) io(Fixed<kSeatTokenBytes>(from));
   }
 };

@@ -60,6 +60,11 @@ TEST_F(FindingsTest, NamesARelayWhoseMatchesLackASeat) {
   EXPECT_THAT(findings(), ElementsAre("oslo-1 lacks a seat for 7 of the matches that it leads"));
 }
 
+TEST_F(FindingsTest, F1309NamesAnAilingRelayAndWhy) {
+  statuses_[1].at("ailing") = "clock";
+  EXPECT_THAT(findings(), ElementsAre("oslo-1 is ailing: its clock runs at the wrong rate"));
+}
+
 TEST_F(FindingsTest, F189NamesAClosedPort) {
   statuses_[1]["closed_ports"].push_back(7002);
   EXPECT_THAT(findings(), ElementsAre("oslo-1 cannot be reached at UDP port 7002; open it both ways"));

@@ -74,22 +74,6 @@ TEST(Shedding, NothingMovesWhileEveryLinkIsFull) {
   EXPECT_TRUE(is<reply::Full>(world.ask(world.any(), world.lobby_in("london"))));
 }
 
-TEST(Shedding, MatchesLeaveAMachineThatKeepsStallingButOnlyForASteadyOne) {
-  World world;
-  world.surge("london", 60);
-  bool everywhere = true;
-  world.shards().meddle = [&](RelayId relay, report::Load& load) {
-    const bool stalls = everywhere || relay == world.relay_at("london");
-    if (stalls && world.now().time_since_epoch() % 1500ms < 100ms) load.longest_wait = 40ms;
-  };
-  world.run_for(30s);
-  EXPECT_EQ(most_handoffs(world), 0);
-  everywhere = false;
-  world.run_for(60s);
-  EXPECT_LT(world.led_at("london"), 6);
-  EXPECT_EQ(most_handoffs(world), 1);
-}
-
 TEST(Handback, WaitsForARelayWhoseLoadKeepsSpiking) {
   World world;
   world.kill(world.relay_at("london"));

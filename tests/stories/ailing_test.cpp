@@ -115,6 +115,22 @@ TEST_P(AGrayMachine, F632LosesItsMatchesStandbysAndPlayersOnce) {
 
 INSTANTIATE_TEST_SUITE_P(, AGrayMachine, testing::Values(Gray::kStolenTime, Gray::kNarrowLink, Gray::kBoth));
 
+TEST(AMachineThatKeepsStalling, IsLeftOnceButOnlyForASteadyOne) {
+  Fleet fleet(region());
+  const auto stall = [&](const std::vector<Node>& relays, Duration span) {
+    for (Duration gone{}; gone < span; gone += 1500ms) {
+      for (const Node relay : relays) fleet.machines[relay]->pause(40ms);
+      fleet.run_for(1500ms);
+    }
+  };
+  stall({0, 1, 2, 3, 4}, 30s);
+  EXPECT_THAT(fleet.moves(), Each(0));
+  stall({0}, 60s);
+  for (const auto& match : fleet.fixtures) EXPECT_NE(match->authority(), 0);
+  EXPECT_THAT(fleet.moves(), Each(Le(1)));
+  fleet.finish();
+}
+
 TEST(AnAilingRelay, IsLeftThoughASiteDiesBesideIt) {
   Fleet fleet(region());
   fleet.steal({1});

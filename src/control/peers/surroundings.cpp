@@ -59,6 +59,16 @@ std::vector<RelayId> fellow_entries(const MeshView& view, std::span<const RelayI
   return fellows;
 }
 
+std::vector<RelayId> housemates(const MeshView& view) {
+  const Relay& me = view.me();
+  std::vector<RelayId> found;
+  for (const Relay& relay : view.mesh->relays) {
+    if (relay.id != me.id && relay.site == me.site && relay.trunk_address.ip == me.trunk_address.ip)
+      found.push_back(relay.id);
+  }
+  return found;
+}
+
 std::vector<Distance> distances_from_here(const MeshView& view) {
   std::vector<Distance> row(view.mesh->sites.size());
   for (const Relay& relay : view.mesh->relays) {

@@ -13,6 +13,9 @@ std::vector<RelayId> choose_neighbours(const MeshView& view);
 /// For an entry relay, the others at its own site and at those of its neighbours.
 std::vector<RelayId> fellow_entries(const MeshView& view, std::span<const RelayId> neighbours);
 
+/// The other relays of our machine, as their site and address show.
+std::vector<RelayId> housemates(const MeshView& view);
+
 /// The least round trip to each other site that has been measured.
 std::vector<Distance> distances_from_here(const MeshView& view);
 

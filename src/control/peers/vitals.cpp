@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kHeldUp = 25ms;
 constexpr double kProbesRemembered = 6;
 constexpr Duration kClockReadingGap = 1s;
+constexpr Duration kReviewGapMax = 200ms;
 
 /// Each symptom at its full strength. A quarter of that is borne for good: for clocks, a little over the 3%
 /// that the promises allow.
@@ -63,7 +64,7 @@ void Soundings::note_echo(const Echo& echo) {
 void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& others, double stalls,
                     Instant now) {
   // A pause of our own is no evidence: its length says nothing of what came before or after.
-  const Duration elapsed = std::clamp<Duration>(now - std::min(reviewed_at_, now), 0s, 8 * kHeldUp);
+  const Duration elapsed = std::clamp<Duration>(now - std::min(reviewed_at_, now), 0s, kReviewGapMax);
   reviewed_at_ = now;
   symptoms_.stalls_pct = static_cast<std::uint8_t>(100 * stalls);
   std::pair<double, Ailment> worst{0, Ailment::kNone};
@@ -85,6 +86,9 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
 
   // The mesh keeps a reserve for only a few.
   const auto is_in_the_third = [&](int ahead) { return 3 * (ahead + 1) <= others.size + 1; };
+  if (worst.first > kBorne) cause_ = worst.second;
+  // One relay's leaving may relieve the link that it shares, until its machine has work again.
+  const bool is_proven = evidence_ == kEvidenceNeeded || (others.shares_an_ailing_machine && is_suspect());
   if (symptoms_.ailment != Ailment::kNone) {
     const bool one_too_many = others.ailing_first > 0 && !is_in_the_third(others.ailing_first);
     if (one_too_many) quarantine_ /= 2;
@@ -92,8 +96,8 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
       symptoms_.ailment = Ailment::kNone;
       retried_at_ = now;
     }
-  } else if (evidence_ == kEvidenceNeeded && weight > 0 && is_in_the_third(others.ailing)) {
-    symptoms_.ailment = worst.second;
+  } else if (is_proven && is_in_the_third(others.ailing)) {
+    symptoms_.ailment = cause_;
     const bool has_relapsed = now < retried_at_ + kQuarantineMax;
     quarantine_ = std::clamp(has_relapsed ? 2 * quarantine_ : Duration{}, kQuarantineMin, kQuarantineMax);
     retried_at_ = now + quarantine_;

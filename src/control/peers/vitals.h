@@ -50,6 +50,7 @@ class Vitals {
     int size = 0;
     int ailing = 0;
     int ailing_first = 0;  ///< Those of them that stay out rather than we, if too many went at once.
+    bool shares_an_ailing_machine = false;
   };
 
   /// `stalls` is Strain::stalls().
@@ -63,7 +64,8 @@ class Vitals {
   Symptoms symptoms_;
   Instant reviewed_at_ = kNever;
   Duration evidence_{};
-  Instant retried_at_ = kLongAgo;  ///< When its last quarantine ends.
+  Ailment cause_ = Ailment::kNone;  ///< Of the newest.
+  Instant retried_at_ = kLongAgo;   ///< When its last quarantine ends.
   Duration quarantine_{};
 };
 

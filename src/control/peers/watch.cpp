@@ -89,6 +89,7 @@ void Watch::relays_changed() {
   agreement_.mesh_changed();
   neighbours_.clear();
   fellow_entries_.clear();
+  housemates_.clear();
   neighbours_chosen_at_ = kLongAgo;
   outdated_ = true;
 }
@@ -121,7 +122,7 @@ std::shared_ptr<const Mesh> Watch::as_run(std::shared_ptr<const Mesh> mesh) cons
 
 void Watch::set_own(const RelayLoad& load, std::vector<SeatCosts> costs,
                     std::vector<std::uint32_t> thread_standbys, double stalls) {
-  review_vitals(stalls);
+  if (context_.now >= vitals_reviewed_at_ + kNeighbourPeriod) review_vitals(stalls);
   own_.load = load;
   own_.load.closed_ports = ports.closed();
   own_.load.symptoms = vitals_.symptoms();
@@ -132,6 +133,7 @@ void Watch::set_own(const RelayLoad& load, std::vector<SeatCosts> costs,
 }
 
 void Watch::review_vitals(double stalls) {
+  vitals_reviewed_at_ = context_.now;
   std::vector<Vitals::Neighbour> neighbours;
   Vitals::Neighbourhood others;
   const auto count = [&](RelayId id, const RelayCondition& condition) {
@@ -148,10 +150,14 @@ void Watch::review_vitals(double stalls) {
           {its.soundings.late_share(), its.soundings.clock_error(), its.condition.load.symptoms});
   }
   for (const RelayId id : fellow_entries_) count(id, records_.at(id).condition);
+  others.shares_an_ailing_machine = std::ranges::any_of(housemates_, [&](RelayId id) {
+    return records_.at(id).condition.up && records_.at(id).condition.load.is_ailing();
+  });
   const Ailment before = vitals_.symptoms().ailment;
   vitals_.review(neighbours, others, stalls, context_.now);
   const Symptoms& symptoms = vitals_.symptoms();
   if (symptoms.ailment == before) return;
+  for (const RelayId id : housemates_) check(id);
   if (symptoms.ailment == Ailment::kNone) {
     context_.host.log(ControlHost::Severity::kInfo, "recovered");
   } else {
@@ -462,6 +468,7 @@ void Watch::beat() {
     neighbours_chosen_at_ = now;
     neighbours_ = choose_neighbours(*view_);
     fellow_entries_ = fellow_entries(*view_, neighbours_);
+    housemates_ = housemates(*view_);
   }
   const Duration period =
       now < hurry_until_ ? kNeighbourPeriod : std::max(kNeighbourPeriod, kBeat * std::ssize(neighbours_));

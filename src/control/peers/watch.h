@@ -144,6 +144,8 @@ class Watch {
 
   std::vector<RelayId> neighbours_;
   std::vector<RelayId> fellow_entries_;
+  std::vector<RelayId> housemates_;
+  Instant vitals_reviewed_at_ = kLongAgo;
   RelayId turn_;     ///< The last that was probed in turn.
   RelayId checked_;  ///< The last that was checked.
   double checks_left_ = 0;

@@ -56,7 +56,6 @@ void Duties::begin_serving(const Accession& accession, Instant now) {
   announcer_.announce(accession.kind, accession.kind == Kind::kBorn ? kNoRelay : accession.predecessor, now);
   if (accession.kind == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
     membership_.note_troubled(accession.predecessor, now);
-    handoff_.note_troubled_predecessor(now);
     unannounced_ = true;
   }
   report_whereabouts(now);

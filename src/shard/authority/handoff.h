@@ -37,7 +37,6 @@ class HandoffPolicy {
   /// left.
   [[nodiscard]] std::optional<StepDown> review(const Moment& moment, Duration tenure, Duration behind);
 
-  void note_troubled_predecessor(Instant /*now*/) {}
   [[nodiscard]] const MoveMemory& memory() const { return memory_; }
 
   /// The standby that is best able to lead, or the one at `preferred` if it is as able. Null if none is fit.
@@ -67,6 +66,7 @@ class HandoffPolicy {
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
   [[nodiscard]] bool is_far_behind(Duration behind);
   [[nodiscard]] bool fails_players(const Sessions::Service& service);
+  [[nodiscard]] bool is_log_stuck() const;
   [[nodiscard]] bool has_bad_line(const Moment& moment) const;
   [[nodiscard]] std::optional<Trouble> find_trouble(const Moment& moment, Duration behind);
   [[nodiscard]] const Leader::Standby* refuge();

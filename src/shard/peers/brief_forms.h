@@ -22,8 +22,8 @@ inline constexpr std::int32_t kCommittedMax = 1;
 inline bool fits(const seat::Append& append) {
   const seat::Heading& heading = append.heading;
   return heading.epoch.value <= kEpochMask && heading.tag <= kTagMask && !heading.introduces &&
-         !heading.blames_players_lines && append.run.previous.epoch == heading.epoch &&
-         append.committed_from_previous >= kCommittedMin && append.committed_from_previous <= kCommittedMax;
+         append.run.previous.epoch == heading.epoch && append.committed_from_previous >= kCommittedMin &&
+         append.committed_from_previous <= kCommittedMax;
 }
 
 inline bool fits(const seat::Ack& ack) {

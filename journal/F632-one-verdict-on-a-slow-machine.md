@@ -1,0 +1,54 @@
+# F632, F1309: one verdict on a slow machine
+
+**The problem.** Beside one machine that was up but slow, 0.7.0's sound relays passed one match around 33 times, the slow machine kept its matches and standbys, and nothing told the operator.
+Every reason to move was judged for one match, and forgotten in 1 to 7 s. A clock that was slewed by 8.3% was noticed by nobody. [The first fix](F632-handoffs-behind-a-starved-entry.md) had closed one way into the loop.
+
+## The design
+
+**The relay judges itself** (`control/peers/vitals.*`), from the probes that it sends anyway, and says so in its beacons. Judgement by others would need them to agree, and each sees only its own path.
+A relay that is too ill to be heard is down, which was handled already.
+
+| Symptom | Measured as | Why a sound relay does not show it |
+|---|---|---|
+| Line | The median, over its neighbours, of the share of probes that are lost or 25 ms later than the least of the last four | Distance, a longer route and one bad neighbour leave the median alone |
+| Stalls | The share of a thread's periods with 20 ms in which it was due and did not run | Time in which it worked does not count, and a full thread is not judged |
+| Clock | The median of its neighbours' rates against its own, over a second | A leap spoils one reading |
+
+Twice the neighbours' own figure is taken off the first two, so where all are slow none is ailing. The worst symptom feeds one leaky sum of evidence, in place of a threshold and a timer for each:
+a grave one takes 3 s, and a stall of 40 ms every 1.5 s about 15. With a third of that evidence the relay is `pressed`, so that no match moves to it meanwhile.
+At most a third of a neighbourhood is out. If too many go at once, the higher ids come back.
+
+**Nothing is forbidden to an ailing relay, it only comes last.** A group that can have no other seat takes one there. A standby is replaced by the ordinary change of seats, so its replacement is in first.
+Matches leave for a standby that they have already, since a snapshot would cross the bad line, and only if that has room. The heir then waits for the best site as it does for one that restarts, or each match would move twice.
+
+**A match remembers its moves** (`MoveMemory`): for each of four kinds of trouble, a count, and whether the trouble has gone away since. While it has not, the relay was not the cause, and the match stays.
+This rides in the release, which every vote repeats, so it outlives takeovers too. The log was the first plan, but recordings keep the log for years, and losing this memory costs one move.
+
+**Entry relays** stop offering themselves, as when they drain, and the client now leaves one that does. Released clients cannot be told to. An ailing relay passes on no probes, so once such a client has left, it does not measure its way back.
+That part has no test with a released client.
+
+## What failed
+
+- **The longest gap between two turns as the sign of a stall,** which 0.7.0 used. A game that takes 25 ms for a view had its relay ejected (`SlowGames.MakeTheirSpectatorsViewsInPieces`). The gap is now cut to the time that the thread did not run, and the simulator reports its pauses as such time.
+- **A verdict for each process.** With only a narrow link, one of a machine's two relays was judged first, that relieved the link, and the other was never judged. It kept a third of its matches, and one moved five times.
+  A relay now needs only a third of the evidence if another at its address is ailing. It needs some, since many relays can share an address.
+- **Letting placement go on while players lose frames.** The match went home after 8 s, for nothing.
+- **Ending the loop broke `NarrowPaths.APlayerWhoseViewFitsNoPiecesIsToldSo` (F1470).** That client had been told only because each needless handoff sent it a new burst of frames. It now closes after three whole messages have vanished.
+
+Not built: a floor for the round trip that rises by 1 ms in 5 s, which would eject a relay for two minutes after its route grew by 50 ms. And keeping a match on the ailing machine while its players can reach no other: they still wait 5 to 7 s there.
+
+## The reasons that stay
+
+The plan was to delete most of the rules for one match. Each was switched off in turn, and the stories were run:
+
+| Without | Fails |
+|---|---|
+| One stalled trunk and one waiting player | `BadLine.ThatStallsOneTrunkAndOnePlayerIsLeftByTheOtherTrunk` |
+| Heavy loss on every trunk | `Resumed.AfterAnAuthorityWhoseLinkLosesAThirdOfItsDatagrams`, and one more |
+| Most players lose large frames | `LongWait.WhenTheRelaysBufferIsTooShallowForTheFramesThatConfirm`, and one more |
+| Every player comes by a standby | Four, such as `Resuming.K21AnEarlierAlarmDoesNotKeepAClientFromTheStandbys` |
+| Starved players, with the line in doubt | `Links.AFullRelayDoesNotHoldAPlayerToAPathThatItCannotHear` |
+
+They act within the promised second, or see the players' paths, which probes do not cross. A verdict that outlasts one pause can do neither. So they stay, and the memory bounds them.
+What went: shedding for stalls with its four constants, the pause after a troubled predecessor, and `blames_players_lines` with its bit in every append.
+**So this code is longer than in 0.7.0, and not shorter as was the aim.**
