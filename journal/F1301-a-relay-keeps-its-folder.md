@@ -30,4 +30,4 @@ Messages name the folder's present place, so that "delete `layout`" means the ri
 
 **Cost.** One descriptor, and one more link to follow in the few `stat` calls of each batch of writes. No tick touches the folder.
 
-**Tests.** The three `MovedFolder.F1301...` that rename or relink failed first. `Relays.OneWhoseFolderHasBecomeAnothers...` waited for the store to fail after an exchange of folders, which was this bug. It now also deletes the first folder, and asserts the same.
+**Tests.** The three `MovedFolder.F1301...` that rename or relink failed first, and `HiddenFolder.F1301...`, which mounts, fails on 0.7.0. `Relays.OneWhoseFolderHasBecomeAnothers...` waited for the store to fail after an exchange of folders, which was this bug. It now also deletes the first folder, and asserts the same.

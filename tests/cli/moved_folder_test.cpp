@@ -21,7 +21,8 @@ class MovedFolder : public Program {
   [[nodiscard]] bool all_hold_every_result() {
     const auto holds_them = [&](const RelayEntry& relay) {
       const Json results = client(relay.name).status().body["results"];
-      return results["stored"] == matches_.size() && results["trouble"] == "" && results["caught_up"] == true;
+      return results["stored"] == matches_.size() && results.value("trouble", "unknown").empty() &&
+             results["caught_up"] == true;
     };
     return eventually([&] { return std::ranges::all_of(file_.relays, holds_them); });
   }
