@@ -1,6 +1,6 @@
 #include "client/understanding.h"
 
-#include ""
+#include "crypto/keys.h"
 
 namespace tw::client {
 namespace {
