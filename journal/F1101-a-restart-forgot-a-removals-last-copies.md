@@ -39,3 +39,9 @@ This closes what was not covered. A listed relay says that it is rehoming from i
 **Cost.** One listing of one row at a start, and one a second while the file cannot be read. For as long as that lasts the mesh is not caught up, though that relay is up: it is mended or removed first.
 
 **Tests.** `AfterARemoval.NorIfItDiesAgain...` was expected to fail, and holds. `NorWhileItsRecordingsCannotBeRead` is new.
+
+**What the first form cost.** The word was renewed only once a beat, so an empty relay with a quick disk gave it for one beat, and a far relay believed it until its next turn of probes. A new mesh of 102 relays then caught up later,
+which moved `Launch.LosingTheBusiestSite...` against the turns, and that failed: all knew of the loss after 1.9 to 2.1 s in five seeds, where the limit is under 2, against at most 1.9 in seven before. The disk's answer now renews the word at once.
+That test has a margin of one reading, 100 ms.
+
+The very first probes of a run go before the mender has asked, and so lack the word. Neighbours have it 100 ms later.

@@ -26,6 +26,8 @@ void Recorder::on(RelayId from, recording::Message message) {
                         },
                         [&](recording::Listed& listed) {
                           if (from == context_.self) mender.on(listed);
+                          // A far relay would wait a whole turn of probes to hear the word taken back.
+                          context_.rehoming = mender.is_rehoming();
                           tell_sweeps(listed);
                           hand_over.evicted_ids.on(from, listed);
                         }},
