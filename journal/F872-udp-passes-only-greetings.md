@@ -45,6 +45,8 @@ The relay answers with 256 bytes and then with 23. Sixteen small answers with no
 | At 160 bytes, 289 states, no event, and not found | Found |
 | Not found if only the answers to its `Watch`es are lost too | Found |
 
+**What failed.** A `SizeTest` with no field is byte for byte a player's `Leave`, which a guard's test noticed. It now names its size.
+
 **A wrong test.** The one that was expected to fail passed 48 bytes each way, and a Hello has 59. That spectator never reaches a relay, so it is *lost*, and the fallback's unanswered greetings lead it to a gateway, as they did in 0.7.0.
 Two tests replace it: one says just that, and one drops everything from the size of a `Programme` up.
 

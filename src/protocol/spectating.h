@@ -59,12 +59,17 @@ struct Watch {
   }
 };
 
-/// Answered by two down::Fillers: one in a datagram of kBytes, and then an empty one. Where only the second
+/// Answered by two down::Fillers: one in a datagram of `bytes`, and then an empty one. Where only the second
 /// arrives, again and again, the path is too narrow for any size that a relay falls back to.
 struct SizeTest {
-  static constexpr std::size_t kBytes = up::Shrink::kBytesMin;
+  static constexpr std::uint16_t kBytes = up::Shrink::kBytesMin;
 
-  void fields(auto& /*io*/) {}
+  std::uint16_t bytes = kBytes;
+
+  void fields(auto& io) {
+    io(bytes);
+    io.require(bytes == kBytes);
+  }
 };
 
 /// None of these is passed on to a seat.
