@@ -21,6 +21,8 @@ constexpr double kGraveClock = 0.14;
 constexpr double kBorne = 0.25;
 /// Takes 3 s at full strength, which outlasts what one pause, one probe of the link or a site's loss leaves.
 constexpr Duration kEvidenceNeeded = 2250ms;
+/// Soon enough that a match which was taken over at the first stall does not come straight back.
+constexpr Duration kEvidenceOfSuspicion = kEvidenceNeeded / 6;
 
 /// An idle relay shows few symptoms, so one that falls ill again waits twice as long.
 constexpr Duration kQuarantineMin = 1min;
@@ -105,7 +107,7 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
 }
 
 bool Vitals::is_suspect() const {
-  return symptoms_.ailment != Ailment::kNone || 3 * evidence_ > kEvidenceNeeded;
+  return symptoms_.ailment != Ailment::kNone || evidence_ > kEvidenceOfSuspicion;
 }
 
 }  // namespace tw::control
