@@ -82,5 +82,7 @@ commands must queue behind it, and a game that breaks on it has been published w
 **Cost.** A tick without orders tests two empty lists more. A silent player's ticket now works until the seal, up to a window longer, and its answer comes when it did.
 A second order about one place waits for its relay's repeat, which comes every 200 ms.
 
+**A wrong shortcut.** Closing ticks by the clock in the record that overrules, as every other record does, takes T from the inputs that waited. `OrderRaces` caught that at its ninth seed.
+
 **Tests.** `OrdersAtTheEnd` throws orders at 120 seeded matches with late, idle and whole-world players, crashes and pauses. `OrderRaces` plays 1,500 matches at the referee,
 through pauses and takeovers, and plays each with a refused order again without it: the win and the state must be the same. The wrong rule `order-past-the-end` puts the bug back.

@@ -326,8 +326,11 @@ void Referee::simulate(const std::function<bool()>& has_time) {
          (decision = decide_orders()) == Decision::kStand && ledger_.sealed() < close(seal_max))
     seal_through(ledger_.sealed() + 1);
   if (decision == Decision::kFailed) return handle_failure();
-  if (decision == Decision::kStand) seal_through(close(seal_max));
-  closed_ = std::max(closed_, ledger_.closed());
+  if (decision == Decision::kStand) {
+    seal_through(close(seal_max));
+  } else {
+    closed_ = std::max(closed_, ledger_.closed());
+  }
   if (ledger_.sealed() == old_seal && !ledger_.ending() && decision == Decision::kStand) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
