@@ -39,3 +39,5 @@ That left seed 720005392, whose player hears nothing for seconds, and so no Rout
 That relay must also win the election with fewer links than its rival. A Route that left before the recruit could vote would narrow it further.
 
 **Tests.** `TimelyInputs.F641OutliveATakeover...` refused 24 inputs without the fix. `UnlinkedInputs.F641...` script the two seeds, and `Kept.RecordingsOfOldRuns...` the store. Each failed without its part.
+
+**Found on the way (F1400, open).** A client that has heard nothing for about 400 ms has spent its budget of copies, and writes to each standby only every 150 to 180 ms. An input can then reach a working heir late, and is refused with notice.
