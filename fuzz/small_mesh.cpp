@@ -3,6 +3,7 @@
 #include "game/direct_host.h"
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
+#include "protocol/down.h"
 #include "protocol/input_coding.h"
 #include "protocol/spectating.h"
 #include "protocol/ticket.h"

@@ -6,7 +6,7 @@
 
 #include "base/prefetch.h"
 #include "base/wire.h"
-#include "protocol/down.h"
+#include "protocol/closed.h"
 #include "tidewater/client.h"
 
 namespace tw::history {

@@ -1,6 +1,7 @@
 #include "lab/sim/auditor.h"
 
 #include "protocol/delta.h"
+#include "protocol/down.h"
 #include "protocol/input_coding.h"
 
 namespace tw::sim {

@@ -11,7 +11,7 @@
 #include "lab/sim/successions.h"
 #include "lab/sim/true_clocks.h"
 #include "lab/sim/witness/witness.h"
-#include "protocol/down.h"
+#include "protocol/down_names.h"
 #include "protocol/up.h"
 #include "tidewater/client.h"
 

@@ -1,6 +1,7 @@
 #include "lab/sim/narration.h"
 
 #include "lab/check/findings.h"
+#include "protocol/down.h"
 
 namespace tw::sim {
 namespace {

@@ -3,6 +3,7 @@
 
 #include "exchange/exchange.h"
 #include "lab/sim/time/timeline.h"
+#include "protocol/down_names.h"
 #include "protocol/up.h"
 #include "shard/peers/messages.h"
 

@@ -1,5 +1,6 @@
 #include "lab/sim/wiretap.h"
 
+#include "protocol/down.h"
 #include "protocol/ticket.h"
 #include "protocol/unlinked.h"
 #include "shard/peers/brief_forms.h"

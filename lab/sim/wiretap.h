@@ -6,7 +6,7 @@
 #include <map>
 
 #include "lab/sim/network.h"
-#include "protocol/down.h"
+#include "protocol/down_names.h"
 #include "protocol/link.h"
 #include "protocol/up.h"
 #include "shard/peers/slices.h"

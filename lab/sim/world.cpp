@@ -5,6 +5,7 @@
 #include "lab/sim/fixture.h"
 #include "lab/sim/narration.h"
 #include "lab/sim/subscriber.h"
+#include "protocol/down.h"
 
 namespace tw::sim {
 namespace {

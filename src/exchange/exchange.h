@@ -15,7 +15,7 @@
 #include "base/outlet.h"
 #include "game/game_host.h"
 #include "mesh/mesh.h"
-#include "protocol/down.h"
+#include "protocol/closed.h"
 #include "protocol/match_build.h"
 #include "recording/terms.h"
 #include "spec/match_spec.h"

@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "base/wire.h"
-#include "protocol/down.h"
+#include "protocol/down_names.h"
 #include "protocol/input_coding.h"
 
 namespace tw::up {

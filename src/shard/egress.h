@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "exchange/exchange.h"
+#include "protocol/down.h"
 #include "session/links.h"
 #include "session/path.h"
 #include "shard/peers/couriers.h"

@@ -1,4 +1,5 @@
 // Promise 2 for inputs that reach a relay long before it can judge them, or out of order.
+#include "protocol/down.h"
 #include "protocol/input_coding.h"
 #include "tests/stories/handmade.h"
 

@@ -5,6 +5,7 @@
 
 #include "match/entries.h"
 #include "protocol/delta.h"
+#include "protocol/down.h"
 #include "protocol/input_coding.h"
 
 namespace tw::sim {

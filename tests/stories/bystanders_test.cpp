@@ -1,5 +1,6 @@
 // What players pay for another's rejoins, missing inputs or junk, and for a relay's bad line or full link.
 #include "lab/sim/lines.h"
+#include "protocol/down.h"
 #include "protocol/input_coding.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"

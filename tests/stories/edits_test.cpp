@@ -1,5 +1,6 @@
 // Edits of the mesh file that change where a relay is to be reached, while matches are played.
 #include "lab/sim/onlooker.h"
+#include "protocol/down.h"
 #include "tests/stories/handmade.h"
 
 namespace tw::sim {

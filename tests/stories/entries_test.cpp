@@ -1,4 +1,5 @@
 // Players who come in through entry relays.
+#include "protocol/down.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 #include "tests/stories/story.h"

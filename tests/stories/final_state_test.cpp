@@ -1,4 +1,5 @@
 // The players of a broken game get its last good state, though its authority dies just then.
+#include "protocol/down.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 #include "tests/stories/stage.h"

@@ -1,6 +1,7 @@
 // A client of its holder's own making.
 #pragma once
 
+#include "protocol/down.h"
 #include "protocol/spectating.h"
 #include "protocol/ticket.h"
 #include "tests/stories/story.h"

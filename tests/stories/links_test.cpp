@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "lab/sim/lines.h"
+#include "protocol/down.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 

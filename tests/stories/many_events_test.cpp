@@ -1,5 +1,6 @@
 // A game may emit 32 events a tick, and whoever is present gets them all.
 #include "lab/sim/onlooker.h"
+#include "protocol/down.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 #include "tests/stories/stage.h"

@@ -1,4 +1,5 @@
 // An authority can come by a player's inputs without the acknowledgements that went with them.
+#include "protocol/down.h"
 #include "protocol/input_coding.h"
 #include "tests/stories/handmade.h"
 #include "tests/stories/stage.h"

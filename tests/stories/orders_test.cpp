@@ -1,4 +1,5 @@
 // The backend's orders and site limits, judged by what the game and the players' clients saw.
+#include "protocol/down.h"
 #include "tests/stories/handmade.h"
 #include "tests/stories/holder.h"
 

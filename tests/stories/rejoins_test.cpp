@@ -1,4 +1,5 @@
 // What a player cannot gain by coming and going, and what an entry relay tells whom.
+#include "protocol/down.h"
 #include "tests/stories/handmade.h"
 #include "tests/stories/stage.h"
 

@@ -1,4 +1,5 @@
 // What the relay alone must do for released clients, chiefly the libraries up to 0.4.
+#include "protocol/down.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 

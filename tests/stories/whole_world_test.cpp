@@ -2,6 +2,7 @@
 #include "game/module.h"
 #include "lab/sim/chaos.h"
 #include "match/recent_ticks.h"
+#include "protocol/down.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 

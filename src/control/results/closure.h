@@ -1,7 +1,7 @@
 // What players are told of a match that is no more.
 #pragma once
 
-#include "protocol/down.h"
+#include "protocol/closed.h"
 #include "spec/match_spec.h"
 
 namespace tw::control {

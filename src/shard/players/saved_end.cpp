@@ -1,4 +1,5 @@
 #include "shard/players/saved_end.h"
+#include "protocol/down.h"
 
 namespace tw {
 namespace {
