@@ -12,10 +12,10 @@ TEST(StartDates, F1223FollowTheCalendarsThoughTheClockHasSlippedAndEverySeatIsNe
     stage.run_for(5s);
     const Duration created = kDate + stage.timeline.now().time_since_epoch();
     const MatchId match = stage.open(stage.lobby(1));
-    for (Node relay = 0; relay < stage.machines.size(); ++relay) fault::pause(stage, relay, 10s);
+    for (const auto& machine : stage.machines) fault::pause(stage, node_of(machine->relay().id), 10s);
     stage.run_for(15s);
-    for (Node relay = 0; relay < stage.machines.size(); ++relay)
-      fault::step_calendar(stage, relay, step, kForGood);
+    for (const auto& machine : stage.machines)
+      fault::step_calendar(stage, node_of(machine->relay().id), step, kForGood);
     const std::vector<RelayId> founders = stage.roll(match).newest().seats;
     for (const RelayId founder : founders) {
       fault::crash(stage, node_of(founder), 3s);

@@ -50,7 +50,7 @@ TEST(Swamped, F1300OneThatWasOnlyPausedDoesNot) {
   fault::starve(story, 0, {.per_datagram = 30us}, 1min);
   // A pause ends a period of the load, so these begin at every phase of one.
   for (Duration apart = 500ms; apart < 620ms; apart += 2ms) {
-    for (Node relay = 0; relay < story.machines.size(); ++relay) fault::pause(story, relay, 200ms);
+    for (const auto& machine : story.machines) fault::pause(story, node_of(machine->relay().id), 200ms);
     story.run_for(200ms + apart);
   }
   EXPECT_EQ(story.thinned(), 0U);
