@@ -124,3 +124,29 @@ the filter runs in the relay's system call, so the ring is used only by a trial 
 
 The same filter could spare a *relay* on sockets its `recvmmsg`, about 15% of its time. It was not built. It needs `CAP_BPF`, with which AF_XDP is far better, it would set off
 every operator's alert on UDP errors, and on loopback it would mostly move the cost to the bots.
+
+## Through a tap device
+
+The aim was 4 µs a bot tick, and it is **missed**. Profiles are of 100 to 160 matches of wired players on three shared cores of an EPYC, one run each. Times there moved by a third between runs, so go by the shares.
+
+| Sending by | The kernel's share, without task switches | For each unit of the bots' own time |
+|---|---|---|
+| A socket, over `veth` | about 55%, with them | |
+| AF_XDP into the card's veth | 40% | 0.84 |
+| `write` to a tap device with the card's program (kept, for `card`) | 21% | 0.33 |
+
+AF_XDP on a veth makes a socket buffer, raises a softirq, and copies the buffer again, for each packet. A tap device makes the frame at once. That takes about a quarter off a bot, and a bot cost 7.6 µs before it.
+In an overloaded `launch-relay.toml` it cost 7.3 µs for each input, warm-up included. Nothing is checked less.
+
+`BPF_PROG_TEST_RUN` makes frames with no system call for each. It was not built: every call sets up a pool of pages, so it would need a thread that spins.
+
+What is left, as shares of the profile with the tap:
+
+| Where | Share | Of which |
+|---|---|---|
+| The client library, with its ciphers and deltas | about a third | `Client::prefetch` 8.7%, `tw_client_receive` 2.1, `read_word` 1.5, `InputClock::summarise` 1.4, `take_frame` 1.1, and a long tail |
+| The lab's own | about a fifth | `visit_due` 4.8%, `admit` 3.5, `pass_up` 2.1: each is the first touch of a cold bot. The uplink's tap 1.3, the diary 0.8, and hashes of views 2.1 |
+| `memmove`, callers unknown | 4.9% | |
+| The kernel | 21%, and 16% in task switches | The relays shared these cores |
+
+The largest entries all wait for memory. Reaching 4 needs a smaller client: fewer lines of views for each visit.

@@ -80,6 +80,7 @@ void add_trial(CLI::App& app, int& status) {
     std::vector<unsigned> threads;
     for (const RelayPlan& plan : scenario.relays) threads.push_back(plan.threads);
     if (*io == "xdp") network.emplace(threads, *medium == "card" ? kCard : kVeth);
+    if (network && *medium == "card") network->stop_polling_for_players();
     Venue venue = network ? network->venue() : Venue{};
     venue.other_relay = *relay;
     const api::Json report = run_trial(scenario, {.out = arguments->out, .venue = venue});

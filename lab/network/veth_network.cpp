@@ -176,6 +176,15 @@ void VethNetwork::add_card() {
   });
 }
 
+void VethNetwork::stop_polling_for_players() const {
+  for (const Host& host : hosts_) {
+    players_.run(fmt::format(R"(
+      for knob in napi_defer_hard_irqs gro_flush_timeout threaded; do echo 0 > /sys/class/net/{}/$knob; done
+    )",
+                             host.players_interface));
+  }
+}
+
 Venue VethNetwork::venue() const {
   Venue venue{.lab_ip = lab_ipv4(), .bots_prefix = bots_prefix()};
   if (!card_.empty()) venue.card = {kCardNear, kCardFar, kCardTap};

@@ -45,6 +45,11 @@ class VethNetwork {
   VethNetwork& operator=(const VethNetwork&) = delete;
   ~VethNetwork();
 
+  /// Ends the threads that receive for the players, which take a fifth of a core for each queue. A server
+  /// then runs the players' end in its own sends. That is little only where an XDP program takes their
+  /// packets.
+  void stop_polling_for_players() const;
+
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
   [[nodiscard]] const NetworkNamespace& players() const { return players_; }
 

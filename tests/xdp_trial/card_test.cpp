@@ -50,6 +50,8 @@ players = [{ name = "wired", link = { delay_ms = 3, jitter_ms = 2 } }]
 faults = [{ at_s = 1, kind = "kill", target = "busiest", for_s = 1 }])",
                                            "s.toml", Geography::modelled());
   const VethNetwork network(std::vector(scenario.relays.size(), 2U), VethNetwork::Delivery::kCard);
+  network.stop_polling_for_players();
+  EXPECT_THAT(network.players_receive_threads(), testing::IsEmpty());
   const ScratchFolder folder;
   TrialOptions options{.out = folder.path, .venue = network.venue()};
   options.venue.programs = PROGRAMS;
