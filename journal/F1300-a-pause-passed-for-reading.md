@@ -20,3 +20,4 @@ The scheduler's shares and the test for a flood of junk still go by the old figu
 **Left.** The kernel counts the filter's drops together with overflows, so the log still calls them `receive_queue_full`.
 
 **Tests.** `Swamped.F1300*`. `AThreadThatCannotKeepUp...` holds the rule to its purpose.
+Both of the former failed with the old rule, by 797 and 571 datagrams. The script held in five runs of five that set up, the last three running, with about 180,000 timely inputs each. A sixth, between those, found its cores crowded.

@@ -59,3 +59,4 @@ The seat says in its acknowledgements that it lacks some, so an authority that t
 That takes over a MiB that no disk will take, the authority's death during the hand-over, and then every older seat's.
 
 **Tests.** `AreSoThoughThosePiecesAreMore...` was expected to fail, and holds. `AndThoughTheAuthorityDies...` and `Taping.GivesWhatOneSheaf...` are new.
+The first of those two passed at first without the successor's sending again, since the next new seat was given everything. That seat now stores nothing, and the test fails without the rule.

@@ -266,7 +266,7 @@ TEST(RecordedMatches, AreWholeThoughEachSeatCrashesBeforeAnyDiskHasTakenItsPiece
 /// Each command adds a KiB to the recording. Returns the seats, none of whose pieces has gone anywhere.
 std::vector<RelayId> record_unplaced(Recording& story, int commands) {
   story.begin();
-  const std::vector<RelayId> founders = story.roll(story.match).newest().seats;
+  std::vector<RelayId> founders = story.roll(story.match).newest().seats;
   for (const RelayId founder : founders) story.machines[node_of(founder)]->loses_cuts = true;
   BackendOrder command{.bytes = Bytes(TW_COMMAND_BYTES_MAX)};
   const auto noise = [&] { return static_cast<std::uint8_t>(story.dice.next()); };
@@ -305,6 +305,8 @@ TEST(RecordedMatches, AndThoughTheAuthorityDiesWhileItHandsThemOver) {
   crash(founders[2]);
   ASSERT_TRUE(story.run_until([&] { return !is_seated(founders[2]); }, 5s));
   ASSERT_FALSE(story.is_whole_without(founders[2]));
+  // The next new seat will be given everything, so it must be of no help.
+  for (const auto& machine : story.machines) machine->loses_cuts |= !is_seated(machine->relay().id);
   crash(founders[0]);
   ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founders[0]); }, 10s));
   crash(founders[1]);
