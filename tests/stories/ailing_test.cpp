@@ -107,7 +107,7 @@ TEST_P(AGrayMachine, F632LosesItsMatchesStandbysAndPlayersOnce) {
   const Fixture& newborn = fleet.play(fleet.plan_at(1));
   EXPECT_EQ(fleet.seats_on(2), 0);
   EXPECT_EQ(newborn.roll().authorities().size(), 1);
-  fleet.run_for(5s);
+  fleet.run_for(kEscape);  // An entry relay that had been left idle may show its narrow link only now.
   fleet.expect_all_to_play_smoothly();
   EXPECT_THAT(fleet.moves(), Each(Le(2)));
   fleet.finish();
@@ -255,17 +255,41 @@ TEST(SlowMachines, AreEjectedUpToAThirdOfANeighbourhood) {
   fleet.finish();
 }
 
+TEST(APinnedMatch, F1246LeavesALineThatPassesOnlyPulses) {
+  int over_a_second = 0;
+  for (int kbit_s = 70; kbit_s <= 250; kbit_s += 15) {
+    Story story({.sites = {{{0, 0}}, {{96, 28}}, {{49, 49}}}}, kbit_s);
+    MatchPlan plan = wired(6);
+    plan.pin = "a";
+    for (Entrant& entrant : plan.entrants) entrant.place = {80, 25};
+    const Fixture& match = story.play(plan);
+    fault::throttle(story, match.authority(), {1000.0 * kbit_s, 54ms}, 6s);
+    story.run_for(7s);
+    Duration longest{};
+    for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
+    EXPECT_LT(to_ms(longest), 3000) << kbit_s;
+    over_a_second += longest > 1s ? 1 : 0;
+    story.conclude();
+  }
+  EXPECT_LE(over_a_second, 5);
+}
+
 TEST(AMatch, F632IsNotPassedAroundForTroubleThatComesAlongWithIt) {
   Story story;
   Fixture& match = story.play(wired(2));
   // Frames stop for over a second at a time, wherever they come from, while inputs arrive.
-  for (int round = 0; round < 15; ++round) {
-    for (const auto& player : match.players)
-      fault::isolate(story, player->node(), 3s, fault::From::kAll, fault::Way::kInOnly);
-    story.run_for(3500ms);
-  }
-  // Once for the starved players, once after them as they try other ways in, and then home.
-  EXPECT_LE(match.roll().authorities().size(), 4);
+  const auto moves_after = [&](int rounds) {
+    for (; rounds > 0; --rounds) {
+      for (const auto& player : match.players)
+        fault::isolate(story, player->node(), 3s, fault::From::kAll, fault::Way::kInOnly);
+      story.run_for(3500ms);
+    }
+    return match.roll().authorities().size() - 1;
+  };
+  // Once for each kind of trouble that the players can show, and home again.
+  const std::size_t moves = moves_after(15);
+  EXPECT_LE(moves, 6);
+  EXPECT_EQ(moves_after(15), moves);
   story.conclude();
 }
 

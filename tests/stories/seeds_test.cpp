@@ -25,13 +25,6 @@ TEST(Seeds, KeepEveryPromiseWhileRelaysJoinAndVanish) {
     EXPECT_THAT(run_seed(seed, nullptr, seed % 4 == 0, true).failures, testing::IsEmpty()) << "seed " << seed;
 }
 
-// CI's sweep leaves this seed to us.
-TEST(Seeds, F1246AnAuthorityWhoseLineIsCutGivesWayInTime) {
-  const RunOutcome outcome = run_seed(73, nullptr, false, true);
-  EXPECT_THAT(outcome.failures, testing::Each(testing::StartsWith("progress:")));
-  KNOWN_BUG("F1246") EXPECT_THAT(outcome.failures, testing::IsEmpty());
-}
-
 // F385
 TEST(Seeds, LetNoFrameThatWaitsOnATrunkFollowTheRelease) {
   EXPECT_THAT(run_seed(97100349, nullptr, true).failures, testing::IsEmpty());

@@ -208,36 +208,26 @@ std::optional<Trouble> HandoffPolicy::find_trouble(const Moment& moment, Duratio
     if (memory_.allows(trouble, shows, now_) && is_grave) found = trouble;
   };
   weigh(Trouble::kPlayers, fails || starving_.is_on() || 4 * losing > service.heard, fails);
-  weigh(Trouble::kLine, line_ != Line::kGood || stalling_ || is_log_stuck(), has_bad_line(moment));
+  weigh(Trouble::kLine, line_ != Line::kGood || stalling_, has_bad_line(moment));
   weigh(Trouble::kThread, far_behind_.is_on(), is_behind);
   return found;
 }
 
-/// No verdict is made while nothing commits. A full line may drop every record and still pass pulses, so this
-/// asks only that the standbys are heard, and are a majority without us.
-bool HandoffPolicy::is_log_stuck() const {
-  const Log& log = group_.log();
-  if (log.committed() == log.last()) return false;
-  const Duration waited = now_ - log.written_at(log.committed() + 1);
-  const auto is_held_up = [&](const Standby& standby) {
-    const Duration patience = is_losing(standby) && line_ != Line::kGood
-                                  ? timing::kHarmAfter
-                                  : timing::kProgressMax + standby.peer->distance();
-    return standby.is_member() && !standby.peer->is_silent() && waited > patience;
-  };
-  return 2 * std::ranges::count_if(leader_.standbys(), is_held_up) > std::ssize(log.seating().seats);
-}
-
 bool HandoffPolicy::has_bad_line(const Moment& moment) const {
-  if (context_.egress.padded_to_allowance) return false;
-  // A full link shows the first signs of a bad line, and a pinned match does not move for load.
-  if (line_ != Line::kBad && context_.egress.congested && membership_.is_pinned_here()) return false;
-  if (is_log_stuck()) return true;
-  if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
+  if (context_.egress.padded_to_allowance || moment.lag != Duration{}) return false;
+  if (line_ == Line::kGood && !stalling_) return false;
+  // Frames may still get through, but no verdict is made while nothing commits.
+  const Log& log = group_.log();
+  const Duration stuck =
+      log.committed() < log.last() ? now_ - log.written_at(log.committed() + 1) : Duration{};
+  if (line_ == Line::kBad) return true;
+  // A full link shows the first signs of a bad line, and a pinned match does not move for load while it
+  // plays.
+  if (context_.egress.congested && membership_.is_pinned_here()) return stuck > timing::kProgressMax;
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
   // may also stall each path by itself, and then one trunk will do, with a longer wait than a radio causes.
   const Duration harm = line_ == Line::kGood ? timing::kAnswerMax : timing::kHarmAfter;
-  return line_ == Line::kBad ||
+  return (losing_ && stuck > harm) ||
          sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm, [](RelayId) { return true; });
 }
 

@@ -66,7 +66,6 @@ class HandoffPolicy {
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
   [[nodiscard]] bool is_far_behind(Duration behind);
   [[nodiscard]] bool fails_players(const Sessions::Service& service);
-  [[nodiscard]] bool is_log_stuck() const;
   [[nodiscard]] bool has_bad_line(const Moment& moment) const;
   [[nodiscard]] std::optional<Trouble> find_trouble(const Moment& moment, Duration behind);
   [[nodiscard]] const Leader::Standby* refuge();
