@@ -26,3 +26,6 @@ The two cost the same time at about 140 KB, but the same memory at about 32 KiB.
 Games with no `marking_step`, and states over 256 KiB, are as before. Protection keys, where a processor has them, could win the 30 µs back.
 
 **Tests.** `ProcessHost.AWriteThatHitsANeighboursLargeState...` was expected to fail. It holds at four sizes, on both sides of the threshold.
+
+**What it took back.** The least state of a game with a heap is 192 KiB, so all of those now have a process for each match, where up to 256 KiB they shared one. `heap_game.VectorsAgreeWithAnInterpreter` asserted that sharing, and now asserts
+the opposite. Nothing now checks that such a module keeps no memory between calls, since that no longer shows.
