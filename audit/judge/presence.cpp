@@ -46,11 +46,7 @@ void check_figures(Case& c, const std::vector<Mark>& history) {
           history, [&](const Mark& mark) { return mark.player == player && mark.kind == kind; });
     };
     const nlohmann::json& said = players[player].at("network");
-    const auto number = [&](const char* key) {
-      return said.contains(key) && !said.at(key).is_null() ? said.at(key).get<int64_t>()
-                                                           : 0;  // 0.7 lacks some.
-    };
-    const int64_t applied = number("inputs") - number("refused_inputs") - number("failover_refusals");
+    const int64_t applied = said.at("inputs").get<int64_t>() - said.at("refused_inputs").get<int64_t>();
     c.require("figures-follow-history",
               applied == marks_of(kInputMark) && said.at("joins") == marks_of(TW_JOINED), [&] {
                 return fmt::format(

@@ -1,4 +1,5 @@
-// Whom a ledger charges with an input that was not on time: its player, or a change of authority.
+// How a ledger counts the inputs that were not on time, and the share of them that followed a change of
+// authority.
 
 #include "match/ledger.h"
 
@@ -19,9 +20,8 @@ void count(PlayerFigures& figures, Verdict verdict, bool is_excused, int sign) {
   const auto one = static_cast<std::uint32_t>(sign);
   figures.inputs += one;
   if (verdict == Verdict{}) return;
-  if (is_excused) {
-    (is_accepted(verdict.fate) ? figures.failover_inputs : figures.failover_refusals) += one;
-  } else if (verdict.fate == Fate::kApplied) {
+  if (is_excused) (is_accepted(verdict.fate) ? figures.failover_inputs : figures.failover_refusals) += one;
+  if (verdict.fate == Fate::kApplied) {
     figures.late_inputs += one;
     figures.late_ticks += one * verdict.late_ticks;
   } else if (verdict.fate == Fate::kMoved) {

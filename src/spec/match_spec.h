@@ -75,9 +75,9 @@ struct PlayerFigures {
   std::uint32_t joins = 0;
   std::uint32_t disconnects = 0;             ///< Time-outs, and joins that replaced a live connection.
   std::uint32_t downlink_loss_permille = 0;  ///< Of the datagrams to it, as far as its client reported.
-  /// Late or moved just after a change of authority, and so counted as neither.
+  /// Of the late and the moved, those that came just after a change of authority.
   std::uint32_t failover_inputs = 0;
-  std::uint32_t failover_refusals = 0;  ///< Likewise, in place of `refused_inputs`.
+  std::uint32_t failover_refusals = 0;  ///< Likewise, of the refused.
 
   void fields(auto& io) {
     io(rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins,

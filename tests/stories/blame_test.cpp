@@ -44,7 +44,7 @@ TEST(Blame, LossTowardAPlayerCountsForAsLongAsItLasted) {
   EXPECT_EQ(result.reigns.failovers, 0U);
 }
 
-TEST(Blame, InputsThatAFailoverMadeLateAreNotChargedToTheirPlayer) {
+TEST(Blame, InputsThatAFailoverMadeLateCountInTheTotalsAndAsItsShare) {
   constexpr std::uint32_t kPauses = 3;
   Stage stage;
   const reply::Created created = stage.create(stage.lobby(2));
@@ -63,11 +63,12 @@ TEST(Blame, InputsThatAFailoverMadeLateAreNotChargedToTheirPlayer) {
   const MatchResult result = saved_result(stage, created.match);
   const PlayerFigures& after = result.players[0].figures;
   EXPECT_GT(after.failover_inputs, 0U);
-  EXPECT_EQ(after.inputs - after.refused_inputs - after.failover_refusals, punctual.applied);
-  EXPECT_EQ(after.late_inputs, before.late_inputs);
-  EXPECT_EQ(after.refused_inputs, before.refused_inputs);
+  EXPECT_EQ(after.inputs - after.refused_inputs, punctual.applied);
+  EXPECT_EQ(after.late_inputs + after.moved_inputs - after.failover_inputs, before.late_inputs);
+  EXPECT_EQ(after.refused_inputs - after.failover_refusals, before.refused_inputs);
   EXPECT_EQ(after.loss_permille + after.downlink_loss_permille, 0U);
-  EXPECT_GT(result.players[1].figures.late_inputs, result.players[1].figures.inputs / 2);
+  const PlayerFigures& held_back = result.players[1].figures;
+  EXPECT_GT(held_back.late_inputs, held_back.failover_inputs + held_back.inputs / 2);
   EXPECT_EQ(result.reigns.failovers, kPauses);
   ASSERT_EQ(result.reigns.changes.size(), kPauses + result.reigns.handoffs);
   for (const AuthorityChange& change : result.reigns.changes) {

@@ -79,7 +79,7 @@ const playerCard = (players) =>
         "Mean ticks late",
         "Moved",
         "Refused",
-        "Hit by a failover",
+        "Of those, in a failover",
         "Disconnects",
       ],
       players.map(({ name, present, team, kicked, open, player, network }, index) => [
