@@ -45,6 +45,7 @@ The last two of those runs had 5 and 383 violations of the window, whose histori
 | 0.7.0 | `veth` | 17, 11, 25 |
 | 0.7.0 | `card` | 10, 12, 0, 4 |
 | With the fixes of F1300 and F1304 | `card` | 0, 0, 0 |
+| With later fixes too | `veth`; loopback | 0, 0, 0; 0, 0 |
 
 So it is not the card's doing. In the two histories that I read, the successor was handed the input 121 and 124 ms after its tick was due, no drop was recorded for it, and it called the input 11 and 13 ticks late.
-The lab had lapsed in both, which excuses no inherited input. Three clean runs suggest that one of those fixes cured it, but do not show which, and those runs' bots were less late.
+The lab had lapsed in both, which excuses no inherited input. Eight clean runs, against two in ten for 0.7.0, say that it is cured. They do not show by which fix.
