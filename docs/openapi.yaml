@@ -498,7 +498,7 @@ components:
         diverged: {type: boolean, description: "Its relays came to different states at some tick."}
         checked: {type: boolean, description: "Other seats replayed every tick, and came to the same states and outcome."}
         doubtful: {type: boolean, description: "An authority may have lacked data that the game kept outside its state."}
-        started_at_s: &date {type: [integer, "null"], description: "Since 1970. Null if 0.5 or earlier saved it."}
+        started_at_s: &date {type: [integer, "null"], description: "Since 1970. Null if 0.5 or earlier saved it, or if the sites' clocks were in dispute."}
         ended_at_s: *date
         outcome: {description: "`outcome_text` read as JSON, or null."}
         outcome_text: {type: string}

@@ -20,3 +20,5 @@ in the table `evicted_elsewhere`, which only a search reads. The table is made w
 **Left.** If every disk with the mark is lost without a drain, the disks are those of a mesh that lost the recording, so no answer can be right for both. `FinalAnswers.NameEvictionThoughTheDiskThatKnewIsLost` is expected to fail.
 
 **Tests.** `HandOver.PassesOnThatARecordingWasEvicted` failed without the fix. `FinalAnswers.F215*` replaces every disk in turn on lossy trunks, and `OnDisk.F215*` covers a file that lacks the table, and a salvage.
+
+**Since then:** the answer [no longer rules an eviction out](limits-attacked-again.md#f215-every-mark-is-gone).

@@ -23,3 +23,5 @@ Keeping the calendar's last error in `layout` was dropped on paper. A reboot is 
 **Left, and no fix is possible.** If every relay that is up has started during the outage, there are two calendars and nothing else. The same readings would come from a right one and a slow one.
 
 **Test.** `Dates.F853AndForARelayThatStartsMeanwhile` failed without the fix. Its last check is expected to fail.
+
+**Since then:** such a date is [shown as null](limits-attacked-again.md#f853-two-calendars-and-no-past), and the test has no mark.

@@ -14,7 +14,7 @@ Json game_json(std::string_view name, const GameVersion& version) {
 }
 
 Json date_json(const MatchDate& date) {
-  return date.date_s != 0 ? Json(date.date_s) : Json();
+  return date.date_s != 0 && !date.disputed ? Json(date.date_s) : Json();
 }
 
 Json seats_json(const std::vector<reply::Seat>& seats) {

@@ -60,10 +60,10 @@ Missing verdict_on(const Sum& sum, const Mesh& mesh) {
   if (sum.spans.empty()) {
     return {Why::kIncomplete,
             "no relay holds any of the recording: no disk took it, it was lost, or it was "
-            "evicted long ago"};
+            "evicted and no disk remembers that"};
   }
   return {Why::kIncomplete, fmt::format("the recording breaks off at record {}: no disk took what came next, "
-                                        "or its copies were lost",
+                                        "it was lost, or it was evicted and no disk remembers that",
                                         reach(sum.spans, 0))};
 }
 

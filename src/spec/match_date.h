@@ -15,17 +15,23 @@ struct MatchDate {
   bool agreed = false;      ///< Most sites stood behind it. If not, it is one relay's and may be far out.
   /// If it is not agreed: a date, no later, that had passed by most sites' word. 0 if the relay knew of none.
   std::int64_t passed_s = 0;
+  /// Another calendar, as likely to be right, was far from it. It is safe for expiry, but is shown to nobody.
+  bool disputed = false;
 
   bool operator==(const MatchDate&) const = default;
   /// Stored results fix these bytes.
   void fields(auto& io) {
     constexpr unsigned kAgreed = 1;
     constexpr unsigned kPassed = 2;
-    auto flags = static_cast<std::uint8_t>(agreed ? kAgreed : passed_s != 0 ? kPassed : 0);
+    constexpr unsigned kDisputed = 4;
+    unsigned kind = agreed ? kAgreed : passed_s != 0 ? kPassed : 0;
+    auto flags = static_cast<std::uint8_t>(kind | (disputed ? kDisputed : 0));
     io(date_s, flags);
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) *this = {date_s, flags == kAgreed};
-    if (flags == kPassed) io(passed_s);
-    io.require(flags <= kAgreed || (flags == kPassed && passed_s != 0));
+    kind = flags & ~kDisputed;
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading)
+      *this = {date_s, kind == kAgreed, 0, kind != flags};
+    if (kind == kPassed) io(passed_s);
+    io.require(kind <= kAgreed || (kind == kPassed && passed_s != 0));
   }
 };
 
@@ -34,11 +40,12 @@ struct WallClock {
   std::optional<std::int64_t> offset_ms;  ///< From its monotonic clock.
   bool agreed = false;
   std::int64_t passed_s = 0;  ///< As in MatchDate.
+  bool disputed = false;      ///< Likewise.
 
   [[nodiscard]] MatchDate date_at(Instant when) const {
     if (!offset_ms) return {};
     const std::int64_t date_s = (*offset_ms + to_ms(when.time_since_epoch())) / 1000;
-    return {date_s, agreed, agreed ? 0 : std::min(passed_s, date_s)};
+    return {date_s, agreed, agreed ? 0 : std::min(passed_s, date_s), disputed};
   }
 };
 

@@ -166,6 +166,14 @@ TEST(Routes, AResultIsJsonWhateverTheGameWrote) {
   }
 }
 
+TEST(Routes, F853AResultShowsNoDateThatWasInDispute) {
+  const MatchResult result{.ended = {1'790'000'000, true}, .begun = {1'789'999'700, true, 0, true}};
+  const reply::Saved saved{decode<MatchResult>(encode(result)).value()};
+  const Json body = json_of(respond(call("GET", "/v1/matches/" + kMatch + "/result"), saved));
+  EXPECT_TRUE(body.at("started_at_s").is_null());
+  EXPECT_EQ(body.at("ended_at_s"), 1'790'000'000);
+}
+
 TEST(Routes, StatusSumsTheThreads) {
   const Json status = json_of(respond(call("GET", "/v1/status"), busy_status()));
   EXPECT_EQ(status["leading"], 7);

@@ -471,11 +471,42 @@ TEST(Dates, F853AndForARelayThatStartsMeanwhile) {
     started.set_own(kTodayMs + 10'000, now + 10s);
     started.hear(relays[1].id, decode<control::Calendar::Reading>(encode(reading)).value(), now + 10s);
     started.review(*world.machine(relays[0].id).plane->view(), now + 10s);
-    return started.wall_clock(now + 10s).date_at(now).date_s;
+    return started.wall_clock(now + 10s).date_at(now);
   };
-  EXPECT_EQ(date_on_hearing(fast.own(now + 10s)), kTodayMs / 1000);
-  const std::int64_t if_both_start = date_on_hearing(after_its_restart);
-  KNOWN_BUG("F853") EXPECT_EQ(if_both_start, kTodayMs / 1000);
+  EXPECT_EQ(date_on_hearing(fast.own(now + 10s)), (MatchDate{kTodayMs / 1000, true}));
+  EXPECT_TRUE(date_on_hearing(after_its_restart).disputed);
+}
+
+TEST(Dates, F853AreRightOrInDisputeIfEveryRelayStartedWhileASiteWasOut) {
+  for (const Duration error : std::initializer_list<Duration>{-30h, -50min, 0s, 20s, 50min, 30h}) {
+    SCOPED_TRACE(error / 1s);
+    Aging world(cities(0, 3));
+    const std::vector<RelayId> all = world.running();
+    const auto date_at = [&](RelayId id) { return world.shards().date_at(id); };
+    world.age(48h);  // The mock's calendars begin in 1970.
+    const std::int64_t lead_s = date_at(all[0]).date_s - world.now().time_since_epoch() / 1s;
+    const auto expect_dates = [&](bool disputed, std::size_t relays) {
+      world.run_for(10s);
+      for (const RelayId id : std::span(all).first(relays)) {
+        const MatchDate date = date_at(id);
+        EXPECT_EQ(decode<MatchDate>(encode(date)), date);
+        EXPECT_EQ(date.disputed, disputed);
+        const std::int64_t off_s = date.date_s - lead_s - world.now().time_since_epoch() / 1s;
+        EXPECT_TRUE(date.disputed || std::abs(off_s) <= 21) << off_s;
+      }
+    };
+    for (const RelayId id : all) world.kill(id);
+    world.machine(all[1]).calendar_error += error;
+    for (const RelayId id : {all[0], all[1]}) world.start(id);
+    const bool far_apart = std::chrono::abs(error) > 1min;
+    expect_dates(far_apart, 2);
+    const MatchId match = world.play();
+    EXPECT_EQ(world.relays_that_give(match), 2U);
+    world.kill(all[1]);
+    expect_dates(far_apart, 1);
+    for (const RelayId id : {all[1], all[2]}) world.start(id);
+    expect_dates(false, 3);
+  }
 }
 
 TEST(Expiry, F331TheGameOfALostOrExpiredMatchIsKnownThoughEveryDiskWasReplaced) {
@@ -513,6 +544,16 @@ TEST(Expiry, NoResultReturnsThoughEveryDiskIsRestoredFromBeforeItHadADate) {
   world.run_for(10s);
   const std::size_t giving = world.relays_that_give(match);
   KNOWN_BUG("F360") EXPECT_EQ(giving, 0U);
+
+  // What comes back is the true result, and only for one more retention.
+  for (const RelayId id : world.running()) {
+    EXPECT_EQ(control::pack_result(std::get<reply::Saved>(world.ask(id, request::ReadResult{match})).result),
+              backup.copies().at(match).result);
+  }
+  world.age(2h);
+  world.run_for(10s);
+  for (const RelayId id : world.running())
+    EXPECT_TRUE(is<reply::Expired>(world.ask(id, request::ReadResult{match})));
 }
 
 TEST(Expiry, TheLineEmptiesNothingAndInOneFileHidesNothing) {
@@ -1134,6 +1175,8 @@ TEST(OldMarks, NorWhenRelease050RanOnBothAfterwards) {
   world.run_for(30s);
   const std::ptrdiff_t expired = world.answered<reply::Expired>();
   KNOWN_BUG("F612") EXPECT_EQ(expired, 0);
+  EXPECT_EQ(world.answered<reply::NoSuchMatch>(), 0);
+  EXPECT_EQ(world.answered<reply::PresumedLost>(), 0);
 }
 
 TEST(OldMarks, RightOnesOutweighABackupThoughEveryDiskWasReplacedSince) {

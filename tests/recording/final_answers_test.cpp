@@ -92,6 +92,23 @@ TEST(FinalAnswers, NameEvictionThoughTheDiskThatKnewIsLost) {
   story.run_for(10s);
   const std::optional<Why> why = why_missing(story, match);
   KNOWN_BUG("F215") EXPECT_EQ(why, Why::kEvicted);
+  EXPECT_EQ(why, Why::kIncomplete);
+}
+
+TEST(FinalAnswers, F215RuleOutNoEvictionThatALostDiskMayHaveKnownOf) {
+  for (const bool start_is_kept : {false, true}) {
+    Stocked story({1, 1, 1});
+    const MatchId match = story.plant(kRecording, 1, {1}).begin()->second;
+    const recording::Task start = recording::Offer{0, {match, {0, 1}}, Bytes(9)};
+    if (start_is_kept) story.machines[2]->recording_store.execute({&start, 1}, story.machines[2]->now());
+    evict_all(story, 1);
+    story.lose_with_its_disk(1, 1s);
+    story.run_for(1min);
+    const auto missing = std::get<Missing>(story.ask(0, recording::Locate{match}));
+    EXPECT_EQ(missing.why, Why::kIncomplete);
+    EXPECT_THAT(missing.detail, testing::HasSubstr("or it was evicted and no disk remembers"));
+    EXPECT_EQ(missing.detail.find("breaks off") != std::string::npos, start_is_kept);
+  }
 }
 
 TEST(Searches, F947LookBeyondTheHomesBeforeSayingThatARecordingIsStillBeingWritten) {

@@ -13,6 +13,8 @@ constexpr Duration kDoubtTime = 2s;
 /// A beacon's journey is in its reading, so within this our own calendar is the more exact.
 constexpr std::int64_t kCloseMs = 2000;
 constexpr std::int64_t kJumpMs = 60'000;
+/// Over this, `mesh check` and the alerts call a calendar wrong.
+constexpr std::int64_t kErrorMaxMs = 60'000;
 /// Those that could be in the middle must be this close. Results are then kept longer by the
 /// difference.
 constexpr std::int64_t kSpreadMaxMs = 3'600'000;
@@ -98,6 +100,9 @@ bool Calendar::review(const MeshView& view, Instant now) {
     const Poll heard = poll(view);
     agreed_ = agree(heard);
     ahead_of_median_ms_ = ahead_of_median_ms(heard);
+    // The other side's silence ends no dispute.
+    in_dispute_ = agreed_ ? agreed_->spread_ms > kErrorMaxMs
+                          : in_dispute_ || std::abs(ahead_of_median_ms_) > kErrorMaxMs;
     if (agreed_) {
       const std::int64_t late = agreed_->offset_ms;
       const std::int64_t early = agreed_->spread_ms < kCloseMs ? late : late - agreed_->spread_ms;
@@ -189,9 +194,10 @@ std::int64_t Calendar::latest_guess_s(Instant now) const {
 }
 
 WallClock Calendar::wall_clock(Instant now) const {
-  if (agreed_) return {dating_offset_ms_, true};
-  if (dating_offset_ms_) return {dating_offset_ms_, false, passed_s(now)};
-  return {own_ ? std::optional(own_->offset_ms) : std::nullopt, false, passed_s(now)};
+  const bool disputed = in_dispute_ && !dating_was_agreed_;
+  if (agreed_) return {dating_offset_ms_, true, 0, disputed};
+  if (dating_offset_ms_) return {dating_offset_ms_, false, passed_s(now), disputed};
+  return {own_ ? std::optional(own_->offset_ms) : std::nullopt, false, passed_s(now), disputed};
 }
 
 bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {

@@ -125,6 +125,7 @@ class Calendar {
   /// are heard, it stays where it was.
   std::optional<std::int64_t> dating_offset_ms_;
   bool dating_was_agreed_ = false;  ///< Closely, in our sight or that of a peer who told us.
+  bool in_dispute_ = false;         ///< The calendars that could be in the middle were last seen far apart.
   Moment last_agreed_;
   bool kept_time_ = false;  ///< Since that agreement, by our monotonic clock or that of a peer who told us.
   Instant review_at_ = kLongAgo;
