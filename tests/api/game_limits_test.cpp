@@ -154,6 +154,9 @@ TEST_F(GameLimits, NorOfThoseWhoseGameNoDiskNames) {
   for (const Reply& reply : {Reply(reply::PresumedLost{}), Reply(reply::Expired{})}) {
     const HttpResponse response = send("GET", match + "/result", "theirs-token", reply);
     KNOWN_BUG("F331") EXPECT_EQ(response.status, 404);
+    // It may be the token's own match, which 404 would deny.
+    EXPECT_EQ(response.status, 410);
+    EXPECT_EQ(response.body, send("GET", match + "/result", kOperator, reply).body);
   }
 }
 

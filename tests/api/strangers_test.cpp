@@ -278,15 +278,18 @@ bool gets_past_silent_strangers_at(std::uint8_t host) {
   const RawConnection backend(port_of(listener));
   while (silent.size() < 400) silent.emplace_back(port_of(listener), host);
   // A second for each eight would be 500 such waits.
-  for (int waits = 0; !silent[390].is_closed(); daemon.run()) {
+  int waits = 0;
+  for (; waits < 30 && !silent[390].is_closed(); daemon.run()) {
     pollfd news{daemon.descriptor(), POLLIN};
     const auto patience_ms = static_cast<int>(to_ms(daemon.patience()));
     waits += poll(&news, 1, patience_ms) == 0 && patience_ms > 0 ? 1 : 0;
-    if (waits == 30) return false;
   }
+  const bool held_up = waits == 30;
   backend.write(head("GET /"));
-  for (int turn = 0; turn < 100; ++turn) daemon.run();
-  return backend.read_some().starts_with("HTTP/1.1 200");
+  if (held_up) silent.clear();
+  for (int turn = 0; turn < (held_up ? 2000 : 100); ++turn) daemon.run();
+  EXPECT_TRUE(backend.read_some().starts_with("HTTP/1.1 200")) << "It may be delayed, but not refused";
+  return !held_up;
 }
 
 TEST(Daemon, F28GetsThroughAQueueOfSilentStrangersWithNoWaitForEach) {

@@ -63,7 +63,9 @@ TEST_F(OverwrittenModule, F238PlaysAlikeThoughItsAssetsWereOverwrittenToo) {
   };
   const bool has_differed = eventually(differs);
   KNOWN_BUG("F238") EXPECT_FALSE(has_differed);
-  EXPECT_EQ(finish(match_).at("reason"), "ended_by_backend");
+  const Json result = finish(match_);
+  EXPECT_EQ(result.at("reason"), "ended_by_backend");
+  EXPECT_EQ(result.at("diverged"), has_differed);
 }
 
 }  // namespace

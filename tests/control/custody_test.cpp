@@ -213,10 +213,17 @@ TEST(Guard, NoSavedResultIsDeniedOrLostUnderRandomEdits) {
 TEST(Guard, RelaysThatAllStartWithEmptyFoldersDenyNoResultOfTheOldOnes) {
   Operator world(cities(0, 3));
   const MatchId match = world.play();
+  std::map<RelayId, MemoryStore> old_folders;
+  for (const RelayId id : world.running()) old_folders[id] = world.machine(id).disk;
   for (const RelayId id : world.running()) world.restart(id, {});
   world.run_for(5s);
   const bool denied = is<reply::NoSuchMatch>(world.ask(world.any(), request::ReadResult{match}));
   KNOWN_BUG("F1") EXPECT_FALSE(denied) << "Or F61, if the old folders are still there";
+
+  for (const auto& [id, folder] : old_folders) world.restart(id, folder);
+  EXPECT_TRUE(world.all_catch_up());
+  for (const RelayId id : world.running())
+    EXPECT_TRUE(is<reply::Saved>(world.ask(id, request::ReadResult{match})));
 }
 
 }  // namespace

@@ -421,6 +421,13 @@ TEST(KeyedCreation, GoesOnWhileOneOfThreeHomesIsDeadAndAnotherRestarts) {
   world.run_for(15s);
   const bool created = world.match_at(world.any()).has_value();
   KNOWN_BUG("F729") EXPECT_TRUE(created);
+  for (const RelayId via : world.running()) EXPECT_TRUE(is<reply::Unavailable>(world.create_at(via)));
+
+  world.start(world.homes[0]);
+  world.run_for(15s);
+  const MatchId match = world.match_at(world.any()).value();
+  for (const RelayId via : world.running()) EXPECT_EQ(world.match_at(via), match);
+  EXPECT_EQ(world.shards().matches().size(), 1U);
 }
 
 TEST(KeyedCreation, NoKeyGetsASecondMatchFromAnOldFolderOrEmptyDisksWhileAHomeIsDead) {

@@ -137,6 +137,9 @@ TEST(MidChange, NeedsNoOperatorIfTheRelaysThatStayHaveEveryResult) {
   const bool caught_up = world.all_catch_up();
   EXPECT_TRUE(world.reads_all());
   KNOWN_BUG("F139") EXPECT_TRUE(caught_up);
+  // Such a result could be on the removed disk and the lost one alone.
+  for (const RelayId id : world.running())
+    EXPECT_TRUE(is<reply::Unavailable>(world.ask(id, request::ReadResult{numbered_match(1000)})));
 }
 
 /// All but London and Amsterdam miss 40 results. London is removed, and Amsterdam starts on an empty disk.

@@ -1,5 +1,6 @@
 // Relays that the mesh has gone on without: removed ones, those with an older file, and those with an older
 // disk.
+#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -168,6 +169,33 @@ TEST(RemovedRelays, F762SaveNoneHoweverManyWereReplacedInTurn) {
       EXPECT_FALSE(save_by_old_file(world, sites, removed));
     }
   }
+}
+
+TEST(RemovedRelays, F762SaveNoneThoughTheirDisksWentBack) {
+  Operator world(cities(0, 3));
+  ASSERT_TRUE(world.all_catch_up());
+  const RelayId present = world.relay_at("paris");
+  std::map<RelayId, MemoryStore> old_disks;
+  for (const char* city : {"london", "amsterdam"})
+    old_disks[world.relay_at(city)] = world.machine(world.relay_at(city)).disk;
+  replace_two(world);
+  const MatchId of_the_mesh = numbered_match(2);
+  world.finish(present, of_the_mesh);
+  ASSERT_TRUE(world.is_saved_within(of_the_mesh, 3s));
+  for (const auto& [id, disk] : old_disks) world.machine(id).disk = disk;
+  const bool saved = save_by_old_file(world, 3, 2);
+  KNOWN_BUG("F762") EXPECT_FALSE(saved);
+
+  // It ends as soon as they reach a present relay, and costs the mesh nothing.
+  for (const auto& [id, disk] : old_disks) world.machine(id).out_of_reach.clear();
+  world.run_for(3s);
+  for (const auto& [id, disk] : old_disks) {
+    EXPECT_FALSE(world.status(id).ready);
+    EXPECT_FALSE(is<reply::NoSuchMatch>(world.ask(id, request::ReadResult{of_the_mesh})));
+    world.finish(id, numbered_match(3));
+    EXPECT_FALSE(world.is_saved_within(numbered_match(3), 3s));
+  }
+  EXPECT_TRUE(is<reply::Saved>(world.ask(present, request::ReadResult{of_the_mesh})));
 }
 
 TEST(AnEditThatIsTakenBack, F762CountsOnceMostSitesOfTheLastFileHaveIt) {

@@ -180,6 +180,12 @@ TEST(Tails, OutliveTheirOnlyDiskAndEverySeat) {
   story.run_for(1min);
   const std::optional<Why> why = story.verify(match, 0);
   KNOWN_BUG("K7") EXPECT_EQ(why, std::nullopt);
+  // No part is passed off as the whole, and the result does not go with it.
+  for (const auto& machine : story.machines) {
+    EXPECT_THAT(story.verify(match, machine->node()), testing::AnyOf(Why::kIncomplete, Why::kUnavailable));
+    const Reply reply = story.ask(machine->node(), request::ReadResult{match.id()});
+    EXPECT_TRUE(std::holds_alternative<reply::Saved>(reply));
+  }
 }
 
 }  // namespace

@@ -196,6 +196,12 @@ TEST_F(LayoutFile, OfRelease040LetsItsEntryRelaysGoAtTheUpgrade) {
   EXPECT_THAT(record_.doubt_about_entries(), testing::HasSubstr("entry relays"));
   const std::optional<std::string> objection = start_with(sites_from(7));
   KNOWN_BUG("F140") EXPECT_EQ(objection, std::nullopt);
+
+  // The refusal changes nothing, and the way out that it names works.
+  Mesh with_entries = sites_from(5);
+  with_entries.relays[0].entry = with_entries.relays[1].entry = true;
+  EXPECT_EQ(start_with(with_entries), std::nullopt);
+  EXPECT_EQ(start_with(sites_from(7)), std::nullopt);
 }
 
 TEST_F(LayoutFile, LetsAnEntryRelayStartThatMissedTwoRemovals) {

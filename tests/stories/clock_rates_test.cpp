@@ -79,17 +79,27 @@ TEST(AClockThatHasJumped, F653ByLittleCostsNoInputItsTick) {
   Stage stage(prop_region({}, 3));
   const reply::Created created = stage.create(stage.lobby(1));
   Guest& guest = stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{}, 140ms);
-  stage.run_for(3s);
   int late = 0;
   guest.on_event = [&](const tw_event& event) {
     if (event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_TOO_LATE) ++late;
   };
+  stage.run_for(3s);
+  const int refused_at_first = std::exchange(late, 0);
   stage.run_for(3s);
   ASSERT_GT(guest.applied, 100U);
   ASSERT_EQ(late, 0);
   fault::jump_clock(stage, stage.seat(created.match, 0), 33ms);
   stage.run_for(1s);
   KNOWN_BUG("F653") EXPECT_EQ(late, 0);
+
+  // It ends once the client has followed the clock, and every input has had its verdict.
+  stage.run_for(1s);
+  const int until_then = late;
+  stage.run_for(3s);
+  EXPECT_EQ(late, until_then);
+  guest.submits = false;
+  stage.run_for(1s);
+  EXPECT_EQ(guest.applied + late, guest.submitted - refused_at_first);
 }
 
 TEST(TrueClocks, ASlipMakesNoInputThatCameBeforeItLessLate) {

@@ -330,6 +330,10 @@ TEST(BrokenFinalState, IsFlaggedTheFirstTimeThatItIsSent) {
   }
   ASSERT_EQ(flagged.value, 199U);
   KNOWN_BUG("F118") EXPECT_LT(unflagged.value, flagged.value);
+  // Such a client is shown no tick past the end, and the result names the one that it has.
+  EXPECT_LE(unflagged.value, flagged.value);
+  EXPECT_EQ(std::get<reply::Saved>(stage.ask(0, request::ReadResult{created.match})).result.final_tick,
+            flagged);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // Matches that were born on two seats, at relays 0 and 1, while the third site was out of reach.
 #include "tests/base/known_bug.h"
-#include "tests/stories/stage.h"
+#include "tests/stories/lost_match.h"
 
 namespace tw::sim {
 namespace {
@@ -53,6 +53,16 @@ TEST(APairOfSeats, OutlivesTheSilentDeathOfItsAuthority) {
   fault::crash(pair, 0, 300ms);
   const std::int64_t wait_ms = pair.longest_wait_ms(8s);
   KNOWN_BUG("F201") EXPECT_LT(wait_ms, 5000);
+
+  // The standby makes no history of its own, and nobody denies the match or gives it a result.
+  const std::uint32_t applied = pair.guests[0].applied;
+  for (int look = 0; look < 4; ++look) {
+    expect_only_true_answers_of_lost(pair, pair.match);
+    pair.run_for(20s);
+  }
+  EXPECT_EQ(pair.guests[0].applied, applied);
+  EXPECT_FALSE(pair.guests[0].saw_final);
+  EXPECT_NE(pair.guests[0].closed, TW_CLOSE_SAVED);
 }
 
 TEST(APairOfSeats, IsNotHandedInADrainToAStandbyThatHasJustDied) {

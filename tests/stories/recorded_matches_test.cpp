@@ -317,6 +317,33 @@ TEST(RecordedMatches, AndThoughTheAuthorityDiesWhileItHandsThemOver) {
   EXPECT_EQ(story.why_missing(survivor), std::nullopt);
 }
 
+TEST(RecordedMatches, F263AndThoughTheNewSeatTakesOverBeforeItHasThemAll) {
+  Recording story(6);
+  const std::vector<RelayId> founders = record_unplaced(story, 3300);
+  const auto crash = [&](RelayId founder) {
+    fault::crash(story, node_of(founder), kForGood);
+    story.machines[node_of(founder)]->loses_cuts = false;
+  };
+  const auto seats = [&] { return story.roll(story.match).newest().seats; };
+  crash(founders[2]);
+  ASSERT_TRUE(story.run_until([&] { return std::ranges::count(seats(), founders[2]) == 0; }, 5s));
+  ASSERT_FALSE(story.is_whole_without(founders[2]));
+  // A seat that is leaving lets the other lead.
+  story.machines[node_of(founders[1])]->drain();
+  story.run_for(20ms);
+  crash(founders[0]);
+  ASSERT_TRUE(story.run_until([&] { return story.is_whole_without(founders[0]); }, 10s));
+  ASSERT_NE(seats()[0], founders[1]);
+  crash(founders[1]);
+  story.run_for(15s);
+  const Node survivor = node_of(seats()[0]);
+  ASSERT_TRUE(story.saves(survivor, story.match));
+  story.run_for(1min);
+  const std::optional<Why> why = story.why_missing(survivor);
+  KNOWN_BUG("F263") EXPECT_EQ(why, std::nullopt);
+  EXPECT_THAT(why, testing::AnyOf(Why::kIncomplete, Why::kUnavailable));
+}
+
 TEST(RecordedMatches, F350AreWholeThoughNoDiskTookWhatTheSeatThatSavesThemSkipped) {
   Recording story(3);
   story.begin();

@@ -2,16 +2,16 @@
 #include <set>
 
 #include "tests/base/known_bug.h"
-#include "tests/stories/story.h"
+#include "tests/stories/lost_match.h"
 
 namespace tw::sim {
 namespace {
 
 /// Three sites, of which one has two relays. Matches are led from site "a", and site "c" has only one relay.
-struct FourRelays : Story {
+struct FourRelays : Stage {
   static constexpr Node kLone = 3;
 
-  explicit FourRelays(std::size_t doubled_site) : Story(layout_with(doubled_site)) { run_for(2s); }
+  explicit FourRelays(std::size_t doubled_site) : Stage(layout_with(doubled_site)) { run_for(2s); }
 
   static Layout layout_with(std::size_t doubled_site) {
     Layout four = region();
@@ -215,6 +215,11 @@ TEST(SiteMates, F710DoNotLoseAMatchWithTheirSiteWhileTheThirdIsOnlyCutOff) {
   story.run_for(5s);
   story.conclude();
   KNOWN_BUG("F710") EXPECT_TRUE(match.result());
+  expect_only_true_answers_of_lost(story, match.id());
+  for (const auto& player : match.players) {
+    EXPECT_FALSE(player->experience().saw_final);
+    EXPECT_NE(player->experience().closed, TW_CLOSE_SAVED);
+  }
 }
 
 TEST(SiteMates, DoNotReplaceASeatThatACourierReaches) {
