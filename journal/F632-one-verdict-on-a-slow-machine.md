@@ -15,7 +15,7 @@ A relay that is too ill to be heard is down, which was handled already.
 | Clock | The median of its neighbours' rates against its own, over a second | A leap spoils one reading |
 
 Twice the neighbours' own figure is taken off the first two, so where all are slow none is ailing. The worst symptom feeds one leaky sum of evidence, in place of a threshold and a timer for each:
-a grave one takes 3 s, and a stall of 40 ms every 1.5 s about 15. With a third of that evidence the relay is `pressed`, so that no match moves to it meanwhile.
+a grave one takes 3 s, and a stall of 40 ms every 1.5 s about 15. With a sixth of that evidence the relay is `pressed`, so that no match moves to it meanwhile. A third was too late: in one seed of 30, a match that had been taken over went straight back.
 At most a third of a neighbourhood is out. If too many go at once, the higher ids come back.
 
 **Nothing is forbidden to an ailing relay, it only comes last.** A group that can have no other seat takes one there. A standby is replaced by the ordinary change of seats, so its replacement is in first.
@@ -31,7 +31,7 @@ That part has no test with a released client.
 
 - **The longest gap between two turns as the sign of a stall,** which 0.7.0 used. A game that takes 25 ms for a view had its relay ejected (`SlowGames.MakeTheirSpectatorsViewsInPieces`). The gap is now cut to the time that the thread did not run, and the simulator reports its pauses as such time.
 - **A verdict for each process.** With only a narrow link, one of a machine's two relays was judged first, that relieved the link, and the other was never judged. It kept a third of its matches, and one moved five times.
-  A relay now needs only a third of the evidence if another at its address is ailing. It needs some, since many relays can share an address.
+  A relay now needs only a sixth of the evidence if another at its address is ailing. It needs some, since many relays can share an address.
 - **Letting placement go on while players lose frames.** The match went home after 8 s, for nothing.
 - **Ending the loop broke `NarrowPaths.APlayerWhoseViewFitsNoPiecesIsToldSo` (F1470).** That client had been told only because each needless handoff sent it a new burst of frames. It now closes after three whole messages have vanished.
 
@@ -52,3 +52,20 @@ The plan was to delete most of the rules for one match. Each was switched off in
 They act within the promised second, or see the players' paths, which probes do not cross. A verdict that outlasts one pause can do neither. So they stay, and the memory bounds them.
 What went: shedding for stalls with its four constants, the pause after a troubled predecessor, and `blames_players_lines` with its bit in every append.
 **So this code is longer than in 0.7.0, and not shorter as was the aim.**
+
+## Measured
+
+Rehearsed fleets of five machines on quiet cores, three runs each, of the first landing. The slow machine loses 40% of its time, and carries 45% of its packets.
+
+| Case | Most moves of a match | Moves between sound relays | Its seats left after 20 s | First wait, ms | Later waits, ms |
+|---|---|---|---|---|---|
+| Players on the network | 1, 1, 1 | 0 | 0 | **1,287, 1,602, 1,751** | 0 |
+| Players on wires | 1, 1, 1 | 0 | Not judged | **1,001, 1,001**, 919 | 0 |
+| Only stolen time | 1, 1, 1 | 0 | 0 | 0 | 0 |
+| Only a narrow link | **3, 5**, 1 | 0 | **A third to a half, twice** | **1,513, 1,597, 1,469** | 420, **1,443**, 0 |
+| Two slow among eight (two runs set up) | **3, 3** | **5, 6** | 0 | **5,819, 6,592** | **1,653, 1,151** |
+
+The shared verdict and the earlier suspicion came after these. The runs that should have measured them were void, since their host was itself overloaded. So the last two rows may still be so.
+With a clock slewed by 8.3%, a real match is back at 60.0 ticks a second, and `mesh check` names the relay. The cost to an idle control plane, four medians of eight ten times a second, was not measured.
+
+The new stories ran on 21 seeds. Two missed once each, and were not traced (F1472): beside a narrow link two players still had only 32 and 40 frames a second, and a match whose players were deaf moved again after 52 s.
