@@ -178,7 +178,8 @@ void World::conclude() {
   for (const MatchId& match : led_) {
     const Roll& roll = rolls_.of(match);
     const bool is_saved = sites_that_stored(match) >= 2 && disk_losses <= 1;
-    if (!mesh->joined().empty() && !is_saved && !roll.is_majority(~NodeSet{0}, machines))
+    const bool was_born = roll.newest().seats.size() > 1 || roll.newest().epoch > Epoch{1};
+    if (!mesh->joined().empty() && was_born && !is_saved && !roll.is_majority(~NodeSet{0}, machines))
       waiting |= rolls_.holders(match, machines);
   }
   Duration waited{};

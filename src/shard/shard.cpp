@@ -431,7 +431,7 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite, In
   if (local != nullptr) {
     if (local->seat) local->seat->wanted_again(moment_.now);
     if (!local->seat) matches_.add_seat(*local, context_, std::move(game), random_, moment_.now);
-    local->seat->hear_of_start(arrival - invite.age_ms * 1ms);
+    local->seat->hear_of_start(arrival - invite.age_ms * 1ms, invite.unborn);
     reply.accepted = true;
     reply.seat = local->seat->group().self().token;
     scheduler_.tend(*local);

@@ -279,6 +279,7 @@ TEST(JoinedSeats, ThatVanishWithAMatchHoldUpADrainUntilItIsToldToGiveThemUp) {
       request::Inspect{.relay = seats[2], .drain = true, .give_up_seats = true},
       [](const Reply& reply) { EXPECT_TRUE(std::holds_alternative<reply::Inspected>(reply)); });
   EXPECT_TRUE(story.run_until([&] { return !last.is_running(); }, 10s));
+  story.conclude();
 }
 
 TEST(JoinedSeats, OfAMatchThatPlaysAreHandedOverEvenByADrainThatGivesSeatsUp) {

@@ -36,9 +36,8 @@ Whereabouts Announcer::whereabouts() const {
 
 bool Announcer::report_whereabouts(Instant now, Duration slack) {
   const Log& log = office_.group.log();
-  // Tickets follow this report, and a new pair outlives nothing until its own seating is committed.
-  const Seating& committed = log.seating_at(log.committed());
-  if (reported_.epoch == epoch_ && committed.former.size() == 1 && committed.seats.size() == 2) return false;
+  // Tickets follow the first report that names a standby.
+  if (membership_.is_unborn() && log.seating_at(log.committed()).seats.size() > 1) return false;
   const bool reseated =
       reported_.epoch != epoch_ || reported_.revision != log.seating_at(log.committed()).revision.value;
   const bool changed = reseated || reported_.whole != is_whole(membership_, office_) ||

@@ -50,6 +50,7 @@ bool Membership::is_counted_on(const Standby& standby) const {
 bool Membership::is_ready(const Standby& recruit, Instant now) const {
   // A lone seat commits by itself, so its heir must not go by an earlier seating in which they were a pair.
   if (seating().seats.size() == 1 && recruit.held < seating().revision) return false;
+  if (recruit.held < born_with_) return false;
   return (is_welcome(recruit) || is_back(recruit)) && leader_.is_caught_up(recruit) &&
          (recruit.condition.fit || !awaits_a_fit_seat(now));
 }
@@ -192,7 +193,16 @@ void Membership::review(const Moment& moment) {
   if (is_settled() && placing(now).standbys.size() == sound) release_a_leaver(now);
   const bool settled = is_settled();
   whole_ = (whole_ || settled) && is_at_full_strength();
-  busy_ = !settled || intent_ || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
+  if (unborn_ && settled) review_birth();
+  busy_ = !settled || unborn_ || intent_ || !std::ranges::all_of(leader_.standbys(), &Standby::is_member);
+}
+
+void Membership::review_birth() {
+  const auto may_not_know = [&](const Standby& standby) {
+    return standby.is_member() && standby.held < seating().revision && !group_.is_dead(standby.id);
+  };
+  unborn_ = seating().seats.size() == 1 || std::ranges::any_of(leader_.standbys(), may_not_know);
+  if (!unborn_) born_with_ = seating().revision;
 }
 
 /// While our own link is congested a slow member is waited for: another would be no quicker, and its snapshot
@@ -407,7 +417,7 @@ void Membership::send_invitations(Instant now) {
     const auto age_ms = static_cast<std::uint32_t>(to_ms(std::max(now - charter_.began_at, Duration{})));
     context_.egress.send(invitation.relay, charter_.id, Traffic::kLog,
                          between::Invite{charter_.id, group_.self().token, charter_.spec.game,
-                                         context_.mesh().sites[relay->site].name, age_ms});
+                                         context_.mesh().sites[relay->site].name, age_ms, unborn_});
   }
 }
 

@@ -23,7 +23,8 @@ class Membership {
         group_(group),
         leader_(leader),
         heard_until_(now),
-        whole_at_(now) {}
+        whole_at_(now),
+        unborn_(group.epoch() == Epoch{1} && group_size(context.mesh(), charter.spec) > 1) {}
 
   /// Takes at most one step toward the right seats.
   void review(const Moment& moment);
@@ -51,6 +52,9 @@ class Membership {
   /// It is a member that is heard.
   [[nodiscard]] bool is_counted_on(const Standby& standby) const;
 
+  /// Not all of its first standbys are known to hold their seating. Nobody may get a ticket yet, so that a
+  /// recruit which never gets that seating knows that no player needs it.
+  [[nodiscard]] bool is_unborn() const { return unborn_; }
   /// The group has all its seats, each on a site of its own and holding the log, and that is committed.
   [[nodiscard]] bool whole() const { return whole_; }
   /// It has not been whole for longer than it takes to fill a seat.
@@ -138,6 +142,7 @@ class Membership {
   /// Invites the relay that `choose` names. False if there is none.
   bool invite_one(Chooser& choose, Placing where);
   void avoid(RelayId relay, Instant now);
+  void review_birth();
   void seek_sites(Instant now);
   void seek_site_mates(Instant now);
   void seek_relief(Instant now);
@@ -170,6 +175,8 @@ class Membership {
   Leader& leader_;
   Instant heard_until_;
   Instant whole_at_;  ///< When the group last was, or else when this authority took office.
+  bool unborn_;
+  LogIndex born_with_;  ///< The seating that ended that.
   bool whole_ = false;
   bool busy_ = true;
   std::vector<SeatId> lost_;  ///< Members that are silent or leaving.

@@ -46,8 +46,9 @@ struct Invite {
   GameVersion game{};
   std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
   std::uint32_t age_ms = 0;  ///< Of the match.
+  bool unborn = false;       ///< See Membership::is_unborn().
 
-  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site, age_ms); }
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site, age_ms, unborn); }
 };
 
 struct Reply {

@@ -55,7 +55,10 @@ class Seat {
 
   void wanted_again(Instant now);
   /// From each invitation. Each is late by its time on the way.
-  void hear_of_start(Instant began_at) { charter_.began_at = std::min(charter_.began_at, began_at); }
+  void hear_of_start(Instant began_at, bool unborn) {
+    charter_.began_at = std::min(charter_.began_at, began_at);
+    invited_to_a_birth_ = unborn;
+  }
   /// When an authority last asked for it.
   [[nodiscard]] Instant invited_at() const { return invited_at_; }
 
@@ -163,6 +166,8 @@ class Seat {
   [[nodiscard]] MatchClock inherit_clock(Tick head);
   void take_office(const Moment& moment);
   void step_down(const StepDown& decision);
+  /// It never got its match's first seating, so no match that has tickets counts on it.
+  [[nodiscard]] bool has_missed_the_birth() const;
 
   ShardContext& context_;
   Group group_;
@@ -171,6 +176,7 @@ class Seat {
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;
   bool copies_ = false;
+  bool invited_to_a_birth_ = false;
   bool relieves_ = context_.relieves;  ///< It may be seated though its relay drains.
   std::unique_ptr<Will> bequest_;
   std::unique_ptr<RollCall> roll_call_;  ///< While it is orphaned.

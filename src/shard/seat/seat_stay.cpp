@@ -54,7 +54,13 @@ bool Seat::finished(Instant now) const {
   if (!state_.seeded()) return context_.draining || silence(now) > kSnapshotWait;
   if (!roll_call_ || group_.is_wanted(now)) return false;
   if (roll_call_->is_left_over() || roll_call_->is_passed_over()) return true;
-  return (roll_call_->is_spare() || context_.gives_up_seats) && is_stranded(now);
+  return (roll_call_->is_spare() || has_missed_the_birth() || context_.gives_up_seats) && is_stranded(now);
+}
+
+bool Seat::has_missed_the_birth() const {
+  const Seating& seating = group_.log().seating();
+  return invited_to_a_birth_ && group_.log().end().epoch <= Epoch{1} &&
+         (seating.is_joint() ? seating.former : seating.seats).size() == 1;
 }
 
 bool Seat::is_stranded(Instant now) const {
