@@ -1,6 +1,7 @@
 // What a relay that does not lead a match tells its players from the saved result.
 #pragma once
 
+#include "protocol/closed.h"
 #include "session/links.h"
 
 namespace tw {
