@@ -77,8 +77,9 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     const Tick stamp = input.input.stamp;
     const Fate fate = input.verdict->fate;
     const bool lost = fate == Fate::kTooLate || fate == Fate::kMoved ||
-                      (fate == Fate::kTooFarAhead && is_in_the_pause(facts, clocks, succession, stamp) &&
-                       !may_have_inherited_refusal(facts, succession, player, seq));
+                      (fate == Fate::kTooFarAhead && is_in_the_pause(facts, clocks, succession, stamp));
+    const bool may_be_inherited =
+        lost && fate == Fate::kTooFarAhead && may_have_inherited_refusal(facts, succession, player, seq);
     const std::optional<Instant> arrival =
         lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
     const std::optional<Instant> was_due =
@@ -88,7 +89,8 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     const bool may_be_dropped = arrival && input.submitted_after.epoch == Epoch{} &&
                                 clocks.served_by(succession.epoch, input.submitted_at) &&
                                 troubled(facts, *arrival);
-    const bool known = !lost || (was_due && clocks.knows(succession.epoch) && !may_be_dropped);
+    const bool known =
+        !lost || (was_due && clocks.knows(succession.epoch) && !may_be_dropped && !may_be_inherited);
     ++notebook.counts(known).inherited_inputs;
     if (!known || !lost) continue;
 

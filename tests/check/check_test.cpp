@@ -459,6 +459,17 @@ TEST_F(TakenOver, F1316AStandbyMayHavePassedOnTheInputThatItsPredecessorFoundToo
   EXPECT_EQ(losses_if_handed(kSuccessor, 60ms), 1) << "the log had ended";
 }
 
+TEST_F(TakenOver, F1510ARefusalThatMayBeInheritedIsNotTakenAsRight) {
+  entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
+  std::erase_if(lines_[0], [](const Line& line) {
+    const auto* frame = std::get_if<Provisional>(&line.second);
+    return frame != nullptr && frame->head >= Tick{80} && frame->head <= Tick{100};
+  });
+  erase_from<Delivered>(0, due(96));
+  lines_[0].emplace_back(due(98) + 20ms, Delivered{{100}, kSuccessor, false, 5});
+  EXPECT_EQ(check().unchecked.inherited_inputs, 1);
+}
+
 TEST_F(TakenOver, F1317ARejoinedClientsInputIsJudgedByTheDropsOfASuccessorThatAlreadyServes) {
   std::erase_if(lines_[0], [](const Line& line) {
     return std::holds_alternative<Provisional>(line.second) && line.first < due(104);
