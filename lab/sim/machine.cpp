@@ -13,7 +13,6 @@
 namespace tw::sim {
 namespace {
 
-constexpr std::size_t kSocketDatagramsMax = 512;
 /// So many bytes cost a starved shard as much as one more datagram.
 constexpr std::int64_t kBytesPerDatagramOfWork = 200;
 /// As in the real threads.
@@ -48,7 +47,7 @@ class Machine::Thread {
   virtual ~Thread() = default;
 
   bool queue(const Datagram& datagram) {
-    if (inbox_.size() >= kSocketDatagramsMax) return false;
+    if (inbox_.size() >= machine_.socket_datagrams) return false;
     if (sieve_.drops(datagram.bytes)) {
       ++machine_.datagrams_thinned;
       return false;
@@ -343,11 +342,13 @@ class Machine::ShardThread : public Thread, public ShardHost {
   double take_waiting_share() override {
     const Duration paused = process_.paused_in_all - std::exchange(paused_before_, process_.paused_in_all);
     const Duration awake = timeline_.now() - std::exchange(awake_since_, timeline_.now());
-    return paused > 0ns ? to_seconds(paused) / to_seconds(std::max(paused, awake)) : 0;
+    return paused > 0ns ? to_seconds(paused) / to_seconds(std::max(paused, awake))
+                        : 1 - machine_.starvation.core_share;
   }
 
   void work_on(std::size_t bytes, std::int64_t weight) {
-    const Duration each = machine_.starvation.per_datagram;
+    const Starvation& starvation = machine_.starvation;
+    const auto each = std::chrono::duration_cast<Duration>(starvation.per_datagram / starvation.core_share);
     worked_ += each * weight + each * static_cast<std::int64_t>(bytes) / kBytesPerDatagramOfWork;
   }
 

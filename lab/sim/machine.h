@@ -42,6 +42,8 @@ struct Starvation {
   Duration per_datagram{};
   /// How long a shard waits for a core, on average, before each turn.
   Duration wait_for_core{};
+  /// The share of its core that a shard gets amid that work. It knows that it waits for the rest.
+  double core_share = 1;
 
   bool operator==(const Starvation&) const = default;
 };
@@ -132,6 +134,7 @@ class Machine : public Host {
   bool ran_out_of_memory = false;
   /// What its seats cut of recordings goes no further, as if each offer and spare of it were lost.
   bool loses_cuts = false;
+  std::size_t socket_datagrams = 512;   ///< What each of its sockets holds.
   std::uint64_t datagrams_thinned = 0;  ///< By its shards' sieves.
 
  private:
