@@ -49,6 +49,25 @@ TEST_F(Founded, F1RelaysThatAllStartWithEmptyFoldersDenyNoResultOfTheOldOnes) {
   EXPECT_FALSE(any_denies(match)) << "With a relay that has just been added";
 }
 
+TEST(AJoinedRelay, F1491FoundsNoMatchWhileEveryFolderOfItsMeshIsNew) {
+  Plan plan = cities(0, 3);
+  plan[0].joined = 1;
+  Operator world(plan);
+  const RelayId joined = world.relay_at("london", 1);
+  world.rewrite_founded(true);
+  for (const Relay& relay : world.mesh().listed()) world.restart(relay.id, {});
+  world.run_for(5s);
+  for (const RelayId via : world.running()) {
+    const Reply reply = world.ask(via, world.lobby_in("london"));
+    ASSERT_TRUE(is<reply::Unavailable>(reply));
+    EXPECT_THAT(std::get<reply::Unavailable>(reply).why, testing::HasSubstr("`founded`"));
+  }
+  world.rewrite_founded(false);
+  for (const Relay& relay : world.mesh().listed()) world.reload(relay.id);
+  world.run_for(5s);
+  EXPECT_TRUE(is<reply::Created>(world.ask(joined, world.lobby_in("london"))));
+}
+
 TEST_F(Founded, F1OneOldFolderTellsThemAllThePast) {
   empty_all();
   const RelayId restored = world.relay_at("paris");

@@ -70,9 +70,6 @@ std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
   if (context_.removed) return "the relay has been removed from the mesh file";
   if (context_.me().entry) return "the relay holds no seats";
-  // Its result would be left behind in turn when the true folders came back.
-  if (context_.custody.has_mislaid_the_past())
-    return "the mesh is `founded`, but every relay's data folder is new";
   if (watch_.ports.closed().size() == context_.me().threads)
     return "the ports of the relay's threads are closed";
   if (answers_.size() >= kRememberedMax) return "the relay has just founded too many matches";

@@ -66,6 +66,9 @@ void Creations::start(request::Create request, Then then) {
   }
   if (const RelayId home = context_.disks.blocking(context_.homes); home != kNoRelay) {
     ++context_.counters.matches_refused;
+    if (context_.disks.of(home) == Disks::State::kMislaid)
+      return then(
+          reply::Unavailable{"the mesh is `founded`, but every relay's data folder is new", kRetryAfter});
     const std::string why = fmt::format(
         "its result could not be saved: too many disks are nearly full or failing, among them that of {}",
         context_.name_of(home));

@@ -13,6 +13,7 @@ class Disks {
     kWell,
     kRefilling,  ///< Repair is bringing results in bulk.
     kLow,        ///< It has room only for the matches that are running.
+    kMislaid,    ///< See Custody::has_mislaid_the_past(). A result would be left behind on it in turn.
     kFailing,
     kLast = kFailing
   };

@@ -78,6 +78,7 @@ std::optional<Refusal> Upkeep::check_retention(const Mesh& next, bool given_up) 
 
 Disks::State Upkeep::state() const {
   if (!context_.store_trouble().empty()) return Disks::State::kFailing;
+  if (context_.custody.has_mislaid_the_past()) return Disks::State::kMislaid;
   if (space_.low) return Disks::State::kLow;
   return repair_.is_refilling() ? Disks::State::kRefilling : Disks::State::kWell;
 }
