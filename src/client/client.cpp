@@ -42,7 +42,7 @@ Client::Client(Ticket ticket, const tw_transport& transport, const Secret& seed,
     : ticket_(std::move(ticket)),
       context_(make_context(ticket_, transport, seed)),
       paths_(context_, ticket_),
-      uplink_(paths_, play_, static_cast<tw_multipath>(options.multipath)),
+      uplink_(paths_, play_, ticket_, static_cast<tw_multipath>(options.multipath)),
       play_(ticket_, fixed_lead(options)) {}
 
 void Client::update(Instant now) {

@@ -60,10 +60,11 @@ thread_local Encoder encoder;
 
 }  // namespace
 
-Uplink::Uplink(Paths& paths, Play& play, tw_multipath multipath)
+Uplink::Uplink(Paths& paths, Play& play, const Ticket& ticket, tw_multipath multipath)
     : paths_(paths),
       play_(play),
       multipath_(multipath),
+      relays_take_unlinked_(ticket.build != MatchBuild{}),
       controller_(kTuning, kOpeningBytes),
       copies_(kUsefulPerRepeatedByte, kRepeatsSaved),
       second_path_(kUsefulPerSecondPathByte, kSecondPathSaved) {}
@@ -275,8 +276,10 @@ bool Uplink::may_be_unreadable(const Path& path) const {
 std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
   // A client that hears nothing has heard of no change either. But its line may bear no more datagrams.
   const Duration deaf = paths_.deaf_for(now);
-  const bool is_blind = deaf > kLongSilence && deaf < kUnlinkedOnlyUntil && path.relay != paths_.authority();
-  if (!(is_blind || may_be_unreadable(path)) || from == play_.inputs().end() || paths_.is_entry(path))
+  const bool is_blind =
+      deaf > kLongSilence && deaf < kUnlinkedOnlyUntil && path.to_seat && path.relay != paths_.authority();
+  if (!(is_blind || may_be_unreadable(path)) || !relays_take_unlinked_ || from == play_.inputs().end() ||
+      paths_.is_entry(path))
     return send_run(path, from, Form::kLinked, now);
   if (!is_blind) send_run(path, from, Form::kLinked, now);
   return send_run(path, from, Form::kUnlinked, now);

@@ -11,7 +11,7 @@ namespace tw::client {
 
 class Uplink {
  public:
-  Uplink(Paths& paths, Play& play, tw_multipath multipath);
+  Uplink(Paths& paths, Play& play, const Ticket& ticket, tw_multipath multipath);
 
   /// Looks for trouble, and sends if that or the lack of new inputs calls for it.
   void update(Instant now);
@@ -58,7 +58,8 @@ class Uplink {
   Paths& paths_;
   Play& play_;
   tw_multipath multipath_;
-  bool sent_input_ = false;  ///< The last datagram left because of a new input.
+  bool relays_take_unlinked_;  ///< Those of 0.7 and earlier, whose tickets name no build, drop them.
+  bool sent_input_ = false;    ///< The last datagram left because of a new input.
   Instant authority_since_ = kLongAgo;
   Instant send_at_ = kLongAgo;
   Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.

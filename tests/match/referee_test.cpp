@@ -102,6 +102,23 @@ TEST_F(RefereeTest, ARefusedStampDoesNotCount) {
   EXPECT_EQ(send(0, 8, -9ms).fate, Fate::kOutOfOrder);
 }
 
+TEST_F(RefereeTest, AStampMayBeTwoWindowsPastTheClockOrPastASuccessorsPauseAndNoFurther) {
+  const auto fate = [&](PlayerIndex player, Tick stamp, Instant arrival) {
+    const InputSeq seq = referee->ledger().players()[player].next_seq;
+    referee->admit(player, {stamp}, arrival);
+    return referee->ledger().ruling(player, seq).verdict.fate;
+  };
+  const Tick head{30};
+  frames_through(head.value);
+  EXPECT_EQ(fate(0, head + 2 * kWindow + 1, clock.due(head)), Fate::kTooFarAhead);
+  EXPECT_EQ(fate(0, head + 2 * kWindow, clock.due(head)), Fate::kApplied);
+
+  succeed(Referee::Succession::kTakeover, clock.due(head));
+  const Tick furthest = head + kOutageTicksMax + 2 * kWindow;
+  EXPECT_EQ(fate(1, furthest + 1, clock.due(head)), Fate::kTooFarAhead);
+  EXPECT_EQ(fate(1, furthest, clock.due(head)), Fate::kApplied);
+}
+
 TEST_F(RefereeTest, AnyNumberOfLateInputsCostOneReplay) {
   frames_through(28);
   for (std::uint32_t stamp = 1; stamp <= 28; ++stamp)

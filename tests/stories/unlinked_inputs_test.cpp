@@ -94,6 +94,75 @@ TEST(UnlinkedInputs, F641ReachARelayThatWasSeatedAgainWhileThePlayerHeardNothing
   }
 }
 
+/// For 3 s a player hears nothing, and reaches only the standbys. The game is so slow that it goes on
+/// stamping.
+struct BlindDetour : Stage {
+  /// It sends so seldom that only 10 to 15 come in time.
+  static constexpr int kFewestApplied = 8;
+
+  explicit BlindDetour(bool names_build) : Stage(prop_region({.tick_rate = 20}, 3)) {
+    request::Create request = lobby(4);
+    request.pin = "a";
+    reply::Created created = create(request);
+    if (!names_build) created.tickets[0].build = {};
+    guest.emplace(*this, created.tickets[0]);
+    for (const Ticket& other : created.tickets | std::views::drop(1)) guests.emplace_back(*this, other);
+    network.on_send = [this, tap = network.on_send](const Datagram& datagram) {
+      tap(datagram);
+      if (UnlinkedHeader::peek(datagram.bytes)) unlinked.push_back(datagram);
+      if (node_of(datagram.to) == authority && node_of(datagram.from) != guest->node())
+        bytes_to_authority += datagram.bytes.size();
+    };
+    run_for(4s);
+    authority = seat(created.match, 0);
+    const std::uint32_t before = guest->submitted;
+    guest->on_event = [this, before](const tw_event& event) {
+      if (event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_APPLIED &&
+          event.verdict.seq >= before + 20 && event.verdict.seq < before + 50)
+        ++applied_blind;
+    };
+    fault::cut(*this, *authority, guest->node(), 3s);
+    fault::isolate(*this, guest->node(), 3s, fault::From::kAll, fault::Way::kInOnly);
+    run_for(6s);
+    EXPECT_EQ(seat(created.match, 0), authority);
+  }
+
+  std::optional<Guest> guest;
+  std::optional<Node> authority;
+  std::vector<Datagram> unlinked;
+  std::size_t bytes_to_authority = 0;
+  int applied_blind = 0;  ///< Of the 30 inputs that follow the first second.
+};
+
+TEST(UnlinkedInputs, F1500AreNotSentToRelaysOfRelease07) {
+  const BlindDetour stage(false);
+  EXPECT_EQ(stage.unlinked.size(), 0);
+  EXPECT_GE(stage.applied_blind, BlindDetour::kFewestApplied);
+}
+
+TEST(UnlinkedInputs, F1501ReachTheAuthorityThroughAStandbyAsLinkedOnesDo) {
+  const BlindDetour stage(true);
+  ASSERT_FALSE(stage.unlinked.empty());
+  EXPECT_GE(stage.applied_blind, BlindDetour::kFewestApplied);
+}
+
+TEST(UnlinkedInputs, ThatHaveHadTheirVerdictsAreNotPassedOn) {
+  BlindDetour stage(true);
+  const std::vector<Datagram> recorded = stage.unlinked;
+  ASSERT_FALSE(recorded.empty());
+  const auto bytes_in_a_second = [&](bool replays) {
+    stage.bytes_to_authority = 0;
+    for (int round = 0; round < 20; ++round) {
+      for (const Datagram& datagram : replays ? recorded : std::vector<Datagram>{})
+        stage.network.send(datagram);
+      stage.run_for(50ms);
+    }
+    return stage.bytes_to_authority;
+  };
+  const std::size_t usual = bytes_in_a_second(false);
+  EXPECT_LT(bytes_in_a_second(true), usual * 3 / 2);
+}
+
 TEST(UnlinkedInputs, ThatAreReplayedOrForgedGetNoAnswerAndDoNoHarm) {
   UnlinkedStage stage;
   const Node unheard = stage.seat(stage.match, 1);

@@ -160,6 +160,7 @@ void Ingress::follow_address(const Opened& opened) {
 }
 
 void Ingress::receive_relayed(Peer via, RelayId go_between, const between::Up& up, Instant arrival) {
+  if (up.handle == kNoLink) return receive_unproven(up, arrival);
   LocalMatch* const local = matches_.find(up.match);
   if (local == nullptr || !local->seat) return;
   const Origin origin{

@@ -7,6 +7,9 @@ namespace tw {
 
 class Ingress {
  public:
+  /// The handle of an Up that came to its sender by no link. No player's link has it.
+  static constexpr std::uint32_t kNoLink = Links::kSpectatorBit;
+
   Ingress(ShardContext& context, MatchTable& matches, Directions& directions, Forwarder& forwarder,
           const Moment& moment)
       : context_(context),

@@ -1,5 +1,6 @@
 #include "shard/players/unlinked_inputs.h"
 
+#include "protocol/input_run.h"
 #include "protocol/ticket.h"
 #include "protocol/unlinked.h"
 
@@ -10,6 +11,18 @@ namespace {
 /// at the same moment.
 constexpr Rate kUnlinkedRate{10'000, 400};
 constexpr Rate kUnlinkedShare{50, 40};
+
+/// An old recording has none.
+bool has_unjudged(const Ledger& ledger, const between::Up& up, const up::Inputs& inputs) {
+  if (up.player >= ledger.players().size()) return false;
+  const Ledger::Player& entrant = ledger.players()[up.player];
+  bool found = false;
+  for_each_input(inputs, [&](InputSeq seq, const Input& /*input*/) {
+    found = seq >= entrant.next_seq;
+    return !found;
+  });
+  return found && entrant.connection == up.connection;
+}
 
 }  // namespace
 
@@ -39,10 +52,25 @@ void UnlinkedInputs::receive(const Received& datagram) {
     const std::optional<Bytes> message = open_unlinked(datagram.bytes, key);
     if (!message) continue;
     if (!is_twin && !needed_.take(key, datagram.arrival)) return void(++counters.throttled_datagrams);
-    return ingress_.receive_unproven({header->match, header->player, ticket, header->connection, 0, *message},
-                                     datagram.arrival);
+    const between::Up up{header->match,      header->player,   ticket,
+                         header->connection, Ingress::kNoLink, *message};
+    pass_on(*local, up);
+    return ingress_.receive_unproven(up, datagram.arrival);
   }
   ++counters.bad_datagrams;
+}
+
+/// A client that hears nothing sends standbys no other form, and they may be its only way to the authority.
+void UnlinkedInputs::pass_on(const LocalMatch& local, const between::Up& up) {
+  const RelayId authority = local.seat->leading_relay();
+  if (authority == kNoRelay || context_.egress.is_self(authority, up.match)) return;
+  const std::optional<spectate::SeatView> committed = local.seat->committed();
+  const std::optional<up::Message> message = decode_hot<up::Message>(up.message);
+  const auto* const inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
+  if (!committed || inputs == nullptr || !has_unjudged(committed->replica.ledger, up, *inputs)) return;
+  const bool is_wanted = inputs->primary || !local.seat->is_strained();
+  if (is_wanted && context_.egress.admits(authority, up.match, Traffic::kSpare, up.message.size()))
+    context_.egress.send(authority, up.match, Traffic::kSpare, up);
 }
 
 }  // namespace tw

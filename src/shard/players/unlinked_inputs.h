@@ -1,4 +1,4 @@
-// Opens the inputs that come by no link (see protocol/unlinked.h), and gives them to their match's seat.
+// Opens the inputs that come by no link (see protocol/unlinked.h), for their match's seat and its authority.
 #pragma once
 
 #include "base/fair_share.h"
@@ -13,6 +13,8 @@ class UnlinkedInputs {
   void receive(const Received& datagram);
 
  private:
+  void pass_on(const LocalMatch& local, const between::Up& up);
+
   ShardContext& context_;
   MatchTable& matches_;
   Ingress& ingress_;
