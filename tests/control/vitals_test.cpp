@@ -7,18 +7,19 @@
 namespace tw::test {
 namespace {
 
-/// A relay among neighbours that have no symptoms.
+/// A relay among neighbours that begin with no symptoms.
 class Patient {
  public:
   /// How long it takes to be ailing, or to be so no more. An hour if it never does.
   Duration until(bool ailing, double stalls) {
     const Instant began = now_;
     for (; is_ailing() != ailing && now_ < began + 1h; now_ += 100ms)
-      vitals_.review(std::vector<control::Vitals::Neighbour>(4), others, stalls, now_);
+      vitals_.review(neighbours, others, stalls, now_);
     return now_ - began;
   }
   [[nodiscard]] bool is_ailing() const { return vitals_.symptoms().ailment != Ailment::kNone; }
 
+  std::vector<control::Vitals::Neighbour> neighbours{4};
   control::Vitals::Neighbourhood others{.size = 4};
 
  private:
@@ -58,6 +59,55 @@ TEST(Vitals, ARelayThatSharesAnAilingMachineNeedsLessEvidenceButSome) {
   patient.others.shares_an_ailing_machine = true;
   EXPECT_EQ(patient.until(true, 0), 1h);
   EXPECT_LT(patient.until(true, 1), 1500ms);
+}
+
+/// The sites with a relay that calls itself ailing.
+std::set<std::string> ailing_sites(World& world) {
+  std::set<std::string> sites;
+  for (const Relay& relay : world.mesh().relays) {
+    if (world.machine(relay.id).plane->view()->of(relay).load.is_ailing())
+      sites.insert(world.site_of(relay.id));
+  }
+  return sites;
+}
+
+TEST(Vitals, F1530ALargeSitesBadLineIsNotBlamedOnTheSmallSites) {
+  for (const Plan& plan :
+       {Plan{{"london", 3}, {"paris"}, {"milan"}}, Plan{{"london", 4}, {"paris", 2}, {"milan"}}}) {
+    World world(plan);
+    lab::Dice dice(1);
+    for (const Instant end = world.now() + 30s; world.now() < end; world.run_for(10ms)) {
+      for (const Relay& from : world.mesh().relays) {
+        std::set<RelayId>& lost = world.machine(from.id).out_of_reach = {};
+        for (const Relay& to : world.mesh().relays) {
+          const bool crosses = (world.site_of(from.id) == "london") != (world.site_of(to.id) == "london");
+          if (crosses && dice.chance(0.25)) lost.insert(to.id);
+        }
+      }
+    }
+    EXPECT_THAT(ailing_sites(world), testing::ElementsAre("london"));
+  }
+}
+
+TEST(Vitals, F1531NeighboursThatAnswerLateAreNoFaultOfTheLine) {
+  World world(europe(3));
+  for (int round = 0; round < 40; ++round) {
+    for (const char* city : {"london", "paris"})
+      world.machine(world.relay_at(city)).paused_until = world.now() + 600ms;
+    world.run_for(700ms);
+  }
+  EXPECT_THAT(ailing_sites(world), testing::IsEmpty());
+}
+
+/// A machine that is stopped whole cannot tell for how long a probe has waited.
+TEST(Vitals, F1531NorAreNeighboursWhoseMachinesStall) {
+  Patient patient;
+  for (auto& neighbour : patient.neighbours) {
+    neighbour.late_share = 0.7;
+    neighbour.symptoms.stalls_pct = 10;
+  }
+  EXPECT_EQ(patient.until(true, 0), 1h);
+  EXPECT_LT(patient.until(true, 0.1), 4s) << "where all stall alike, a bad line still shows";
 }
 
 TEST(Vitals, AStallingMachineFoundsOnlyWhatNoOtherMay) {

@@ -117,6 +117,8 @@ INSTANTIATE_TEST_SUITE_P(, AGrayMachine, testing::Values(Gray::kStolenTime, Gray
 
 TEST(AMachineThatKeepsStalling, IsLeftOnceButOnlyForASteadyOne) {
   Fleet fleet(region());
+  for (int match = 0; match < 10; ++match) fleet.host(fleet.plan_at(0));
+  fleet.run_for(4s);
   const auto stall = [&](const std::vector<Node>& relays, Duration span) {
     for (Duration gone{}; gone < span; gone += 1500ms) {
       for (const Node relay : relays) fleet.machines[relay]->pause(40ms);
@@ -125,9 +127,12 @@ TEST(AMachineThatKeepsStalling, IsLeftOnceButOnlyForASteadyOne) {
   };
   stall({0, 1, 2, 3, 4}, 30s);
   EXPECT_THAT(fleet.moves(), Each(0));
+  std::vector<std::size_t> needed;
+  for (const auto& match : fleet.fixtures) needed.push_back(match->authority() == 0 ? 1 : 0);
+  ASSERT_GE(std::ranges::count(needed, 1), 12);
   stall({0}, 60s);
   for (const auto& match : fleet.fixtures) EXPECT_NE(match->authority(), 0);
-  EXPECT_THAT(fleet.moves(), Each(Le(1)));
+  EXPECT_EQ(fleet.moves(), needed);
   fleet.finish();
 }
 

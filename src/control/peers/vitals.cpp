@@ -12,6 +12,7 @@ constexpr Duration kHeldUp = 25ms;
 constexpr double kProbesRemembered = 6;
 constexpr Duration kClockReadingGap = 1s;
 constexpr Duration kReviewGapMax = 200ms;
+constexpr double kRounding = 1e-9;
 
 /// Each symptom at its full strength. A quarter of that is borne for good: for clocks, a little over the 3%
 /// that the promises allow.
@@ -28,13 +29,21 @@ constexpr Duration kEvidenceOfSuspicion = kEvidenceNeeded / 6;
 constexpr Duration kQuarantineMin = 1min;
 constexpr Duration kQuarantineMax = 16min;
 
-/// The lower one, so that of two neighbours both must agree.
+/// Each site has one vote, since its relays share a line and may share a machine. It is the lower median, so
+/// that of two sites both must agree.
 double median(std::span<const Vitals::Neighbour> neighbours, const auto& figure) {
-  std::vector<double> figures;
-  for (const Vitals::Neighbour& each : neighbours) figures.push_back(figure(each));
-  const auto middle = figures.begin() + (std::ssize(figures) - 1) / 2;
-  std::ranges::nth_element(figures, middle);
-  return *middle;
+  std::vector<std::pair<double, double>> votes;
+  double margin = 0;
+  for (const Vitals::Neighbour& each : neighbours) {
+    const auto mates = std::ranges::count(neighbours, each.site, &Vitals::Neighbour::site);
+    margin += votes.emplace_back(figure(each), 1 / static_cast<double>(mates)).second / 2;
+  }
+  std::ranges::sort(votes);
+  for (const auto& [value, weight] : votes) {
+    margin -= weight;
+    if (margin < kRounding) return value;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -43,17 +52,21 @@ void Soundings::count(bool late) {
   late_share_ += ((late ? 1 : 0) - late_share_) / kProbesRemembered;
 }
 
-void Soundings::note_probe(Instant now, Duration least_trip) {
-  // The other relay may hold an echo for a while, which its trip leaves out.
-  const auto is_lost = [&](Instant sent) { return now - sent > 2 * least_trip + 4 * kHeldUp; };
+void Soundings::note_probe(Instant now) {
+  const auto is_lost = [&](const Unanswered& probe) { return now >= probe.lost_at; };
   for (std::size_t lost = std::erase_if(under_way_, is_lost); lost > 0; --lost) count(true);
-  under_way_.push_back(now);
+  under_way_.push_back({now});
 }
 
-void Soundings::note_echo(const Echo& echo) {
+void Soundings::note_echo(const Echo& echo, Instant now) {
   const bool late = echo.trip > echo.least_trip + kHeldUp;
-  if (std::erase_if(under_way_, [&](Instant sent) { return std::chrono::abs(sent - echo.sent) < 1us; }) > 0)
-    count(late);
+  const auto is_answered = [&](const Unanswered& probe) {
+    return std::chrono::abs(probe.sent - echo.sent) < 1us;
+  };
+  if (std::erase_if(under_way_, is_answered) > 0) count(late);
+  for (Unanswered& probe : under_way_) {
+    if (probe.sent < echo.sent) probe.lost_at = std::min(probe.lost_at, now + kHeldUp);
+  }
   if (late || (clock_read_ && echo.sent < clock_read_->sent + kClockReadingGap)) return;
   if (const std::optional<Echo> last = std::exchange(clock_read_, echo)) {
     // Whatever the trip has changed by may have been on the way there.
@@ -71,7 +84,10 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
   symptoms_.stalls_pct = static_cast<std::uint8_t>(100 * stalls);
   std::pair<double, Ailment> worst{0, Ailment::kNone};
   if (neighbours.size() >= 2) {
-    const double line = median(neighbours, [](const Neighbour& each) { return each.late_share; });
+    // A machine that is stopped cannot tell for how long it has kept a probe waiting.
+    const double line = median(neighbours, [&](const Neighbour& each) {
+      return each.symptoms.stalls_pct / 100.0 - 2 * stalls > kBorne * kGraveStalls ? 0 : each.late_share;
+    });
     symptoms_.line_pct = static_cast<std::uint8_t>(100 * line);
     // What neighbours suffer too is no reason to go to them.
     const auto usual = [&](std::uint8_t Symptoms::*symptom) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "mesh/mesh.h"
 #include "mesh/symptoms.h"
 
 namespace tw::control {
@@ -21,8 +22,8 @@ class Soundings {
     Duration clock_ahead{};  ///< Its clock as the probe came, less ours as that left. It may wrap.
   };
 
-  void note_probe(Instant now, Duration least_trip);
-  void note_echo(const Echo& echo);
+  void note_probe(Instant now);
+  void note_echo(const Echo& echo, Instant now);
 
   /// Of the last few probes.
   [[nodiscard]] double late_share() const { return late_share_; }
@@ -30,9 +31,14 @@ class Soundings {
   [[nodiscard]] double clock_error() const { return clock_error_; }
 
  private:
+  struct Unanswered {
+    Instant sent;
+    Instant lost_at = kNever;  ///< Silence may be the other relay's doing, so a later probe must be answered.
+  };
+
   void count(bool late);
 
-  std::vector<Instant> under_way_;
+  std::vector<Unanswered> under_way_;
   double late_share_ = 0;
   std::optional<Echo> clock_read_;
   double clock_error_ = 0;
@@ -44,6 +50,7 @@ class Vitals {
     double late_share = 0;  ///< As our Soundings of it say, like the next.
     double clock_error = 0;
     Symptoms symptoms;
+    SiteIndex site = 0;
   };
   /// The relays that are up, and would take over our work.
   struct Neighbourhood {

@@ -146,8 +146,8 @@ void Watch::review_vitals(double stalls) {
     const Record& its = records_.at(id);
     count(id, its.condition);
     if (its.condition.up)
-      neighbours.push_back(
-          {its.soundings.late_share(), its.soundings.clock_error(), its.condition.load.symptoms});
+      neighbours.push_back({its.soundings.late_share(), its.soundings.clock_error(),
+                            its.condition.load.symptoms, view_->mesh->find(id)->site});
   }
   for (const RelayId id : fellow_entries_) count(id, records_.at(id).condition);
   others.shares_an_ailing_machine = std::ranges::any_of(housemates_, [&](RelayId id) {
@@ -231,8 +231,7 @@ Beacon Watch::beacon() {
 
 void Watch::probe(RelayId id, Record& record, bool routine, std::vector<PortIndex> to_greet) {
   record.probed_at = context_.now;
-  if (record.condition.up && record.condition.rtt)
-    record.soundings.note_probe(context_.now, *record.condition.rtt);
+  if (record.condition.up) record.soundings.note_probe(context_.now);
   // It may not know of us, and then cannot read what we send.
   if (is_joined(context_.self) && (!record.condition.up || unanswered_.contains(id)))
     context_.post(context_.mesh->find(id)->trunk_address, joining::Introduction{context_.as_member()});
@@ -312,7 +311,8 @@ bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
                               .least_trip = *record.condition.rtt,
                               .clock_ahead = std::chrono::microseconds(static_cast<std::int32_t>(
                                   static_cast<std::uint64_t>(echo.beacon.clock_us) - echo.held_us -
-                                  static_cast<std::uint64_t>(echo.probe_clock_us)))});
+                                  static_cast<std::uint64_t>(echo.probe_clock_us)))},
+                             context_.now);
   const Duration late = std::chrono::microseconds(arrival_us - echo.probe_clock_us) - *record.condition.rtt;
   if (late > kRetryPeriod && late < kIndulgenceMax) record.lateness.note(late, context_.now);
   if (!record.condition.up) came_back(from, record);
