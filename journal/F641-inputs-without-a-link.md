@@ -41,3 +41,30 @@ That relay must also win the election with fewer links than its rival. A Route t
 **Tests.** `TimelyInputs.F641OutliveATakeover...` refused 24 inputs without the fix. `UnlinkedInputs.F641...` script the two seeds, and `Kept.RecordingsOfOldRuns...` the store. Each failed without its part.
 
 **Found on the way (F1400, open).** A client that has heard nothing for about 400 ms has spent its budget of copies, and writes to each standby only every 150 to 180 ms. An input can then reach a working heir late, and is refused with notice.
+
+## What "in place of" cost (F1500, F1501)
+
+A linked copy does two jobs: the standby keeps it, and passes it on to the authority. The unlinked form did only the first, and on 0.7.0's relays neither. No story noticed, since at 60 Hz a deaf client stops stamping after about a second, just as it changes form.
+
+On real relays, four players of a 20 Hz game heard nothing for 3 s, and the authority was killed halfway. These are their applied inputs, of about 240:
+
+| Relays | 0.7.0's client | Ours | Ours, mended |
+|---|---|---|---|
+| 0.7.0 (F1500) | 182 to 187 | 114 | 182, 189 |
+| Ours (F1501) | 179 to 190 | 174, 156, 156 | 183, 191 |
+
+**F1500.** A ticket that names no build is of 0.7 or earlier, so its client sends only the linked form. So does any client toward a relay that is no seat.
+
+**F1501.** A standby passes an unlinked message on, with a handle that no link has, and the authority takes only its inputs. It does so only if the message has an input of the present connection that its own ledger has not judged, so a recording costs the trunks nothing.
+It goes as spare traffic. A warm standby's ledger is seconds old, so it passes on nothing for a player who has only just joined.
+
+| Instead | Why not |
+|---|---|
+| Send both forms | It breaks the blackout's bound on bytes, as above. |
+| Keep the primary path linked | The other standby's copies would still stop there, and a restarted primary could read nothing. |
+| Pass it on as if it had come by the player's link | A recording would be a sign of life. |
+
+**Tests.** `UnlinkedInputs.F1500*` failed with 11 datagrams sent, and `F1501*` with 0 of 30 inputs applied, where either form now gets 10 to 15. `ThatHaveHadTheirVerdicts*` failed without its guard.
+A first form of `F1501*` passed without the fix: the match moved to a seat that its only player could reach.
+
+The change shifts the blackout story, whose bound of 1.2 times the usual bytes down then fails on one of its seeds, at 1.213. Over 400 seeds the ratio's median, 95th percentile and maximum were 0.999, 1.055 and 1.395 before, and are 1.004, 1.057 and 1.395.

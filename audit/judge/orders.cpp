@@ -135,6 +135,19 @@ void check_roster(Case& c, size_t applied) {
   });
 }
 
+// Of an order with no receipt. A request with any other answer did nothing, and a 409 is final.
+bool may_have_been_undecided(const Order& order, const Fate& fate) {
+  const auto may_have_logged = [&](const Answer& answer) {
+    return (answer.status == 0 || answer.status == 504 || answer.status == 409) &&
+           answer.asked <= fate.verdict->at;
+  };
+  const auto had_refused = [&](const Answer& answer) {
+    return answer.status == 409 && answer.answered <= fate.input->at;
+  };
+  return std::ranges::any_of(order.answers, may_have_logged) &&
+         std::ranges::none_of(order.answers, had_refused);
+}
+
 }  // namespace
 
 bool would_move_past_an_order(const Case& c, const Fate& fate) {
@@ -144,7 +157,7 @@ bool would_move_past_an_order(const Case& c, const Fate& fate) {
       return false;
     const Answer* receipt = receipt_of(order);
     if (receipt != nullptr) return fate.input->stamp + fate.verdict->late_ticks >= tick_in(*receipt);
-    return order.answers.back().status != 409 || fate.input->at < order.answers.back().answered;
+    return may_have_been_undecided(order, fate);
   });
 }
 

@@ -181,6 +181,20 @@ TEST_F(Excuses, AnInputThatMayMoveIsRefusedOnlyIfItWouldPassAnOrderAboutItsPlaye
   EXPECT_TRUE(breaks(kCheck));
   kick(1, due(199), 210);
   EXPECT_TRUE(breaks(kCheck));
+
+  // One with no receipt excuses it only if it may have been undecided then.
+  const auto answer = [&](std::vector<Answer> answers) {
+    match_.orders = {{.kind = TW_ORDER_KICK, .answers = std::move(answers)}};
+  };
+  answer({{.asked = due(100), .answered = due(280), .status = 504}});
+  EXPECT_FALSE(breaks(kCheck));
+  answer({{.asked = due(190), .answered = due(210), .status = 409}});
+  EXPECT_FALSE(breaks(kCheck));
+  answer({{.asked = due(100), .answered = due(101), .status = 503}});
+  EXPECT_TRUE(breaks(kCheck));
+  answer({{.asked = due(100), .answered = due(101), .status = 409},
+          {.asked = due(250), .answered = due(251), .status = 409}});
+  EXPECT_TRUE(breaks(kCheck));
 }
 
 TEST_F(Excuses, ARepeatedOrderKeepsItsKeyAcrossTheSwapOfTheSecret) {

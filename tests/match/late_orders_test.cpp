@@ -92,7 +92,8 @@ TEST_F(LateOrders, ItsTickStaysOpenThroughAPauseForTheInputsThatWaited) {
   EXPECT_TRUE(standby.ledger.outcome());
 }
 
-TEST(UnsealedOrders, AreNotKeptWaitingByAnEndThatLateInputsKeepUndoing) {
+/// Every head seems over, until player 0's late input for it comes.
+Tick tick_of_a_kick_while_the_end_is_undone(PlayerIndex kicked) {
   tw_game table = summing::game().table();
   table.step = [](void* state, const tw_tick* tick, tw_game_event*) {
     static_cast<summing::State*>(state)->inputs |= tick->number > 30 && tick->input_count == 0 ? 1 : 0;
@@ -111,11 +112,19 @@ TEST(UnsealedOrders, AreNotKeptWaitingByAnEndThatLateInputsKeepUndoing) {
     static_cast<void>(referee.advance(clock.due(tick)));
     referee.written(LogIndex{tick.value});
     referee.commit_through(LogIndex{tick.value});
-    if (tick > Tick{20}) referee.admit(0, {.stamp = tick}, clock.due(tick) + 1ms);
-    if (tick == Tick{45}) kick = referee.obey({.kind = Kind::kKick, .player = 1});
+    const Instant arrival = clock.due(tick) + 1ms;
+    if (tick > Tick{20} && referee.ledger().players()[0].pass.admits(0) &&
+        !referee.holds_back(0, {.stamp = tick}, arrival))
+      referee.admit(0, {.stamp = tick}, arrival);
+    if (tick == Tick{45}) kick = referee.obey({.kind = Kind::kKick, .player = kicked});
   }
-  EXPECT_FALSE(referee.ledger().ending());
-  EXPECT_EQ(std::get<Receipt>(referee.answer_for(kick).value()).tick, Tick{46});
+  EXPECT_EQ(referee.ledger().ending().has_value(), kicked == 0);
+  return std::get<Receipt>(referee.answer_for(kick).value()).tick;
+}
+
+TEST(UnsealedOrders, AreNotKeptWaitingByAnEndThatLateInputsKeepUndoing) {
+  EXPECT_EQ(tick_of_a_kick_while_the_end_is_undone(0), Tick{46});
+  EXPECT_EQ(tick_of_a_kick_while_the_end_is_undone(1), Tick{46});
 }
 
 /// What 0.7 logged took effect at once, and stood though the tick's commands were overruled.

@@ -53,6 +53,7 @@ TEST_F(Orders, AKickComesAfterEverythingAcceptedFromThePlayer) {
   const Receipt kick = applied(order(1, Kind::kKick));
   EXPECT_EQ(kick.tick, Tick{21});
   EXPECT_EQ(applied(order(2, Kind::kCommand)).tick, Tick{21});
+  EXPECT_TRUE(referee->awaits_order(0));
   frames(1);
 
   const tw_tick tick = standby.ledger.tick(kick.tick);

@@ -51,5 +51,20 @@ TEST_F(WithdrawnPresence, ATimeOutAndAReplacement) {
   expect_no_trace();
 }
 
+TEST_F(WithdrawnPresence, ANewcomersJoinThoughItsReplacementStands) {
+  const OrderOutcome order = referee.obey({.key = {1}, .kind = Kind::kReplace});
+  for (std::uint32_t tick = 31; tick <= 45; ++tick) {
+    referee.advance(clock.due(Tick{tick}));
+    referee.written(LogIndex{tick});
+    referee.commit_through(LogIndex{tick});
+  }
+  ASSERT_EQ(std::get<Receipt>(referee.answer_for(order).value()).tick, Tick{31});
+  referee.join(0, ConnectionId{2});
+  ASSERT_EQ(referee.ledger().players()[0].figures.joins, 1U);
+  referee.abort(EndReason::kGameFault);
+  EXPECT_TRUE(referee.ledger().players()[0].pass.admits(1));
+  EXPECT_EQ(referee.ledger().players()[0].figures.joins, 0U);
+}
+
 }  // namespace
 }  // namespace tw
