@@ -7,7 +7,7 @@ Half the clients had 0.7.0's library, and the module was built with 0.7.0's head
 
 | Fix | What was tried | Outcome |
 |---|---|---|
-| F713 | 158 matches, through 28 kills and 15 stops. Orders around a winning shot up to 170 ms late, bursts of five on one place, four rival fills for two places, silent players, a spectator and a whole-world client in each | 792 orders got 200, 190 `match_over` and 112 `no_open_place`. The 200s were exactly the history's orders, all before the end, and every repeat agreed. No verdict, event or state differed among 1,124 clients. All 158 recordings replayed. |
+| F713 | 158 matches, through 28 kills and 15 stops. Orders around a winning shot up to 170 ms late, bursts of five on one place, four rival fills for two places, silent players, a spectator and a whole-world client in each | 792 orders got 200, 210 `match_over` and 112 `no_open_place`. The 200s were exactly the history's orders, all before the end, and every repeat agreed. No verdict, event or state differed among 1,124 clients. All 158 recordings replayed. |
 | | The same on 0.7.0's relays, 30 matches | One order came after the end. Our `replay` read all 30 recordings. |
 | F641 | Both standbys restart, their answers to players are dropped, and the authority is killed. Three rounds | Our client kept 216 of 216 inputs of the pause directly, 72 of 72 by a gateway and 72 of 72 by an entry relay. 0.7.0's kept 15 of 72 directly and by a gateway, and all by an entry relay. |
 | | 98,600 replays of those datagrams, through a kick, a client's death and a takeover | No answer, no input twice or after the kick, and the dead player timed out. 432 of 432 inputs kept their ticks. |

@@ -106,7 +106,7 @@ struct BlindDetour : Stage {
     reply::Created created = create(request);
     if (!names_build) created.tickets[0].build = {};
     guest.emplace(*this, created.tickets[0]);
-    for (const Ticket& other : created.tickets | std::views::drop(1)) guests.emplace_back(*this, other);
+    for (const Ticket& other : std::span(created.tickets).subspan(1)) guests.emplace_back(*this, other);
     network.on_send = [this, tap = network.on_send](const Datagram& datagram) {
       tap(datagram);
       if (UnlinkedHeader::peek(datagram.bytes)) unlinked.push_back(datagram);
