@@ -54,6 +54,14 @@ bool is_in_the_pause(const Facts& facts, const MatchClocks& clocks, const histor
          tick + facts.window() < clocks.newest_head(succession.previous_epoch) + kOutageTicksMax;
 }
 
+/// Whether the predecessor had sent anybody a frame that rules out its finding the input too far ahead.
+bool was_within_reach(const Facts& facts, const history::Succession& succession, const InputFact& input) {
+  return std::ranges::any_of(facts.provisional, [&](const Sight& frame) {
+    return frame.epoch == succession.previous_epoch && frame.at <= input.submitted_at &&
+           input.input.stamp <= frame.tick + ahead_ticks_max(facts.tick_rate());
+  });
+}
+
 /// Whether a predecessor can rightly have found it too far ahead. A successor delivers the verdicts in its
 /// log too. It may itself have passed the input on, while it was a standby.
 bool may_have_inherited_refusal(const Facts& facts, const history::Succession& succession, std::size_t player,
@@ -62,7 +70,8 @@ bool may_have_inherited_refusal(const Facts& facts, const history::Succession& s
   return input.may_be_far_ahead(facts.tick_rate()) &&
          std::ranges::any_of(facts.deliveries[player], [&](const Delivery& delivery) {
            return delivery.diary == input.diary && delivery.first <= seq && seq <= delivery.last &&
-                  delivery.at - kClockSlack < succession.log_ended_by;
+                  delivery.at - kClockSlack < succession.log_ended_by &&
+                  (delivery.relay != succession.relay || !was_within_reach(facts, succession, input));
          });
 }
 

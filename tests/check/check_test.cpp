@@ -448,24 +448,35 @@ TEST_F(TakenOver, F1221WindowForgivesAnInputThatThePredecessorCanHaveFoundTooFar
   EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1) << "the log ended before it was delivered";
 }
 
-TEST_F(TakenOver, F1316AStandbyMayHavePassedOnTheInputThatItsPredecessorFoundTooFarAhead) {
-  entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
-  std::erase_if(lines_[0], [](const Line& line) {
-    const auto* frame = std::get_if<Provisional>(&line.second);
-    return frame != nullptr && frame->head >= Tick{80} && frame->head <= Tick{100};
-  });
-  erase_from<Delivered>(0, due(96));
+/// Player 0's seq 96 is called too far ahead, and only the successor was handed it.
+class PassedOn : public TakenOver {
+ protected:
+  PassedOn() {
+    entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
+    erase_from<Delivered>(0, due(96));
+  }
+
+  static void keep_waiting(std::vector<Line>& lines) {
+    std::erase_if(lines, [](const Line& line) {
+      const auto* frame = std::get_if<Provisional>(&line.second);
+      return frame != nullptr && frame->head >= Tick{80} && frame->head <= Tick{100};
+    });
+  }
+};
+
+TEST_F(PassedOn, F1316ThePredecessorMayHaveFoundItTooFarAhead) {
+  std::ranges::for_each(lines_, keep_waiting);
   EXPECT_EQ(losses_if_handed(kSuccessor, 20ms), 0);
   EXPECT_EQ(losses_if_handed(kSuccessor, 60ms), 1) << "the log had ended";
 }
 
-TEST_F(TakenOver, F1510ARefusalThatMayBeInheritedIsNotTakenAsRight) {
-  entry(0, &Judged::seq, 96).verdict = {Fate::kTooFarAhead};
-  std::erase_if(lines_[0], [](const Line& line) {
-    const auto* frame = std::get_if<Provisional>(&line.second);
-    return frame != nullptr && frame->head >= Tick{80} && frame->head <= Tick{100};
-  });
-  erase_from<Delivered>(0, due(96));
+TEST_F(PassedOn, F1510NotIfItHadSentOthersNewerFrames) {
+  keep_waiting(lines_[0]);
+  EXPECT_EQ(losses_if_handed(kSuccessor, 20ms), 1);
+}
+
+TEST_F(PassedOn, F1510ARefusalThatMayBeInheritedIsNotTakenAsRight) {
+  std::ranges::for_each(lines_, keep_waiting);
   lines_[0].emplace_back(due(98) + 20ms, Delivered{{100}, kSuccessor, false, 5});
   EXPECT_EQ(check().unchecked.inherited_inputs, 1);
 }
