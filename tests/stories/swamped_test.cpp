@@ -1,5 +1,6 @@
 // The window at a shard that has more datagrams to read than it has time for.
 #include "tests/base/known_bug.h"
+#include "tests/stories/handmade.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -32,10 +33,12 @@ class Crowd : public Story {
     MatchPlan plan = wired(kPlayers);
     plan.pin = "a";
     for (int count = 1; count < kMatches; ++count) host(plan);
-    play(plan);
+    last = &play(plan);
   }
 
   [[nodiscard]] std::uint64_t thinned() const { return machines[0]->datagrams_thinned; }
+
+  Fixture* last;
 };
 
 TEST(Swamped, AThreadThatCannotKeepUpWithItsReadingThins) {
@@ -61,6 +64,25 @@ TEST(Swamped, F1300NorOneThatOnlyWaitsForItsCore) {
   fault::starve(story, 0, {.per_datagram = 30us, .wait_for_core = 60ms}, 5s);
   story.run_for(5s);
   EXPECT_EQ(story.thinned(), 0U);
+}
+
+TEST(Swamped, F1511NorOneThatLosesItsCoreAmidItsReading) {
+  Crowd story;
+  fault::starve(story, 0, {.per_datagram = 15us, .core_share = 0.1}, 3s);
+  story.run_for(3s);
+  EXPECT_EQ(story.thinned(), 0U);
+}
+
+TEST(Swamped, OneThatSharesItsCoreThinsOnceItsSocketFills) {
+  Crowd story;
+  story.machines[0]->socket_datagrams = 2048;
+  fault::starve(story, 0, {.per_datagram = 5us, .core_share = 0.25}, 2s);
+  Handmade flooder(story, *story.last, 0, 0);
+  for (int ms = 0; ms < 1000; ++ms) {
+    flooder.flood(80);
+    story.run_for(1ms);
+  }
+  EXPECT_GT(story.thinned(), 0U);
 }
 
 /// A guest's inputs that were refused as late, though each left as soon after its tick as one that was not.

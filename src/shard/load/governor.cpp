@@ -34,6 +34,8 @@ constexpr double kStrideMax = 7;  ///< That a frame can state.
 constexpr Duration kBehindMax = 20ms;
 /// Thinning is worth its rewinds only if reading takes this share of the time.
 constexpr double kReadingHeavy = 0.3;
+/// About all that a host reads in a turn. If every turn finds so many, the socket is filling.
+constexpr std::uint64_t kLongQueue = 2000;
 /// Over a third, so that no player loses three datagrams in a row.
 constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
@@ -58,8 +60,12 @@ bool Governor::is_flooded() const {
   return busy_ > kBusyRelieved && own_busy_ < kBusyRelieved - kFloodMargin;
 }
 
-void Governor::thin_inputs(Duration period) {
-  const auto is_heavy = [&](Duration time) { return to_seconds(time) > kReadingHeavy * to_seconds(period); };
+void Governor::thin_inputs(Duration period, double waiting_share) {
+  // A wait for the core may fall amid the reading, and fewer datagrams would not shorten it.
+  const double worked = fewest_read_in_a_turn_ >= kLongQueue ? 1 : 1 - waiting_share;
+  const auto is_heavy = [&](Duration time) {
+    return worked * to_seconds(time) > kReadingHeavy * to_seconds(period);
+  };
   const bool seems_swamped = least_behind_ > kBehindMax && is_heavy(receiving_);
   // The thread may have been stopped amid its reading. Then one turn has all the time, and the next catch up.
   const bool lasts =
@@ -72,6 +78,7 @@ void Governor::thin_inputs(Duration period) {
   if (std::exchange(inputs_kept_, kept) != kept) context_.host.thin_inputs(1 - kept);
   reading_ = receiving_ = longest_receiving_ = {};
   least_behind_ = Duration::max();
+  fewest_read_in_a_turn_ = UINT64_MAX;
 }
 
 void Governor::account(const Turn& turn, Instant now) {
@@ -79,6 +86,7 @@ void Governor::account(const Turn& turn, Instant now) {
   reading_ += turn.reading;
   receiving_ += turn.receiving;
   longest_receiving_ = std::max(longest_receiving_, turn.receiving);
+  fewest_read_in_a_turn_ = std::min(fewest_read_in_a_turn_, std::exchange(read_in_turn_, 0));
   longest_wait_ = std::max(longest_wait_, turn.reading);
   least_behind_ = std::min(least_behind_, turn.behind);
   const bool link_reviewed = link_.run(frames_, now);
@@ -94,7 +102,8 @@ void Governor::review(Instant now) {
   const std::uint64_t answers = context_.egress.trunks.datagrams().answers;
   if (std::exchange(answers_, answers) != answers) answered_at_ = now;
   const double junk = take_junk_share() * to_seconds(reading_) / to_seconds(period);
-  thin_inputs(period);
+  const double waiting_share = context_.host.take_waiting_share();
+  thin_inputs(period, waiting_share);
   ShardCounters& counters = context_.counters;
   counters.player_datagrams_out = context_.egress.links.datagrams_sent();
   counters.player_bytes_out = context_.egress.links.bytes_sent();
@@ -104,7 +113,7 @@ void Governor::review(Instant now) {
   take_census(matches_, context_.replay_budget, period, now, load);
   take_stock();
   const double busy = std::clamp(1 - to_seconds(std::exchange(slept_, {})) / to_seconds(period), 0.0, 1.0);
-  weigh_time(busy, std::min(busy, junk), period);
+  weigh_time(busy, std::min(busy, junk), waiting_share, period);
   ++round_;
   give_up_what_does_not_fit();
 
@@ -121,11 +130,11 @@ void Governor::review(Instant now) {
   context_.host.report(std::move(load));
 }
 
-void Governor::weigh_time(double busy, double junk, Duration period) {
+void Governor::weigh_time(double busy, double junk, double waiting_share, Duration period) {
   // A period in which the thread was stopped says nothing about its load. Two long ones in a row are its
   // load.
   const bool is_long = period >= 3 * report::kLoadPeriod;
-  const double waiting = busy * context_.host.take_waiting_share();
+  const double waiting = busy * waiting_share;
   // A thread that was only at work, as for a slow game, was not stopped.
   longest_wait_ = std::min(longest_wait_, std::chrono::duration_cast<Duration>(waiting * period));
   if (std::exchange(last_period_was_long_, is_long) || !is_long) {

@@ -34,6 +34,7 @@ class Governor {
 
   void note_read(std::size_t datagrams) {
     read_ += datagrams;
+    read_in_turn_ += datagrams;
     link_.note_read(datagrams);
   }
   /// One of those has proved to be another relay's.
@@ -48,10 +49,10 @@ class Governor {
 
  private:
   [[nodiscard]] double take_junk_share();
-  void thin_inputs(Duration period);
+  void thin_inputs(Duration period, double waiting_share);
   void review(Instant now);
   void take_stock();
-  void weigh_time(double busy, double junk, Duration period);
+  void weigh_time(double busy, double junk, double waiting_share, Duration period);
   void give_up_what_does_not_fit();
 
   ShardContext& context_;
@@ -66,6 +67,8 @@ class Governor {
   Duration slept_{};
   Duration reading_{};
   std::uint64_t read_ = 0;  ///< Datagrams in this period.
+  std::uint64_t read_in_turn_ = 0;
+  std::uint64_t fewest_read_in_a_turn_ = 0;
   std::uint64_t from_trunks_ = 0;
   std::uint64_t from_players_before_ = 0;
   Duration longest_wait_{};
