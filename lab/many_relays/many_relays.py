@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One machine's share of a mesh of many real relays, with no players. Run it on each machine at once.
+"""One machine's share of a mesh of many real relays. Run it on each machine at once.
 
 upheaval: all are listed. Results are saved and read while a site dies and disks are emptied.
 idle: one at each site is listed and the rest join. It measures their control threads.
@@ -11,7 +11,9 @@ import contextlib
 import hashlib
 import http.client
 import json
+import os
 import random
+import shlex
 import socket
 import sqlite3
 import subprocess
@@ -20,8 +22,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-BACKENDS = 8
 READERS = 4
+PLAY_S = 3
+READ_AGAIN_S = 60
 
 
 def sleep_until(unix_s):
@@ -53,6 +56,8 @@ class Mesh:
 
     def describe(self):
         text = f'secret_file = "{self.options.secret_file.resolve()}"\ntoken = "{self.token}"\n'
+        if self.options.game:
+            text += f"[[games]]\npath = {json.dumps(str(self.options.game.resolve()))}\n"
         text += "".join(f'[[sites]]\nname = "{self.site(first)}"\n' for first in range(self.options.sites))
         for relay in self.listed:
             text += f'[[relays]]\nid = {relay + 1}\nname = "r{relay}"\nsite = "{self.site(relay)}"\n'
@@ -113,6 +118,7 @@ class Upheaval:
         self.created = {}
         self.saved = {}
         self.readings = []
+        self.player_exits = []
 
     def call(self, *request):
         return self.mesh.call(random.choice(self.spared), *request)
@@ -127,13 +133,33 @@ class Upheaval:
                 return
             time.sleep(0.1)
 
+    @contextlib.contextmanager
+    def playing(self, players):
+        with open(self.options.out / "logs" / "players.log", "a") as log:
+            programs = [
+                subprocess.Popen(self.options.player, env=os.environ | {"TICKET": it["ticket"]}, stdout=log, stderr=log)
+                for it in players
+                if self.options.player
+            ]
+        try:
+            time.sleep(PLAY_S if programs else 0.3)
+            yield
+        finally:
+            for program in programs:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    program.wait(1)
+                program.kill()
+                self.player_exits.append(program.wait())
+
     def play(self):
         while time.time() < self.end_at:
-            players = [{"rtt_ms": {self.mesh.site(random.choice(self.mesh.all)): 10}}]
+            players = [{"rtt_ms": {self.mesh.site(random.choice(self.mesh.all)): 10}}] * self.options.players
             code, reply = self.call("POST", "matches", {"players": players})
-            time.sleep(0.3)
-            if code == 201:
-                self.created[reply["match"]] = [int(seat["relay"][1:]) for seat in reply["seats"]]
+            if code != 201:
+                time.sleep(0.3)
+                continue
+            self.created[reply["match"]] = [int(seat["relay"][1:]) for seat in reply["seats"]]
+            with self.playing(reply["players"]):
                 self.finish(reply["match"])
 
     def read(self, match, when):
@@ -145,6 +171,15 @@ class Upheaval:
         reading |= {"at_s": began - self.options.start_at, "took_s": time.time() - began}
         self.readings.append(reading | ({"answer": "right"} if right else {"answer": code, "reply": reply}))
         return right
+
+    def read_last(self, match):
+        """Only the first try counts. The others tell a result that is gone from one that is out of reach."""
+        if self.read(match, "last"):
+            return True
+        give_up_at = time.time() + READ_AGAIN_S
+        while not self.read(match, "again") and time.time() < give_up_at:
+            time.sleep(0.3)
+        return False
 
     def keep_reading(self):
         while time.time() < self.end_at:
@@ -167,15 +202,16 @@ class Upheaval:
             return [row[0].hex() for row in disk.execute("SELECT id FROM results")]
 
     def run(self):
-        with ThreadPoolExecutor(BACKENDS + READERS) as pool:
-            jobs = [pool.submit(job) for job in [self.play] * BACKENDS + [self.keep_reading] * READERS]
+        with ThreadPoolExecutor(self.options.backends + READERS) as pool:
+            jobs = [pool.submit(job) for job in [self.play] * self.options.backends + [self.keep_reading] * READERS]
             sleep_until(self.options.start_at + self.options.seconds / 3)
             self.strike()
             for job in jobs:
                 job.result()
-            read_back = sum(pool.map(lambda match: self.read(match, "last"), self.saved))
+            read_back = sum(pool.map(self.read_last, self.saved))
         summary = {"created": len(self.created), "saved": len(self.saved), "read_back": read_back}
         summary["answers"] = collections.Counter(f"{it['when']} {it['answer']}" for it in self.readings)
+        summary["player_exits"] = collections.Counter(self.player_exits)
         wrong = any(reading["answer"] in range(200, 500) for reading in self.readings)
         summary["owed"] = [match for match in self.created if match not in self.saved and self.is_owed(match)]
         summary["held"] = 0 < read_back == len(self.saved) and not wrong and not summary["owed"]
@@ -216,6 +252,10 @@ def main():
     parser.add_argument("--relays", type=int, default=1000)
     parser.add_argument("--sites", type=int, default=48)
     parser.add_argument("--emptied", type=int, default=30)
+    parser.add_argument("--backends", type=int, default=8, help="each has one match at a time")
+    parser.add_argument("--game", type=Path, help="a module, in place of the bundled game")
+    parser.add_argument("--players", type=int, default=1, help="in each match")
+    parser.add_argument("--player", type=shlex.split, help="a command that plays $TICKET, such as 'lantern-client bot'")
     parser.add_argument("--secret-file", type=Path, required=True)
     parser.add_argument("--data", type=Path, required=True, help="a new folder for the disks")
     parser.add_argument("--out", type=Path, required=True, help="a new folder for logs and readings")
