@@ -79,6 +79,17 @@ bool Follower::obeys(RelayId from, const seat::Heading& heading, Instant arrival
 
 void Follower::note_progress(Instant now) {
   deadline_ = now + timing::kProgressMax + 2 * backed_.peer->distance();
+  std::get<Following>(role_).is_excused = false;
+}
+
+/// The authority may have committed nothing only because we acknowledged nothing. Once, or a thread that kept
+/// stalling would never give up on it.
+void Follower::allow_for_own_stall() {
+  Following* const following = std::get_if<Following>(&role_);
+  if (following == nullptr || following->is_excused || backed_.peer == nullptr) return;
+  const Instant fair = backed_.peer->woke_at() + timing::kHarmAfter + 2 * backed_.peer->distance();
+  following->is_excused = fair > deadline_;
+  deadline_ = std::max(deadline_, fair);
 }
 
 void Follower::accept(const seat::Append& append, Instant now) {

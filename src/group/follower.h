@@ -94,6 +94,7 @@ class Follower {
     LogIndex committed;  ///< The newest that the authority has told of.
     Instant heard;
     EarlyRuns early;
+    bool is_excused = false;  ///< Since the last commit.
   };
   struct Voter {
     LogIndex send_after;      ///< The candidate probably has our records up to here.
@@ -140,6 +141,7 @@ class Follower {
   [[nodiscard]] bool is_voter() const { return std::holds_alternative<Voter>(role_); }
   [[nodiscard]] Trust trust(Instant heard_until) const;
   [[nodiscard]] Instant gives_up_at() const;
+  void allow_for_own_stall();
   void hear(const seat::Resign& resign, Instant now);
   void hear(SeatId from, const seat::Bequest& bequest, Instant now);
   void hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now);

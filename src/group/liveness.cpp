@@ -60,6 +60,7 @@ bool Liveness::review(const Moment& moment) {
     if (pair->is_idle()) continue;
     active_.push_back(pair->peer());
     if (gap > timing::kPulsePeriod) pair->excuse(moment.now);
+    if (gap > timing::kHarmAfter) pair->note_waking(moment.now);
     news = pair->review(moment, stall_, forbearance) || news;
   }
   return news;

@@ -153,6 +153,9 @@ class PeerHealth {
   void note_restart(Instant at) { restarted_at_ = std::max(restarted_at_, at); }
   /// Our own thread has just stalled. So, perhaps, did the peer's, and it has not heard from us meanwhile.
   void excuse(Instant now);
+  /// That stall was long enough to stop our matches.
+  void note_waking(Instant now) { woke_at_ = now; }
+  [[nodiscard]] Instant woke_at() const { return woke_at_; }
   /// Whether its seats should look again: it has got worse, or has restarted. `forbearance` is 0 unless our
   /// own thread is starved.
   bool review(const Moment& moment, Duration own_stall, Duration forbearance = {});
@@ -208,6 +211,7 @@ class PeerHealth {
   Instant contact_at_ = kLongAgo;  ///< When it was last heard while it was also hearing us.
   Instant echoed_ = kLongAgo;      ///< Our newest stamp that it has echoed.
   Instant excused_until_ = kLongAgo;
+  Instant woke_at_ = kLongAgo;
   Instant restarted_at_ = kLongAgo;
   std::optional<decltype(Term::run)> replaced_run_;
   Instant lost_badly_at_ = kLongAgo;

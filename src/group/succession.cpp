@@ -67,6 +67,7 @@ void Follower::poll(const Moment& moment) {
   elected_ = false;
   if (group_.log().seating().seats.empty() || group_.log().closed()) return;
 
+  allow_for_own_stall();
   review_doubts(moment);
   if (Voter* const voter = std::get_if<Voter>(&role_)) cast_vote(*voter, moment);
   if (Candidate* const candidate = std::get_if<Candidate>(&role_)) campaign(*candidate, moment);

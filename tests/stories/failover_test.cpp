@@ -196,14 +196,16 @@ TEST(Support, BeginsToShortenSoonAfterOneLongStall) {
 }
 
 TEST(Support, OutlastsAStallOfEveryMachineAtOnce) {
-  for (const Duration stall : {100ms, 300ms, 900ms, 1500ms}) {
-    Story story;
-    story.play(pinned(2));
-    for (const auto& machine : story.machines)
-      fault::pause(story, machine->node(), stall + (machine->node() == 0 ? 35ms : 0ms));
-    story.run_for(stall + 1s);
-    EXPECT_EQ(story.tally.takeovers, 0) << to_ms(stall);
-    story.conclude();
+  for (const Duration stall : {100ms, 300ms, 580ms, 900ms, 1500ms}) {
+    for (const Duration authority_later_by : {-35ms, 0ms, 35ms, 45ms}) {
+      Story story;
+      story.play(pinned(2));
+      for (const auto& machine : story.machines)
+        fault::pause(story, machine->node(), stall + (machine->node() == 0 ? authority_later_by : 0ms));
+      story.run_for(stall + 1s);
+      EXPECT_EQ(story.tally.takeovers, 0) << to_ms(stall) << " ms, " << to_ms(authority_later_by);
+      story.conclude();
+    }
   }
 }
 
