@@ -69,6 +69,26 @@ TEST(Heirless, AnAuthorityThatHeardNothingMeanwhileKeepsItsState) {
   EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
 }
 
+/// A recruit seems fit until it has stepped what its snapshot lacks.
+TEST(Heirless, F1521AnAuthorityKeepsItsSeatThoughOneRecruitIsReadyBeforeTheOther) {
+  // At some of these moments the heir has stepped all that is committed, and the other standby has not.
+  for (Duration after = 0ms; after < 280ms; after += 4ms) {
+    SCOPED_TRACE(to_ms(after));
+    Story story;
+    Fixture& match = story.play(wired(2));
+    story.run_for(after);
+    fault::pause(story, node_of(match.roll().newest().seats.at(2)), 271ms);
+    story.run_for(270ms);
+    const RelayId authority = match.roll().newest().seats.front();
+    fault::isolate(story, node_of(authority), 1s);
+    pause_the_only_right_seat(story, node_of(authority), 1s);
+    EXPECT_THAT(match.roll().newest().seats, testing::Contains(authority));
+    story.run_for(1s);
+    story.conclude();
+    EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
+  }
+}
+
 TEST(Heirless, AnAuthorityThatIsBackInTimeRestoresTheMajority) {
   Story story;
   Fixture& match = story.play(wired(2));

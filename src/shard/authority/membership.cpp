@@ -461,6 +461,10 @@ void Membership::begin_change(Instant now) {
   if (ready == 0 && (!may_be_too_many || awaits_a_fit_seat(now))) return;
   // A group that grows takes its new seats together: half way, it might need more of them than at either end.
   if (size < full_size() && lost_.empty() && (ready < recruits || !invitations_.empty())) return;
+  // A recruit seems fit until it has stepped what its snapshot lacks, so it must not forestall reinforce().
+  if (awaits_a_fit_seat(now) && size == kSeatsForFailover && benched_ == SeatId{} && !lost_.empty() &&
+      (ready < recruits || !invitations_.empty()))
+    return;
   const bool awaits_a_fifth = size < full_size() && seats_on(size + ready) == size;
   if (awaits_a_fifth && spans(seating().seats, size) && destination_.relay == kNoRelay) return;
 
