@@ -100,6 +100,7 @@ void Rolls::overhear(const Machine& sender, const between::Message& message, Ins
     const auto* append = std::get_if<seat::Append>(&to_seat->message);
     const auto* ack = std::get_if<seat::Ack>(&to_seat->message);
     if (append != nullptr) overhear(holder.match, *append);
+    if (ack != nullptr && !ack->gap) overhear(holder, seat, *ack);
     if (append != nullptr || (ack != nullptr && !ack->gap && ack->index != LogIndex{}))
       rolls_[holder.match].dealings_[seat].last_at = now;
     if (std::holds_alternative<seat::Dismiss>(to_seat->message)) {
@@ -107,6 +108,17 @@ void Rolls::overhear(const Machine& sender, const between::Message& message, Ins
       rolls_[holder.match].dealings_[holder.seat].last_at = now;
     }
   }
+}
+
+/// A seating of two is in force once both hold it, whether or not its author lives to hear so.
+void Rolls::overhear(const Holder& authority, const Roll::Seat& standby, const seat::Ack& ack) {
+  auto& seatings = rolls_[authority.match].seatings_;
+  const auto pair = std::ranges::find_if(seatings, [&](const auto& seating) {
+    const auto& [written, halves] = seating;
+    return written.first == ack.epoch && written.second <= ack.index && halves.size() == 1 &&
+           std::ranges::is_permutation(halves.front(), std::array{authority.seat, standby});
+  });
+  if (pair != seatings.end()) seatings.erase(seatings.begin(), pair);
 }
 
 void Rolls::enrol(SeatToken token, const Holder& holder) {

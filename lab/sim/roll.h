@@ -87,6 +87,7 @@ class Rolls {
 
   void enrol(SeatToken token, const Holder& holder);
   void overhear(const MatchId& match, const seat::Append& append);
+  void overhear(const Holder& authority, const Roll::Seat& standby, const seat::Ack& ack);
 
   std::map<MatchId, Roll> rolls_;
   std::map<SeatToken, Holder> holders_;

@@ -123,7 +123,7 @@ TEST(APairOfSeats, OutlivesTheCrashOfItsAuthorityAndBecomesWhole) {
     SCOPED_TRACE(to_ms(after));
     AuditedPair pair;
     pair.run_for(after);
-    fault::crash_aloud(pair, 0, 2s);
+    crash_with_notice(pair, 0, 2s);
     pair.run_for(500ms);
     pair.expect_smooth_play(*pair.match->players[0]);
     pair.mend_all_cuts();
@@ -261,6 +261,21 @@ TEST(APairOfSeats, F923OutlivesAnyCrashWhileItSwapsItsStandby) {
   }
 }
 
+/// The leaver may be let go by the other standby, before the pair is known to be committed.
+TEST(APairOfSeats, F1520OutlivesACrashThatIsAnnouncedLateWhileItSwapsItsStandby) {
+  for (Duration after = 500ms; after < 800ms; after += 20ms) {
+    SCOPED_TRACE(to_ms(after));
+    Layout layout = with_a_far_standby(2);
+    layout.sites[1].relays = 2;
+    Story story(layout);
+    const Fixture& match = story.play(wired(1));
+    fault::drain(story, node_of(match.roll().newest().seats[1]), 3s);
+    story.run_for(after);
+    crash_with_notice(story, 0, kForGood, 1500ms);
+    expect_play_and_a_result(story, match);
+  }
+}
+
 TEST(APairOfSeats, F971OutlivesItsAuthoritysCrashAfterItsStandbysQuickRestart) {
   for (Duration away = 2ms; away < 100ms; away += 8ms) {
     SCOPED_TRACE(to_ms(away));
@@ -297,7 +312,7 @@ TEST(APairOfSeats, F201IsMadeWithNoWaitForAThirdSeatThatIsKnownToBeDead) {
   for (const Node victim : {Node{1}, Node{2}}) {
     Story story(three_small_sites());
     const Fixture& match = story.play(wired(1));
-    fault::crash_aloud(story, 0, 3s);
+    crash_with_notice(story, 0, 3s);
     story.run_for(600ms);
     fault::crash_aloud(story, victim, kForGood);
     expect_play_and_a_result(story, match);

@@ -285,7 +285,7 @@ TEST(Unfit, ASeatThatWinsPublishesNothingAndPassesTheMatchOnEvenToADrainingRelay
       fault::cut(story, heir, authority, kForGood, fault::Way::kOutOnly);
       fault::cut(story, authority, fit, kForGood, fault::Way::kOutOnly);
       story.timeline.after(40ms, [&] {
-        fault::crash_aloud(story, authority, kForGood);
+        crash_with_notice(story, authority, kForGood);
         if (drains) fault::drain(story, fit, kForGood);
       });
     });

@@ -33,6 +33,12 @@ inline MatchPlan via_first_relay(MatchPlan plan) {
   return plan;
 }
 
+/// fault::crash_aloud() holds the watcher up now and then. This is for a story that rests on its notice.
+inline void crash_with_notice(World& world, Node relay, Duration span, Duration notice_after = 500us) {
+  world.machines[relay]->crash_aloud(notice_after);
+  fault::crash(world, relay, span);
+}
+
 class Story : public World {
  public:
   explicit Story(Layout mesh_layout = region(), std::uint64_t seed = 1)
