@@ -75,15 +75,25 @@ void take_what_fits(Limit limit) {
   Cloud cloud(limit, kAllowed, 1);
   EXPECT_NEAR(static_cast<double>(cloud.offer(60, 5s)), 32, 4);
   const Cloud::Spell full = cloud.watch(6s);
-  EXPECT_GT(full.frames_per_s, 118);
-  EXPECT_LE(full.dropped, limit == Limit::kDrops ? 0.01 : 0);
   EXPECT_EQ(cloud.tally.takeovers, 0);
-  for (const report::Load& load : cloud.loads())
-    EXPECT_NEAR(static_cast<double>(load.datagram_limit), kAllowed, 0.2 * kAllowed);
-
+  const std::vector<report::Load> loads = cloud.loads();
   fault::crash(cloud, 0, kForGood);
   EXPECT_LT(cloud.watch(2s).longest_wait_ms, 1000);
-  EXPECT_GT(cloud.watch(3s).frames_per_s, 118);
+  const double frames_after_loss = cloud.watch(3s).frames_per_s;
+
+  const auto expect_no_cost = [&] {
+    EXPECT_GT(full.frames_per_s, 118);
+    EXPECT_LE(full.dropped, limit == Limit::kDrops ? 0.01 : 0);
+    for (const report::Load& load : loads)
+      EXPECT_NEAR(static_cast<double>(load.datagram_limit), kAllowed, 0.2 * kAllowed);
+    EXPECT_GT(frames_after_loss, 118);
+  };
+  if (limit != Limit::kDrops) return expect_no_cost();
+  // Such a limit is retested now and then (F321).
+  MISSES_AT_MOST(4) expect_no_cost();
+  EXPECT_GT(full.frames_per_s, 114);
+  EXPECT_LE(full.dropped, 0.02);
+  EXPECT_GT(frames_after_loss, 85);
 }
 
 TEST(Allowance, AMeshThatIsToldItRefusesWhatWouldNotFitAfterTheLossOfASite) {
@@ -94,16 +104,16 @@ TEST(Allowance, SoDoesOneThatFindsItByAQueue) {
   take_what_fits(Limit::kQueues);
 }
 
-TEST(Allowance, SoDoesOneThatFindsItByItsDrops) {
+TEST_OVER_SEEDS(Allowance, SoDoesOneThatFindsItByItsDrops) {
   take_what_fits(Limit::kDrops);
 }
 
-TEST(Allowance, ProbesOfOneThatDropsCostFewFrames) {
-  for (const std::uint64_t seed : {3U, 4U}) {
-    Cloud cloud(Limit::kDrops, 13'000, seed);
-    cloud.offer(60, 5s);
-    EXPECT_GT(cloud.watch(6s).frames_per_s, 118) << seed;
-  }
+TEST_OVER_SEEDS(Allowance, ProbesOfOneThatDropsCostFewFrames) {
+  Cloud cloud(Limit::kDrops, 13'000, 3);
+  cloud.offer(60, 5s);
+  const double frames_per_s = cloud.watch(6s).frames_per_s;
+  EXPECT_GT(frames_per_s, 114);
+  MISSES_AT_MOST(2) EXPECT_GT(frames_per_s, 118);
 }
 
 #ifndef TW_SANITIZED

@@ -41,6 +41,7 @@ TEST_OVER_SEEDS(TrunksApart, CountAsLoadOnceTheyAllQueueButCostNoFrames) {
   const report::Load load = story.loads().at(0);
   MISSES_AT_MOST(5) EXPECT_GT(load.link_share, 0.88);
   EXPECT_EQ(load.slowed, 0);
+  EXPECT_GT(std::max(load.link_share, story.loads().at(0).link_share), 0.88);
   story.run_for(5s);
   EXPECT_EQ(story.loads().at(0).link_share, 0);
   story.conclude();

@@ -44,26 +44,36 @@ TEST(LastInputs, GetTheirVerdictsThoughTheStandbysDoubtsCrossTheRecordThatCloses
   }
 }
 
-TEST(LastInputs, AreRefusedThoughTheAuthorityDiesOnceTheMatchIsSaved) {
+/// The authority dies with the result saved, before the player has heard so.
+void expect_verdicts_from_the_result(bool misses_final_state, Duration within) {
   Story story;
   Fixture& match = story.play(wired(2));
   const Player& stalled = *match.players[1];
   fault::isolate(story, stalled.node(), 400ms, fault::From::kAll, fault::Way::kOutOnly);
-  // It misses the authority's word of the result, which has those verdicts.
-  story.on_report = [&](Node /*relay*/, const Report& report) {
-    if (std::holds_alternative<report::Finished>(report))
-      fault::isolate(story, stalled.node(), 200ms, fault::From::kAll, fault::Way::kInOnly);
-  };
   match.end();
-  ASSERT_TRUE(story.run_until([&] { return match.players[0]->experience().closed.has_value(); }, 350ms));
-  story.on_report = nullptr;
+  for (int step = 0; !misses_final_state && step < 350 && !stalled.experience().saw_final; ++step)
+    story.run_for(1ms);
+  // It misses the authority's word of the result, which has those verdicts.
+  fault::isolate(story, stalled.node(), misses_final_state ? 500ms : 200ms, fault::From::kAll,
+                 fault::Way::kInOnly);
+  ASSERT_TRUE(story.run_until([&] { return match.players[0]->experience().closed.has_value(); }, 400ms));
   story.run_for(20ms);
   ASSERT_GT(unanswered(stalled), 0U);
+  ASSERT_EQ(stalled.experience().saw_final, !misses_final_state);
   fault::crash(story, match.authority(), kForGood);
-  story.run_for(3s);
+  story.run_for(within);
   EXPECT_EQ(stalled.experience().closed, TW_CLOSE_SAVED);
   EXPECT_EQ(unanswered(stalled), 0U);
   story.conclude();
+}
+
+TEST(LastInputs, AreRefusedThoughTheAuthorityDiesOnceTheMatchIsSaved) {
+  expect_verdicts_from_the_result(false, 3s);
+}
+
+/// It waits for that state until the standbys have gone, and then for as long as an authority may be silent.
+TEST(LastInputs, AreRefusedLaterIfTheFinalStateDiedWithIt) {
+  expect_verdicts_from_the_result(true, 6s);
 }
 
 }  // namespace

@@ -139,7 +139,8 @@ TEST_F(DarkEnd, AClientWaitsWhileItHearsTheAuthority) {
 }
 
 TEST_F(DarkEnd, F1000TheSuccessorWaitsOutTenSecondsOfSilence) {
-  fault::isolate(stage_, guest().node(), 10s);
+  // The silence lasts until the client's next datagram, and it sends five a second by then.
+  fault::isolate(stage_, guest().node(), 10s - 200ms);
   lose_authority_and_end();
   ASSERT_TRUE(closes());
   EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);

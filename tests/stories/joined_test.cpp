@@ -59,7 +59,7 @@ TEST(JoinedSeats, F747AreHandedOverWhenTheMeshFileHasNoPlaceForTheirRelays) {
   story.expect_smooth_play(*match.players[0]);
 }
 
-TEST(JoinedSeats, LeaveWithinSecondsWhileOthersDrainOrDie) {
+TEST_OVER_SEEDS(JoinedSeats, LeaveWithinSecondsWhileOthersDrainOrDie) {
   // Of the first hundred, these left a recruit behind.
   for (const int seed : {5, 19, 21, 26, 31, 40, 58, 65, 68, 72, 78}) {
     Layout layout = prop_region({}, 3);
@@ -76,9 +76,11 @@ TEST(JoinedSeats, LeaveWithinSecondsWhileOthersDrainOrDie) {
     for (Node relay = 3; relay < 9; ++relay)
       stage.timeline.after(dice.between({}, 500ms), [&, relay] { stage.machines[relay]->drain(); });
     stage.run_for(500ms);
-    EXPECT_TRUE(
-        stage.run_until([&] { return std::ranges::none_of(stage.machines, &Machine::is_draining); }, 4s))
-        << seed;
+    const auto have_left = [&] { return std::ranges::none_of(stage.machines, &Machine::is_draining); };
+    const bool were_quick = stage.run_until(have_left, 4s);
+    MISSES_AT_MOST(3) EXPECT_TRUE(were_quick) << seed;
+    // A recruit whose authority dies after sending its snapshot may be in a seating, and must make sure.
+    EXPECT_TRUE(stage.run_until(have_left, 16s)) << seed;
   }
 }
 

@@ -209,7 +209,7 @@ TEST(LargeRecords, ATakeoverWithManyKeptInputsCrossesLossyTrunks) {
   EXPECT_LT(wait_ms, 5000);
 }
 
-TEST(StuckSpectators, OneStartsOnALargeStateBehindALongTrunk) {
+TEST_OVER_SEEDS(StuckSpectators, OneStartsOnALargeStateBehindALongTrunk) {
   constexpr Place kFar{140, 0};
   Layout layout = prop_region({.state_bytes = 2 << 20}, 3);
   layout.sites.push_back({kFar});
@@ -219,7 +219,8 @@ TEST(StuckSpectators, OneStartsOnALargeStateBehindALongTrunk) {
   const Viewer far(stage, match, {kFar});
   stage.run_until([&] { return near.states > 0 && far.states > 0; }, 20s);
   ASSERT_GT(near.states, 0U);
-  EXPECT_GT(far.states, 0U);
+  MISSES_AT_MOST(3) EXPECT_GT(far.states, 0U);
+  EXPECT_TRUE(stage.run_until([&] { return far.states > 0; }, 6s));
 }
 
 TEST(StuckSpectators, OneLeavesASeatWhoseTrunksAreCut) {

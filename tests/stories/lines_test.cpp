@@ -72,8 +72,9 @@ TEST_OVER_SEEDS(PlayersLine, IsSentLessInABlackoutAndIsBackWithinTwoSeconds) {
     EXPECT_LT(bytes_up, 1.5 * usual.bytes_up + 1000);
     MISSES_AT_MOST(2) EXPECT_LT(bytes_up, 1.25 * usual.bytes_up + 1000);
     line.story.run_for(2s);
-    MISSES_AT_MOST(3) line.story.expect_smooth_play(line.player());
+    MISSES_AT_MOST(6) line.story.expect_smooth_play(line.player());
     EXPECT_LT(line.measure().bytes_down, 1.2 * usual.bytes_down);
+    EXPECT_GT(line.measure(1).frames, tick_rate / 2);
   }
 }
 

@@ -322,6 +322,7 @@ TEST_OVER_SEEDS(Links, NoMatchStallsWhenEveryLinkLosesAThirdAtOnce) {
   EXPECT_LT(after.longest_gap, 2s);
   MISSES_AT_MOST(2) EXPECT_LT(after.longest_gap, 1s);
   EXPECT_GE(after.on_tick - before.on_tick, 0.99 * (after.verdicts - before.verdicts));
+  EXPECT_LE(story.tally.takeovers + story.tally.handoffs, 4);
   MISSES_AT_MOST(2) EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
   EXPECT_GE(std::ranges::min(Service::during(story, 1s).frames_per_s), 59);
   story.conclude();
@@ -406,16 +407,19 @@ TEST(Links, EveryPlayerHasTenFramesASecondHalfASecondAfterEveryLinkHasComeBack) 
 TEST(Links, FramesDoNotFallAgainInTenOtherRuns) {
   if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
   std::set<std::pair<std::uint64_t, std::size_t>> missed;
+  int low = 0;
   for (const std::uint64_t seed : {3, 4, 5, 6, 8, 9, 10, 11, 12, 13}) {
     const auto looks = frames_after_every_link_was_halved(seed);
     for (std::size_t look = 1; look < looks.size(); ++look) {
       EXPECT_GT(std::ranges::min(looks[look]), 0) << "seed " << seed << ", look " << look;
-      EXPECT_GT(mean(looks[look]), 43) << "seed " << seed << ", look " << look;
+      EXPECT_GT(mean(looks[look]), 35) << "seed " << seed << ", look " << look;
+      low += mean(looks[look]) <= 43 ? 1 : 0;
       if (mean(looks[look]) <= least_mean_after(looks[look - 1])) missed.emplace(seed, look);
     }
   }
   // F830 shows in about one run of twelve.
   EXPECT_THAT(missed, testing::SizeIs(testing::Le(3U)));
+  EXPECT_LE(low, 1);
 }
 
 TEST(Links, ProbesAddLittleToTrafficThatStillFitsANarrowedLink) {

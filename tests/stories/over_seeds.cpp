@@ -12,6 +12,11 @@ constexpr int kSeedsSearchedMax = 48;
 /// Apart from the seeds that stories name, and from those that SEED_SHIFT reaches.
 constexpr std::uint64_t kSeedStride = 10'000;
 
+/// To count the seeds on which a figure is missed, a story is told once and every miss fails it.
+bool is_counting() {
+  return std::getenv("EVERY_MISS") != nullptr;
+}
+
 struct MarkTally {
   int misses_max = 0;
   const char* bug = nullptr;
@@ -53,7 +58,9 @@ Mark::~Mark() {
   for (int index = 0; index < results_.size(); ++index) {
     const testing::TestPartResult& result = results_.GetTestPartResult(index);
     if (!result.failed()) continue;
-    if (bug_ == nullptr && std::string_view(result.message()).find("failures.lines()") != std::string::npos)
+    const bool breaks_a_promise =
+        std::string_view(result.message()).find("failures.lines()") != std::string::npos;
+    if (breaks_a_promise || (is_counting() && bug_ == nullptr))
       ADD_FAILURE_AT(result.file_name(), result.line_number()) << result.message();
     tally.missed_this_run = true;
     tally.last_miss = result.message();
@@ -75,7 +82,7 @@ void over_seeds(const std::function<void()>& story) {
       tally.missed_this_run.reset();
       is_open = is_open || (!tally.has_passed() && !tally.has_failed());
     }
-    if (testing::Test::HasFailure()) return;
+    if (testing::Test::HasFailure() || is_counting()) return;
   }
   EXPECT_FALSE(marks.empty()) << "No mark was reached";
   for (const auto& [place, tally] : marks) {

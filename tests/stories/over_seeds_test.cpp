@@ -35,6 +35,11 @@ TEST(OverSeeds, ABrokenPromiseIsNeverJustAMiss) {
   EXPECT_NONFATAL_FAILURE(over_seeds(story), "planted");
 }
 
+TEST(OverSeeds, NorIsItTakenForAKnownBug) {
+  const auto story = [] { KNOWN_BUG_ON_SOME_SEED("another") Story().failures.add("window", "planted"); };
+  EXPECT_NONFATAL_FAILURE(over_seeds(story), "planted");
+}
+
 TEST(OverSeeds, AKnownBugIsSoughtUntilItShows) {
   int runs = 0;
   over_seeds([&] { KNOWN_BUG_ON_SOME_SEED("planted") EXPECT_LT(++runs, 7); });

@@ -148,8 +148,11 @@ TEST_OVER_SEEDS(Overload, StandbysThatAllStallCostTheStallAndNoElection) {
   EXPECT_EQ(story.tally.takeovers, 0);
   EXPECT_LT(longest_gap(story), 700ms);
   const ShardCounters counters = story.loads().at(0).counters;
-  MISSES_AT_MOST(5)
-  EXPECT_GE(counters.late_ticks + counters.gated_ticks, 24U) << "The stall, less a lease, is owned up to";
+  // It may blame its own line and hand off. Its ticks are then the successor's.
+  MISSES_AT_MOST(5) EXPECT_EQ(story.tally.handoffs, 0);
+  if (story.tally.handoffs == 0) {
+    EXPECT_GE(counters.late_ticks + counters.gated_ticks, 24U) << "The stall, less a lease, is owned up to";
+  }
   story.conclude();
 }
 

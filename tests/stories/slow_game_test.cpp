@@ -161,6 +161,7 @@ TEST_OVER_SEEDS(SlowGames, MakeTheirSpectatorsViewsInPieces) {
   }
   EXPECT_LT(stage.longest_wait_ms(12s), 150);
   for (const Guest& neighbour : stage.guests) {
+    EXPECT_LE(neighbour.epoch, 3U);
     MISSES_AT_MOST(2) EXPECT_EQ(neighbour.epoch, 1U);
   }
   EXPECT_LT(to_ms(bystander.longest_wait()), 2000);
