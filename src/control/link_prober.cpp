@@ -111,8 +111,11 @@ void LinkProber::follow(const Link& link) {
 }
 
 double LinkProber::target(const Link& link) const {
-  if (link.limited) return link.proven * (is_narrowed(link) || has_given_way(link) ? kLiftedBy : kRetriedBy);
   const double expected = link.use + link.coming;
+  // Such a limit holds nothing back, and lapses unless probes meet it. On a lossy path each would seem to.
+  const bool is_far_off = expected < kUseWorthProbing && link.proven >= kProvenAhead * kUseWorthProbing;
+  if (link.limited && (!is_far_off || is_narrowed(link)))
+    return link.proven * (is_narrowed(link) || has_given_way(link) ? kLiftedBy : kRetriedBy);
   if (expected < kUseWorthProbing || link.proven >= kProvenAhead * expected || link.busy >= kBusyMax)
     return 0;
   const double foreseen =

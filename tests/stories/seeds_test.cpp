@@ -30,6 +30,10 @@ TEST(Seeds, LetNoFrameThatWaitsOnATrunkFollowTheRelease) {
   EXPECT_THAT(run_seed(97100349, nullptr, true).failures, testing::IsEmpty());
 }
 
+TEST(Seeds, F1492LetNoQuietRelayKeepProbingLossyTrunks) {
+  EXPECT_THAT(run_seed(436).failures, testing::IsEmpty());
+}
+
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream trace;
