@@ -55,3 +55,30 @@ The two bugs above remain the likeliest cause.
 ## A saturated repeat
 
 120 relays at 24 sites ran on five saturated cores, with no players. A site was killed and four disks were emptied, and all 252 results were read back. That is one run, and its record was not kept.
+
+## Saturated, with players
+
+`many_relays.py upheaval` now starts a Lantern client for each ticket, and asks again for a minute if a last reading fails. Each run had two players a match, killed a site of four, and kept its disks.
+The cores were over 99% busy, partly with other trials and a compiler. No datagrams were dropped on purpose, since this kernel has no `netem`.
+
+| Relays, sites, cores | Disks emptied | Saved, and read back at the first try | Readings meanwhile | Of those, no answer | Slowest reading, s | On four living disks, and on five |
+|---|---|---|---|---|---|---|
+| 96, 24, 4 | 3 | 362 of 362 | 1,928 | 1 | 1.0 | 81, 281 |
+| 96, 24, 2 | 8 | 256 of 256 | 422 | 8 | 1.8 | 49, 207 |
+| 96, 24, 2, each taken away for a fifth of the time, up to 0.6 s at once | 12 | 210 of 210 | 284 | 7 | 1.9 | 48, 162 |
+| 192, 48, 4 (18 GB) | 12 | 120 of 120 | 78 | 0 | 2.4 | 12, 108 |
+
+None was denied, changed, `unavailable` or timed out. All 16 with no answer asked an emptied relay within 6 s of its kill, and were refused or reset. Three matches of the third run were never saved, and each had lost two seats.
+
+**That shows little.** At the first run's rate, 948 results would all be read three times in four.
+
+## What the first run really recorded
+
+The lab of that run, at 2975cc7, reported "its saved result could not be read back" for anything but a 200. It kept no status.
+
+- It gave up 8 s after its last success, and a call timed out after 4 s. So two time-outs were enough, or 8 s of `unavailable`, or one 4xx.
+- 961 parts shared 3,611 results, under four each. So a part's successes did little to extend those 8 s.
+- Each part asked only five or six relays, on machines that stalled for up to 3.1 s.
+- Nobody looked at a disk, and nobody asked again later.
+
+So the record fits a time-out, or a true `unavailable`, as well as a loss. It never showed a loss or a wrong answer, and nothing can now tell which it was.
