@@ -37,7 +37,7 @@ The relays printed each link that they opened or displaced, and each unknown han
 
 | Relay | Pauses | After which the filter dropped datagrams | Kernel's drops: the filter's, a full socket's | Unknown handles, displaced links | Timely inputs that lost their ticks |
 |---|---|---|---|---|---|
-| 0.7.0 | 210 | 57 | Over 49,000, 0 | 0, 0 | 2,851 of 228,744 |
+| 0.7.0 | 210 | 57 | 51,999, 0 | 0, 0 | 2,851 of 228,744 |
 | With the fix of [F1300](F1300-a-pause-passed-for-reading.md) | 208 | 35 | 25,517, 0 | 0, 0 | 340 of 148,743 |
 
 Inputs were lost only in rounds in which the relay's own filter dropped datagrams, which its log calls a full socket. That is what seed 5007 showed, though its record was not at hand.
