@@ -10,6 +10,9 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [F632-one-verdict-on-a-slow-machine.md](F632-one-verdict-on-a-slow-machine.md) | Judging a slow machine once, and the rules for one match that had to stay |
+| [F641-inputs-without-a-link.md](F641-inputs-without-a-link.md) | Inputs that a restarted relay can take |
+| [limits-attacked-again.md](limits-attacked-again.md) | A second reader's attempt on each proof of a limit |
 | [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
 | [support-and-succession.md](support-and-succession.md) | One judge of health for each pair of shards, a fixed succession, and a notice of death |
 | [limits-attacked.md](limits-attacked.md) | Which of five limits no design can remove, and the designs that were tried against them |
@@ -65,6 +68,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [site-ids.md](site-ids.md) | Giving a site an id, in place of inferring its renaming |
 | [idempotent-creation.md](idempotent-creation.md) | How a repeated creation gets the same match |
 | [open-places.md](open-places.md) | Who chooses a newcomer's place, and why some refusals are logged |
 | [tracing-trouble.md](tracing-trouble.md) | Replaying a failed call, and getting both states of a divergence |
@@ -90,6 +94,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [where-the-time-goes.md](where-the-time-goes.md) | A full house's cores and waits, beside their limits |
 | [density-beside-0.5.0.md](density-beside-0.5.0.md) | Every run behind 0.6.0's densities |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every run of 0.7.0 beside 0.6.0 |
 | [the-gap-to-0.5.0.md](the-gap-to-0.5.0.md) | Both builds profiled side by side |
@@ -120,6 +125,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
+| [card.md](card.md) | Delivering players' packets as a network card would |
 | [fleet-one-command.md](fleet-one-command.md) | A fleet as one command on each machine, and one region on 20 real ones |
 | [a-test-that-raced-the-first-sweep.md](a-test-that-raced-the-first-sweep.md) | A test that failed only at one speed |
 | [simulator.md](simulator.md) | Where the simulator watches from, its faults, and what it found |

@@ -1,0 +1,56 @@
+# Where the time goes, before the speed work
+
+**This is four relays on one machine, and not the launch.** The last run at full size is in [the-launch-again.md](the-launch-again.md): 108,600 matches filled 1,456 of 2,048 cores, and eight machines whose hosts took their cores had 78% of the long waits.
+Nothing has since changed what a match costs, so a repeat would spend 400 core-hours to show that again. This table chooses what to speed up. It is to be made again on real machines, with a region and then the launch.
+
+**Method.** A full house: four relays on one core each of a quiet 32-core EPYC virtual machine are asked, unevenly, for more matches of Skyline Brawl than fit. After 8 s at full load the busiest dies.
+`perf record -e cpu-clock -F 499 -g` sampled those four cores for 6 s before the death and 6 s after it, and each sample was sorted by its stack. 0.7.0 and ddc947f1 (its losses mended, and the verdict on slow machines) ran in turn, three times each.
+The host took 0.0%, all twelve runs held the service level, and none had a violation.
+
+## Beside the limit
+
+| | 0.7.0 | ddc947f1 | The limit | How that was counted |
+|---|---|---|---|---|
+| Sockets: matches a paid core | 85.9, 86.8, 94.8 | 83.5, 87.3†, 84.9 | About 245 | A busy core's limit, times 85% busy, times three survivors of four |
+| Sockets: a busy core | 148, 156, 153 | 151, 160†, 148 | About 385 | Ten datagrams in and ten out by `recvmmsg` and `sendmmsg`, 43 µs, and nothing else |
+| AF_XDP: a paid core | 120.9, 129.8, 118.5 | 120.4, 136.3, 115.6 | About 590 | As above |
+| AF_XDP: a busy core | 229, 236, 234 | 209, 255, 215 | About 925 | 18 µs: 14 for those datagrams on a veth, and 4 for the cipher, the game, frames and waking |
+
+The limits come from earlier trials of bare packet loops and a flat tick, on a machine of the same kind. So a paid core is 2.9 times short of its limit on sockets, and 4.9 times on AF_XDP.
+The mends' cost is within the runs' spread, though two of three AF_XDP runs are 8 to 11% lower a busy core than any of 0.7.0's. `tidewater-lab compare` can tell.
+
+† One relay's core was only 7% busy in this run while its matches played, so its thread had probably escaped the confinement. It is left out of the next table.
+
+## What the cores did
+
+Percent of each core, from the least to the most among the relays and runs of ddc947f1.
+
+| | The relay's own code | Games' processes | Sending | Receiving | Other kernel | Disk | Idle |
+|---|---|---|---|---|---|---|---|
+| Sockets, in health | 16 to 24 | 3 to 4 | 18 to 27 | 5 to 8 | 3 to 4 | 0 to 1 | 35 to 54 |
+| Sockets, survivors | 24 to 29 | 3 | 28 to 32 | 8 to 9 | 3 to 5 | 0 to 1 | 26 to 31 |
+| AF_XDP, in health | 21 to 32 | 4 to 6 | 1 | 9 to 18 | 3 to 7 | 0 to 1 | 36 to 60 |
+| AF_XDP, survivors | 36 to 43 | 4 to 5 | 1 to 4 | 17 to 22 | 4 to 7 | 0 to 1 | 25 to 37 |
+
+Idle cores wait for the next beat. They are kept empty by admission, as a reserve for a site's loss and a margin for the scheduler.
+
+## Single requests, and the phases of a failure
+
+Milliseconds, as the median and the 99th percentile. Each cell has the three runs of ddc947f1.
+
+| | Sockets | AF_XDP | 0.7.0's 99th, both ways | The least |
+|---|---|---|---|---|
+| An input's verdict, beyond the round trips | 14, 14, 14; 27, 27, 27 | 18, 15, 16; 34, 33, 34 | 27 to 34 | About half a tick, 8 |
+| Its confirmation, likewise | 31, 31, 31; 116, 118, 117 | 35, 32, 33; 132, 120, 131 | 116 to 131 | The latest player's lateness, up to 150 |
+| From the death until play resumes | 126, 127, 124; 190, 193, 218 | 149, 137, 131; 200, 219, 221 | 166 to 235 | The silence that proves a death, and a round of votes |
+| Until a match has three seats again | 582, 614, 577; 715, 868, 766 | 590, 590, 580; 829, 726, 841 | 697 to 880 | Not counted |
+| A creation that a full mesh took | None; 1,084 and 1,870; 102 and 114 | 135 and 902; 213 and 1,861; 1,124 and 2,352 | 650 to 3,880 | Two round trips |
+
+The reports have no 90th percentile. The longest resumption was 269 ms, so the tail beyond the median is about as long again. Why those matches were last was not traced.
+
+## What follows
+
+1. **The cores are mostly held back, and not busy.** Survivors run at 63 to 75%. At 85% a paid core would hold about a fifth more, with no cheaper tick.
+2. **On sockets, half of the busy time is the kernel's packets,** four fifths of that in sending. Only fewer datagrams or another way to send can touch it.
+3. **On AF_XDP, the relay's own code is 55% of the busy time,** and the lab's veth much of the rest. That is where a row for each player pays.
+4. **Disks and the game do not matter** for this game.
