@@ -13,14 +13,15 @@
 namespace tw::sim {
 
 /// A machine. The relays come first, in the mesh's order.
-using Node = std::uint8_t;
+using Node = std::uint16_t;
 
 /// A node has an address on each of its interfaces.
 inline Address address_of(Node node, std::uint8_t interface, std::uint16_t port) {
-  return Address::from_v4({10, 0, node, interface}, port);
+  return Address::from_v4(
+      {10, static_cast<std::uint8_t>(node >> 8), static_cast<std::uint8_t>(node), interface}, port);
 }
 inline Node node_of(const Address& address) {
-  return address.ip[14];
+  return static_cast<Node>(address.ip[13] << 8 | address.ip[14]);
 }
 
 struct Datagram {

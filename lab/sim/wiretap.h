@@ -92,7 +92,8 @@ class Wiretap : Outlet {
   /// The same, but these hear only what arrives, and only for one life.
   std::map<std::pair<Peer, Life>, Trunks> trunk_ends_;
   std::map<Bytes, Cargo> under_way_;  ///< By datagram.
-  std::bitset<256> spectators_;  ///< Nodes whose links are not tapped: their diaries say all that matters.
+  /// Nodes whose links are not tapped: their diaries say all that matters.
+  std::bitset<std::numeric_limits<Node>::max() + 1> spectators_;
   std::map<std::pair<Node, SeatToken>, SliceStore> slices_;  ///< By sender and receiver.
   Bytes opened_;
   Bytes unsent_;
