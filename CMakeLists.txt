@@ -72,10 +72,11 @@ add_subdirectory(lab/play)
 add_subdirectory(lab/bench)
 add_subdirectory(lab/sim/witness)
 add_subdirectory(lab/sim)
+add_subdirectory(lab/house)
 
 find_package(CLI11 REQUIRED)
 add_executable(tidewater-lab lab/main.cpp)
-target_link_libraries(tidewater-lab PRIVATE tw_bench tw_fleet tw_play tw_trial tw_sim CLI11::CLI11 $<TARGET_NAME_IF_EXISTS:PkgConfig::jemalloc>)
+target_link_libraries(tidewater-lab PRIVATE tw_bench tw_fleet tw_play tw_trial tw_sim tw_house CLI11::CLI11 $<TARGET_NAME_IF_EXISTS:PkgConfig::jemalloc>)
 
 add_subdirectory(audit)
 

@@ -7,6 +7,7 @@
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/machine.h"
 #include "lab/fleet/rehearsal.h"
+#include "lab/house/house.h"
 #include "lab/network/veth_network.h"
 #include "lab/play/play.h"
 #include "lab/sim/sweep.h"
@@ -239,6 +240,31 @@ void add_sim(CLI::App& app, int& status) {
   command->callback([&status, sweep] { status = sim::run_sweep(*sweep, std::cout); });
 }
 
+void add_house(CLI::App& command, const house::Plan& usual, int& status) {
+  const auto plan = std::make_shared<house::Plan>(usual);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--seed", plan->seed, "It decides all that is left to chance")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
+  command.add_option("--sites", plan->sites, "Each has one relay, with one core")->check(CLI::Range(4, 8));
+  command.add_option("--asked", plan->asked, "Matches for each core")->check(CLI::Range(1, 500));
+  command.add_option("--tick-us", plan->tick_us, "What a match's tick costs, as a trial's cost.tick_us")
+      ->check(CLI::Range(10.0, 1000.0));
+  command
+      .add_option("--weight", plan->weight, "Each simulated match stands for so many: quicker, and coarser")
+      ->check(CLI::Range(1, 16));
+  command.add_option("--spell-s", plan->spell_s, "How long the slow spell lasts; 0 for none")
+      ->check(CLI::Range(0, 120));
+  command.add_option("--spell-cost", plan->spell_cost, "Meanwhile all work costs so many times as much")
+      ->check(CLI::Range(1.0, 10.0));
+  command.add_option("--spell-stolen", plan->spell_stolen, "And this share of the time is lost in stalls")
+      ->check(CLI::Range(0.0, 0.9));
+  command.callback([&status, plan] {
+    const house::Figures figures = house::play(*plan);
+    house::print(figures, std::cout);
+    status = figures.failures.empty() ? 0 : kPromiseBroken;
+  });
+}
+
 CLI::Option* add_game(CLI::App& command, bench::GameChoice& game) {
   CLI::Option* const module =
       command.add_option("--game", game.module, "A game module, in place of Skyline Brawl")
@@ -307,6 +333,10 @@ int run(int argc, char** argv) {
   add_bench(app, status);
   add_compare(app, status);
   add_sim(app, status);
+  add_house(*app.add_subcommand("house", "Simulate a full mesh that loses its busiest relay"),
+            house::Plan::full_house(), status);
+  add_house(*app.add_subcommand("cell", "Simulate a full cell whose busiest machine turns slow"),
+            house::Plan::full_cell(), status);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

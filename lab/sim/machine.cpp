@@ -325,6 +325,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const Instant heard_until = machine_.now();
     read_inbox([&](Datagram& datagram, Instant at) {
       work_on(datagram.bytes.size(), 1);
+      if (machine_.prices) worked_ += machine_.prices->of_reading(datagram.bytes);
       // An empty one stands for a datagram of some match that the story leaves out.
       if (!datagram.bytes.empty()) shard_.receive(datagram.bytes, datagram.from, at);
     });
@@ -347,8 +348,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
   }
 
   void work_on(std::size_t bytes, std::int64_t weight) {
-    const Starvation& starvation = machine_.starvation;
-    const auto each = std::chrono::duration_cast<Duration>(starvation.per_datagram / starvation.core_share);
+    const Starvation& starved = machine_.starvation;
+    const auto each = std::chrono::duration_cast<Duration>(starved.per_datagram / starved.core_share);
     worked_ += each * weight + each * static_cast<std::int64_t>(bytes) / kBytesPerDatagramOfWork;
   }
 
@@ -379,6 +380,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
     work_on(size, 2);
+    if (const std::optional<Prices>& list = machine_.prices)
+      worked_ += node_of(to) < machine_.around_.mesh->relays.size() ? list->of_trunks(size) : list->down;
     return hold(to, size, not_after);
   }
   void flush() override { send_held(); }
@@ -388,6 +391,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   void thin_inputs(double share) override { sieve_ = input_sieve(share); }
   void report(Report report) override {
     if (process_.ended) return;
+    if (auto* const load = std::get_if<report::Load>(&report)) load->real_time = machine_.prices.has_value();
     machine_.around_.observer.reported(machine_, report);
     if (const auto* const load = std::get_if<report::Load>(&report)) machine_.weigh_memory(port_, *load);
     if (machine_.loses_cuts && std::holds_alternative<recording::Cut>(report))

@@ -8,6 +8,7 @@
 #include "lab/sim/fallible_host.h"
 #include "lab/sim/memory_recordings.h"
 #include "lab/sim/network.h"
+#include "lab/sim/prices.h"
 #include "store/memory_store.h"
 
 namespace tw {
@@ -126,6 +127,8 @@ class Machine : public Host {
   std::optional<PortIndex> muted_port;   ///< Or what it sends.
   /// What a step of the game takes.
   Duration step_cost{};
+  /// With these, its shards also say that they run in real time.
+  std::optional<Prices> prices;
   GameProcesses game_processes;
   /// The share of a shard's spare time that other matches would fill. It counts as load, and delays nothing.
   double crowding = 0;

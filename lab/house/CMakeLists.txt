@@ -1,0 +1,1 @@
+tidewater_component(house tw_sim)
