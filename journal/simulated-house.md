@@ -34,7 +34,7 @@ Their trunks carried 30 times the usual bytes just then, with no snapshot or che
 
 ## Figures
 
-Of the relay as it was on the way to 0.8.0, with [the verdict on slow machines](F632-one-verdict-on-a-slow-machine.md). Ranges are over seeds.
+Of the relay after 0.7.0, with [the verdict on slow machines](F632-one-verdict-on-a-slow-machine.md). Ranges are over seeds.
 
 | `house` | Whole, seed 1 | `--weight 12`, seeds 1 to 12 |
 |---|---|---|
@@ -51,14 +51,15 @@ Of the relay as it was on the way to 0.8.0, with [the verdict on slow machines](
 Real relays of 0.7.0 were measured at 81 to 87 a core, with 99.99% on time over 20 s. Nothing was fitted to that, but it is one point, and the total price came from the same kind of machine.
 The prototype had 41% late in the first second, but at 89% busy and with dear takeovers. One match of the whole run moved between sound relays in the calm.
 
-| `cell` | `--sites 6 --weight 16`, seeds 1 to 12 |
-|---|---|
-| Matches admitted a core | 77 to 80 |
-| Sound relays' busy share, % | 53 to 56 |
-| Their frames on time, % | 99.985 to 100 |
-| First wait; later, ms | 64 to 89; 56 to 81 |
-| No seat left on the slow machine, s | 8.7 to 13.2, and once **19.7** |
-| Moves between sound relays; most of one match | 0; 1 |
+| `cell` | Whole, seed 1 | `--sites 6 --weight 16`, seeds 1 to 12 |
+|---|---|---|
+| Matches admitted a core | 85.9 | 77 to 80 |
+| Sound relays' busy share, % | 60.8 | 53 to 56 |
+| Their frames on time, % | 100 | 99.985 to 100 |
+| First wait; later, ms | 88; 64 | 64 to 89; 56 to 81 |
+| No seat left on the slow machine, s | **17.3**, of 258 | 8.7 to 13.2, and once **19.7** |
+| Moves between sound relays; most of one match | 1 of 96; 1 | 0; 1 |
+| A run's cost | 585 CPU-seconds, 6.5 GB | About 20 s |
 
 **F1540, not traced.** In seed 5 the slow machine kept a seat for 19.7 s, where the aim is a tenth of its seats after 20. Stalls here last 2 to 30 ms, and the verdict counts only those of 20, which may be why it is slow in all.
 The slow machine's link is not narrowed, which is the case that real fleets found hardest.
