@@ -48,7 +48,9 @@ Of the relay after 0.7.0, with [the verdict on slow machines](F632-one-verdict-o
 | On time through the spell, % | 100 | 99.89 to 100 |
 | A run's cost | 140 CPU-seconds, 2.9 GB | About 6 s |
 
-Real relays of 0.7.0 were measured at 81 to 87 a core, with 99.99% on time over 20 s. Nothing was fitted to that, but it is one point, and the total price came from the same kind of machine.
+Seed 2 of the whole house admitted 81.8, with 66.6% busy, 99.97% on time after the kill and 0.14% late in its first second.
+[Real relays](where-the-time-goes.md), profiled after the prices were set, admitted 83.5 to 87.3 a core, and their survivors were 69 to 74% busy. Their play resumed in 124 to 127 ms at the median, but 190 to 218 at p99, a tail that is missing here.
+That profile also has the kernel's sending at over three times its receiving, where this list has them nearly equal. So the list should be made again from it before it judges a change that thins frames.
 The prototype had 41% late in the first second, but at 89% busy and with dear takeovers. One match of the whole run moved between sound relays in the calm.
 
 | `cell` | Whole, seed 1 | `--sites 6 --weight 16`, seeds 1 to 12 |
