@@ -125,6 +125,12 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 
 | File | Decision |
 |---|---|
+| [stories-over-seeds.md](stories-over-seeds.md) | Stories that do not hang on their seed |
+| [simulated-house.md](simulated-house.md) | A full house and a full cell on simulated time |
+| [violations-on-starved-hosts.md](violations-on-starved-hosts.md) | What the checker finds on a starved host, and why |
+| [tried-on-real-relays-operators.md](tried-on-real-relays-operators.md) | The mends since 0.7.0, tried as an operator |
+| [tried-on-real-relays-players.md](tried-on-real-relays-players.md) | The same, as players and a backend |
+| [tried-on-real-relays-hosts.md](tried-on-real-relays-hosts.md) | The same, on slow and crowded hosts |
 | [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
 | [card.md](card.md) | Delivering players' packets as a network card would |
 | [fleet-one-command.md](fleet-one-command.md) | A fleet as one command on each machine, and one region on 20 real ones |
