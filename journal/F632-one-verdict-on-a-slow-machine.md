@@ -65,7 +65,19 @@ Rehearsed fleets of five machines on quiet cores, three runs each, of the first 
 | Only a narrow link | **3, 5**, 1 | 0 | **A third to a half, twice** | **1,513, 1,597, 1,469** | 420, **1,443**, 0 |
 | Two slow among eight (two runs set up) | **3, 3** | **5, 6** | 0 | **5,819, 6,592** | **1,653, 1,151** |
 
-The shared verdict and the earlier suspicion came after these. The runs that should have measured them were void, since their host was itself overloaded. So the last two rows may still be so.
+The shared verdict, the earlier suspicion and [a vote for each site](F1530-a-sound-relay-took-the-blame.md) came after these. So 09f3cd62 ran in turn with 0.7.0, three times each, with four cases side by side on 32 quiet cores.
+No run broke a promise or lost a result. Each cell has 0.7.0's runs, and then today's. Bold figures miss the limit.
+
+| Case | Most moves of a match (2) | Moves between sound relays (3) | Its standbys left, % (10) | First wait, ms (999) |
+|---|---|---|---|---|
+| Network | 1, 1, 1; 1, 1, 1 | None; none | **51, 61, 60**; 0, 0, 0 | **1,487, 1,794, 1,362**; **1,077, 1,576, 1,176** |
+| Wires | **9, 28, 13**; 1, 1, 1 | **30, 121, 34**; none | Not judged | 918, 984, **1,001**; 985, 868, 801 |
+| Only a narrow link | **5, 3, 9**; **3**, 1, **3** | None; none | **43, 52, 66**; **30, 53, 31** | **1,821, 1,767, 1,746**; **1,663, 1,737, 1,814** |
+| Two slow among eight | **4, 4**; **3** | **5, 8**; 1 | **63, 62**; 0 | **6,827, 7,492**; **6,731** |
+
+On wires every term held three times, though the slow machine's own players waited up to 7.5 s. With two among eight, one of 0.7.0's runs and two of today's did not set up, since the fleet was not calm beforehand. Whether that is the crowded machine or the verdict is not known.
+**A link that is only narrow still escapes the verdict.** My guess is that it is sound again once some matches have left, so the evidence leaks away.
+
 With a clock slewed by 8.3%, a real match is back at 60.0 ticks a second, and `mesh check` names the relay. The cost to an idle control plane, four medians of eight ten times a second, was not measured.
 
 The new stories ran on 21 seeds. Two missed once each, and were not traced (F1472): beside a narrow link two players still had only 32 and 40 frames a second, and a match whose players were deaf moved again after 52 s.
