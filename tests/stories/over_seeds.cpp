@@ -101,4 +101,13 @@ void over_seeds(const std::function<void()>& story) {
   }
 }
 
+void tell_story(const std::function<void()>& story) {
+#ifdef TW_SANITIZED
+  Telling telling;
+  story();
+#else
+  over_seeds(story);
+#endif
+}
+
 }  // namespace tw::sim

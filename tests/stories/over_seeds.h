@@ -23,6 +23,8 @@ inline std::uint64_t shifted(std::uint64_t seed) {
 /// Tells the story on one seed after another, until each of its marks is decided. Whatever is not marked must
 /// hold on all of them.
 void over_seeds(const std::function<void()>& story);
+/// The same. But a sanitizer needs only one telling, and would take minutes over more, so it judges no mark.
+void tell_story(const std::function<void()>& story);
 
 /// While it lives, this thread's failures are counted against the mark at its line. A broken promise never
 /// is.
@@ -53,7 +55,7 @@ class Mark {
     void TestBody() override;                          \
   };                                                   \
   TEST(suite, name) {                                  \
-    over_seeds([] { suite##name##Run().TestBody(); }); \
+    tell_story([] { suite##name##Run().TestBody(); }); \
   }                                                    \
   void suite##name##Run::TestBody()
 #define TEST_F_OVER_SEEDS(fixture, name) TEST_F_OVER_SEEDS_AS(fixture##OverSeeds, name, fixture)
