@@ -1,5 +1,6 @@
 // Standbys that are short of time do with checkpoints.
 #include "lab/sim/onlooker.h"
+#include "shard/load/replay_budget.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -65,6 +66,35 @@ TEST_F(Checkpoints, AreNotForAGameThatIsCheaperToReplay) {
   const Work work = during(3s);
   EXPECT_EQ(work.checkpoints, 0);
   EXPECT_GT(work.steps.at(seat(2)), 160);
+}
+
+TEST_F(Checkpoints, AreNotForALightGameOnASlowedMachine) {
+  for (const auto& machine : story_.machines) {
+    machine->crowding = 0.87;
+    machine->step_cost = 12us;
+  }
+  story_.run_for(3s);
+  EXPECT_EQ(during(3s).checkpoints, 0);
+  story_.conclude();
+  EXPECT_TRUE(match_.result().value().checked);
+}
+
+TEST_F(Checkpoints, AreWeighedAtWhatTheyLatelyTook) {
+  const Game& game = *story_.game;
+  ReplayBudget budget;
+  const auto measure = [&](Duration step, Duration end) {
+    for (int sample = 0; sample < 100; ++sample) {
+      budget.charge(game, 16, 16 * step);
+      budget.charge(game, ReplayBudget::End::kPacking, end);
+      budget.charge(game, ReplayBudget::End::kTaking, end);
+    }
+  };
+  measure(40us, 100us);
+  EXPECT_NEAR(budget.saving(game), 0.75, 0.01);
+  measure(40us, 700us);
+  EXPECT_FALSE(budget.is_sheddable(game));
+  for (Instant now; now < Instant{} + 60s; now += 100ms) budget.account(100ms, 0, now);
+  EXPECT_TRUE(budget.is_sheddable(game));
 }
 
 TEST_F(Checkpoints, LeaveAFirstHeirHalfASecondToMakeUp) {

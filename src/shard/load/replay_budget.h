@@ -1,6 +1,7 @@
 // How many of a shard's standbys replay their matches. The others fetch checkpoints instead.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/time.h"
@@ -18,10 +19,15 @@ class ReplayBudget {
     double lot = 0;  ///< From 0 up to 1, and fixed for the seat.
   };
 
+  /// Of a checkpoint.
+  enum class End : std::uint8_t { kPacking, kTaking };
+
   /// One turn of the shard has ended, after it had had this much time to spare. `late_ticks` is its total.
   void account(Duration spare, std::uint64_t late_ticks, Instant now);
   /// A standby took this long over so many steps of its game.
   void charge(const Game& game, std::int64_t steps, Duration taken);
+  /// This shard took so long over its end of one checkpoint.
+  void charge(const Game& game, End end, Duration taken);
 
   /// The share of the cost of a game's replay that checkpoints are known to save.
   [[nodiscard]] double saving(const Game& game) const;
@@ -30,6 +36,15 @@ class ReplayBudget {
   [[nodiscard]] bool allows(const Game& game, Rank rank) const;
 
  private:
+  /// Of one game, on this shard.
+  struct Costs {
+    Duration step{};
+    Duration guess;
+    std::array<Duration, 2> ends;
+  };
+
+  Costs& costs_of(const Game& game);
+
   /// One for the first heirs, and one for the rest.
   static constexpr double kEveryone = 2;
 
@@ -39,7 +54,7 @@ class ReplayBudget {
   std::uint64_t late_ticks_ = 0;
   Duration spare_{};
   Duration replaying_{};
-  std::map<GameVersion, Duration> step_costs_;
+  std::map<GameVersion, Costs> costs_;
 };
 
 }  // namespace tw
