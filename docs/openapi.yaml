@@ -740,6 +740,7 @@ components:
               late_ticks: *count
               gated_ticks: *count
               deep_ticks: *count
+              why: {enum: [thread, line, players, way_in, game, drain, ailing, placement]}
     States:
       type: object
       required: [game, agreed_tick, noticed_tick, tick, state_bytes, authority_hex, standby_hex]

@@ -61,8 +61,10 @@ void Announcer::repeat_route(Instant now) {
       now);
 }
 
-void Announcer::announce_heir(RelayId heir, Instant now) {
-  announce(report::Activity::Kind::kHandingOff, heir, now);
+void Announcer::announce_heir(RelayId heir, report::Activity::Why why, Instant now) {
+  report::Activity event{report::Activity::Kind::kHandingOff, now, charter_.id, epoch_, heir};
+  event.why = why;
+  context_.host.report(event);
   office_.sessions.tell_all(context_.route(charter_.id, epoch_ + 1, 0, heir, reported_.seats), now);
 }
 

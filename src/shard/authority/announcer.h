@@ -22,7 +22,7 @@ class Announcer {
   /// Players are told of new seats several times.
   [[nodiscard]] bool owes_routes() const { return routes_owed_ > 0; }
   void repeat_route(Instant now);
-  void announce_heir(RelayId heir, Instant now);
+  void announce_heir(RelayId heir, report::Activity::Why why, Instant now);
 
   [[nodiscard]] Whereabouts whereabouts() const;
   [[nodiscard]] const Whereabouts& reported() const { return reported_; }

@@ -103,7 +103,7 @@ void Duties::follow_reseating(const Moment& moment) {
 void Duties::announce_leaving(const StepDown& decision, Instant now) {
   if (decision.heir) {
     membership_.dismiss_recruits(now);
-    announcer_.announce_heir(decision.heir->relay, now);
+    announcer_.announce_heir(decision.heir->relay, decision.why, now);
   } else if (!closing_.done()) {
     announcer_.announce(Kind::kSteppedDown, kNoRelay, now);
   }
