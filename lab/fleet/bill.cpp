@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "lab/fleet/phases.h"
+
 namespace tw::lab::fleet {
 
 api::Json machines_json(const std::vector<Tally>& parts) {
@@ -22,6 +24,7 @@ api::Json machines_json(const std::vector<Tally>& parts) {
     }
     Duration longest{};
     for (const Interval& stall : host.stalls) longest = std::max(longest, stall.length());
+    machine["time_pct"] = time_json({&host}, part.course.timed);
     machine["bots_late_ms"] = lab::to_json(part.bots.late_ms);
     machine["longest_host_stall_ms"] = to_ms(longest);
     for (const auto& [kind, complaint] : host.complaints)

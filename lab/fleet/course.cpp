@@ -65,6 +65,8 @@ void Course::add(const Activity& event, Instant unix_time, std::uint32_t own_lat
   if (event.kind == kTally) ticks[period] += {event.ticks, event.late_ticks, own_late, event.gated_ticks};
   if (event.other && (event.kind == kTookOver || event.kind == kSeatLost))
     dealings.emplace(period, *event.other);
+  if (event.kind == kHandingOff)
+    departures[to_string(event.match)].push_back({event.relay, event.epoch.value, event.why});
   if (event.kind != kTookOver && event.kind != kInherited) return;
   successions.push_back({to_string(event.match), event.epoch.value, unix_time,
                          event.other.value_or(event.relay), event.kind == kInherited, event.relay});
@@ -78,6 +80,11 @@ void Course::add(const MatchRecord& record, std::span<const Experience> wired, c
       if (one < other) note_together({one, other}, record.live.from + offset);
     }
   }
+  const bool stayed = !wired.empty() && std::ranges::all_of(wired, [](const Experience& player) {
+    return player.first_epoch.value == 1 && player.new_epochs.empty();
+  });
+  if (!stayed && !record.lineup.players.empty())
+    origins[to_string(record.match)] = {first_authority, record.lineup.players.front().city};
   std::map<Epoch, Changeover> changes;
   for (const Experience& player : wired) {
     for (const auto& [epoch, at] : player.new_epochs) {
@@ -120,6 +127,10 @@ void Course::operator+=(const Course& other) {
   for (const auto& [period, counts] : other.ticks) ticks[period] += counts;
   for (const auto& [period, served] : other.service) service[period] += served;
   remote += other.remote;
+  for (const auto& [match, more] : other.departures)
+    std::ranges::copy(more, std::back_inserter(departures[match]));
+  origins.insert(other.origins.begin(), other.origins.end());
+  for (const auto& [second, count] : other.own_led) own_led[second] += count;
 }
 
 void Course::judge(const Circumstances& around, Figures& figures) const {

@@ -37,6 +37,19 @@ struct Succession {
   RelayNumber successor = 0;
 };
 
+/// A relay's word that it has begun to hand off a match that it led in that epoch.
+struct Departure {
+  RelayNumber relay = 0;
+  std::uint32_t epoch = 0;
+  std::string why;
+};
+
+/// Where a match is at home.
+struct Origin {
+  RelayNumber first_authority = 0;
+  City players{};
+};
+
 /// The longest waits of a match's wired players when its frames came with a new epoch.
 struct Changeover {
   std::string match;
@@ -77,6 +90,10 @@ struct Course {
   /// By the relay that led the match first, so that a failed relay's matches are still counted together.
   std::map<Period, Recovery::Service> service;
   Share remote;  ///< Of players' time in milliseconds, that in matches first led from another machine.
+  std::map<std::string, std::vector<Departure>> departures;  ///< By match.
+  std::map<std::string, Origin> origins;                     ///< Of the matches that may have moved.
+  /// By second: how many of a part's matches were led by the relays that it meters.
+  std::map<std::int64_t, std::uint64_t> own_led;
 
   /// A line of a relay's feed, and when it happened.
   void add(const Activity& event, Instant unix_time, std::uint32_t own_late);

@@ -33,8 +33,28 @@ Intervals Feeds::long_host_stalls() const {
   return found;
 }
 
-void Feeds::poll(const Interval& timed, Tally& tally) {
+void Feeds::follow(const Activity& event, Instant now) {
+  using enum Activity::Kind;
+  if (event.kind == kBorn || event.kind == kTookOver || event.kind == kInherited) led_[event.match] = now;
+  if (event.kind == kHandingOff || event.kind == kSteppedDown) led_.erase(event.match);
+  if (const auto found = led_.find(event.match); found != led_.end() && event.kind == kTally)
+    found->second = now;
+}
+
+/// No feed tells of a match's end, but its tallies stop.
+void Feeds::count_own(Instant now, std::span<const MatchId> created, Course& course) {
+  constexpr Duration kTalliesApartMax = 3s;
+  const auto [entry, is_new] = course.own_led.try_emplace((now + unix_offset_).time_since_epoch() / 1s);
+  if (!is_new) return;
+  entry->second = std::ranges::count_if(created, [&](const MatchId& match) {
+    const auto found = led_.find(match);
+    return found != led_.end() && now - found->second < kTalliesApartMax;
+  });
+}
+
+void Feeds::poll(const Interval& timed, std::span<const MatchId> created, Tally& tally) {
   mail_.throw_any_error();
+  if (timed.contains(net::now())) count_own(net::now(), created, tally.course);
   for (const RelayStatus& status : mail_.statuses.take()) {
     const std::string mishap = "the lab fell behind the activity feed of " + mesh_.relays[status.relay].name;
     if (timed.contains(status.at) && std::ranges::count(tally.totals.mishaps, mishap) == 0)
@@ -50,7 +70,10 @@ void Feeds::poll(const Interval& timed, Tally& tally) {
   const Intervals stalls = stall_meter_ ? stall_meter_->shadows() : Intervals{};
   for (const Activity& event : events) {
     const Instant at = event.at + lags_.at(event.relay);
-    if (!timed.contains(at)) continue;
+    follow(event, at);
+    // A handoff may begin just before the timed part, and end in it.
+    const Duration lead = event.kind == Activity::Kind::kHandingOff ? 2s : 0s;
+    if (!Interval{timed.from - lead, timed.until}.contains(at)) continue;
     tally.course.add(event, at + unix_offset_,
                      local_.contains(event.relay) ? own_late_ticks(event, stalls, tally.totals.tick_rate)
                                                   : event.late_ticks);

@@ -54,11 +54,27 @@ void HostMeter::read(HostRecord& record) {
   last_ = std::move(totals);
 }
 
-void HostMeter::read_stolen(std::int64_t unix_s, HostRecord& record) {
-  const std::int64_t stolen_ms =
-      1000 * columns_after("/proc/stat", "cpu")[7] / sysconf(_SC_CLK_TCK) / sysconf(_SC_NPROCESSORS_ONLN);
-  if (const std::optional<std::int64_t> before = std::exchange(stolen_ms_, stolen_ms))
-    record.stolen_ms[unix_s - 1] += std::min<std::int64_t>(stolen_ms - *before, 1000);
+void HostMeter::read_cores(std::int64_t unix_s, HostRecord& record) {
+  constexpr std::size_t kStolen = 3;
+  const Columns cores = columns_after("/proc/stat", "cpu");
+  CoreTimes totals{cores[0] + cores[1], cores[2] + cores[5] + cores[6], cores[4], cores[7], cores[3]};
+  for (std::int64_t& total : totals) total = 1000 * total / sysconf(_SC_CLK_TCK);
+  const std::optional<CoreTimes> before = std::exchange(core_ms_, totals);
+  if (!before) return;
+  for (std::size_t use = 0; use < totals.size(); ++use)
+    record.core_ms[unix_s - 1].at(use) += std::max<std::int64_t>(totals.at(use) - before->at(use), 0);
+  record.stolen_ms[unix_s - 1] =
+      std::min<std::int64_t>(record.core_ms[unix_s - 1][kStolen] / sysconf(_SC_NPROCESSORS_ONLN), 1000);
+}
+
+double recent_packets(const HostRecord& record) {
+  constexpr std::size_t kSeconds = 10;
+  const std::vector<std::int64_t>& in = record.seconds.at("packets_in");
+  std::vector<std::int64_t> both;
+  for (std::size_t second = in.size() - std::min(in.size(), kSeconds); second < in.size(); ++second)
+    both.push_back(in[second] + record.seconds.at("packets_out").at(second));
+  std::ranges::sort(both);
+  return static_cast<double>(both[(both.size() - 1) / 2]);
 }
 
 void read_complaints(const std::filesystem::path& log, HostRecord& record) {

@@ -22,7 +22,7 @@ Address wire_address(std::size_t machine, std::uint16_t port) {
 }
 
 bool is_caused_by_machines(const Fault& fault) {
-  return fault.stops_process() &&
+  return (fault.stops_process() || fault.kind == Fault::Kind::kSlow) &&
          (fault.target.kind == Target::Kind::kSite || fault.target.kind == Target::Kind::kRelay);
 }
 
@@ -69,21 +69,35 @@ Layout::Layout(const Scenario& scenario, std::size_t hosts)
   for (const Fault& fault : scenario.faults) {
     if (is_caused_by_parts(fault) || is_caused_by_machines(fault)) continue;
     throw std::runtime_error(
-        "a fleet can cause only a surge with no target or for_s, and a kill, crash, pause or drain of a site "
-        "or "
-        "of a named relay");
+        "a fleet can cause only a surge with no target or for_s, and a kill, crash, pause, drain or slow "
+        "of a site or of a named relay");
+  }
+  for (const Fault& slow : scenario.faults) {
+    if (slow.kind != Fault::Kind::kSlow) continue;
+    if (slow.at < 2s)
+      throw std::runtime_error("a slow fault needs an at_s of 2 or more, to measure health by");
+    for (const Fault& other : scenario.faults) {
+      if (&other == &slow || other.at > slow.at + slow.length.value_or(0s) ||
+          (other.length && other.at + *other.length < slow.at))
+        continue;
+      for (std::size_t machine = 0; machine < machines_.size(); ++machine) {
+        if (!targets_of(slow, machine).empty() && !targets_of(other, machine).empty())
+          throw std::runtime_error("a machine can have no other fault while it is slow");
+      }
+    }
   }
 }
 
 std::vector<RelayNumber> Layout::targets_of(const Fault& fault, std::size_t machine) const {
   if (!is_caused_by_machines(fault)) return {};
   std::vector<RelayNumber> targets = relays_of(machine);
+  const std::vector<RelayNumber> all = targets;
   std::erase_if(targets, [&](RelayNumber relay) {
     const RelayPlan& plan = scenario_.relays[relay];
     if (fault.target.kind == Target::Kind::kRelay) return relay != fault.target.relays.front();
     return plan.site != fault.target.site || (wired_ && plan.entry);
   });
-  return targets;
+  return fault.kind == Fault::Kind::kSlow && !targets.empty() ? all : targets;
 }
 
 MeshFile Layout::mesh_file(const std::vector<Address>& hosts, const Secret& shared,

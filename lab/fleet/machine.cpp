@@ -7,6 +7,7 @@
 #include "crypto/keys.h"
 #include "lab/fleet/busy_sign.h"
 #include "lab/fleet/host_meter.h"
+#include "lab/fleet/slowdown.h"
 #include "lab/mesh/local_mesh.h"
 #include "lab/wire/wire.h"
 #include "net/clock.h"
@@ -61,7 +62,9 @@ class Machine {
         sign_(hosts_[options.number]),
         mesh_(scenario, options.venue, options.out,
               layout_.mesh_file(hosts_, shared_secret(options), options.venue), own_),
-        record_{.name = own_.empty() ? "players" : scenario.relays[own_.front()].name} {}
+        record_{.name = own_.empty() ? "players" : scenario.relays[own_.front()].name,
+                .wired = layout_.is_wired(),
+                .away_share = options.away_share} {}
 
   Tally run() {
     std::filesystem::remove(options_.out / kSummaryName);
@@ -70,8 +73,8 @@ class Machine {
       const std::string address = mesh_.file().relays[own_.front()].address.to_string();
       Wire::lay(kind, address.substr(0, address.find(':')));
     }
-    mesh_.start_all();
     plan();
+    mesh_.start_all();
     auto playing =
         std::async(std::launch::async, [this] { return play_part(scenario_, mesh_.file(), part_options()); });
     // If its own part fails, the others still count on its relays and its faults.
@@ -112,9 +115,33 @@ class Machine {
     if (std::ranges::count(scenario_.faults, Fault::Disk::kOld, &Fault::disk) > 0)
       agenda_.emplace(timed_.from, [this] { mesh_.remember_disks(); });
     for (std::size_t number = 0; number < scenario_.faults.size(); ++number) {
-      for (const RelayNumber relay : layout_.targets_of(scenario_.faults[number], options_.number))
-        plan_fault(number, relay);
+      const std::vector<RelayNumber> targets = layout_.targets_of(scenario_.faults[number], options_.number);
+      for (const RelayNumber relay : targets) plan_fault(number, relay);
+      if (!targets.empty() && scenario_.faults[number].kind == Fault::Kind::kSlow)
+        plan_slowdown(scenario_.faults[number]);
     }
+  }
+
+  void plan_slowdown(const Fault& fault) {
+    // A kernel that cannot narrow a link should say so now.
+    if (fault.packets < 1) narrow_link_.emplace(meter_.card(), 1e6);
+    narrow_link_.reset();
+    agenda_.emplace(timed_.from + fault.at, [this, &fault] {
+      if (fault.packets < 1) narrow_link_.emplace(meter_.card(), fault.packets * recent_packets(record_));
+      std::vector<pid_t> victims;
+      for (const RelayNumber relay : own_) {
+        if (mesh_.has_process(relay)) victims.push_back(mesh_.pid_of(relay));
+      }
+      thief_.emplace(victims, fault.stolen, scenario_.seed + options_.number);
+    });
+    agenda_.emplace(end_of(fault), [this] {
+      thief_.reset();
+      narrow_link_.reset();
+    });
+  }
+
+  [[nodiscard]] Instant end_of(const Fault& fault) const {
+    return std::min(timed_.from + fault.at + fault.length.value_or(0s), timed_.until);
   }
 
   void plan_fault(std::size_t number, RelayNumber relay) {
@@ -124,11 +151,11 @@ class Machine {
     record_.faults.push_back({number, relay});
     agenda_.emplace(timed_.from + fault.at, [this, strike, nth] {
       record_.faults[nth].during.from = net::now() + unix_offset();
-      mesh_.apply(strike);
+      if (strike.fault->stops_process()) mesh_.apply(strike);
     });
     if (!fault.length) return;
-    agenda_.emplace(std::min(timed_.from + fault.at + *fault.length, timed_.until), [this, strike, nth] {
-      mesh_.undo(strike);
+    agenda_.emplace(end_of(fault), [this, strike, nth] {
+      if (strike.fault->stops_process()) mesh_.undo(strike);
       record_.faults[nth].during.until = net::now() + unix_offset();
     });
   }
@@ -151,7 +178,7 @@ class Machine {
   void go_round() {
     const Duration unix_time = (net::now() + unix_offset()).time_since_epoch();
     next_round_ = net::now() + 1s - unix_time % 1s;
-    meter_.read_stolen(unix_time / 1s, record_);
+    meter_.read_cores(unix_time / 1s, record_);
   }
 
   void finish(Tally& tally) {
@@ -175,6 +202,8 @@ class Machine {
   HostMeter meter_;
   BusySign sign_;
   LocalMesh mesh_;
+  std::optional<Thief> thief_;
+  std::optional<NarrowLink> narrow_link_;
   HostRecord record_;
   std::multimap<Instant, std::function<void()>> agenda_;
   std::vector<std::string> mishaps_;

@@ -8,7 +8,6 @@
 namespace tw::lab::fleet {
 
 inline constexpr const char* kSummaryName = "part.json.zst";
-inline constexpr double kAwayShareDefault = 0.2;
 
 struct MachineOptions {
   std::size_t number = 0;

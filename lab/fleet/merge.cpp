@@ -1,6 +1,8 @@
 #include "lab/fleet/bill.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/launcher_faults.h"
+#include "lab/fleet/phases.h"
+#include "lab/fleet/terms.h"
 #include "lab/fleet/verdict.h"
 #include "lab/mesh/rig.h"
 #include "lab/report/page.h"
@@ -94,19 +96,34 @@ Json seconds_json(const Tally& all) {
 }
 
 void print(const Json& report, const Tally& all, std::ostream& log) {
-  for (const char* key :
-       {"matches", "players", "frames", "failover", "placement", "cost", "lab", "checked", "bill"}) {
+  for (const char* key : {"matches", "players", "frames", "failover", "placement", "cost", "lab", "checked",
+                          "bill", "requests"}) {
     Json figures = report.at(key);
     figures.erase("worst");
     log << fmt::format("{:<10}{}\n", key, api::to_text(figures));
+  }
+  for (Json phase : report.at("phases")) {
+    const Json last = phase.at("last").empty() ? Json() : phase.at("last").front();
+    phase.erase("last");
+    if (!last.is_null()) phase["last"] = {last.at("name"), last.at("why")};
+    log << api::to_text(phase) << '\n';
+  }
+  for (const char* key : {"live", "gray", "waits", "moves", "packets", "stayed_gray", "own_late_pct"}) {
+    Json figures = report.at("terms").at(key);
+    if (figures.is_object()) figures.erase("listed");
+    log << fmt::format("{:<14}{}\n", key, api::to_text(figures));
   }
   log << fmt::format("{} parts. The longest stall was {:.0f} ms. {} violations.\n", all.parts.size(),
                      all.worst_stalls.empty() ? 0 : all.worst_stalls.front().ms, all.violations.size());
   log << (report.at("held") == true ? "The service level held.\n" : "The service level did not hold:\n");
   for (const Json& miss : report.at("missed")) log << "  " << miss.get<std::string>() << '\n';
-  const Json& launch = report.at("launch");
-  log << (launch.at("held") == true ? "As a launch, it held.\n" : "As a launch, it did not hold:\n");
-  for (const Json& miss : launch.at("missed")) log << "  " << miss.get<std::string>() << '\n';
+  for (const auto& [key, how] : {std::pair{"launch", "As a launch that allows for no gray machine"},
+                                 {"terms", "By the launch's terms"}}) {
+    const Json& verdict = report.at(key);
+    log << how << (verdict.at("held") == true ? ", it held.\n" : ", it did not hold:\n");
+    for (const Json& miss : verdict.at("missed")) log << "  " << miss.get<std::string>() << '\n';
+  }
+  if (report.at("terms").at("live").at("full_size") == false) log << "It was smaller than the launch.\n";
 }
 
 }  // namespace
@@ -146,6 +163,11 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
   report["machines"] = machines_json(each);
   report["bill"] = bill_json(report["machines"], all);
   report["launch"] = judge_launch(around, all, each, report);
+  const Grayness gray(around, all);
+  report["terms"] = judge_terms(around, all, each, gray);
+  report["phases"] = phases_json(around, all, each, gray);
+  report["requests"] = Json::object();
+  for (const auto& [name, times] : all.requests_ms) report["requests"][name + "_ms"] = lab::to_json(times);
   std::filesystem::create_directories(out);
   write_whole_file(out / "report.json", api::to_text(report, 2) + "\n");
   write_whole_file(out / "report.html", report_page(report));

@@ -6,6 +6,7 @@
 #include "lab/fleet/feeds.h"
 #include "lab/fleet/inquest.h"
 #include "lab/fleet/local_ways.h"
+#include "lab/fleet/terms.h"
 #include "lab/history/files.h"
 #include "lab/trial/lab_game.h"
 #include "lab/trial/matchmaker.h"
@@ -93,15 +94,24 @@ class Part {
       tally_.totals.mishaps.push_back(fmt::format("part {} began {:.0f} s late, so its load came too fast",
                                                   options_.share.index, to_seconds(late)));
     }
+    const Matchmaker::Progress& progress = matchmaker_.progress();
+    const std::size_t load = scenario_.matches.concurrent;
+    begin("ramp", around_.timed.from - scenario_.warmup, load,
+          [&progress, load] { return static_cast<double>(progress.live) >= live_enough(load); });
     turn_until([&] { return net::now() >= around_.timed.from; });
     weather_.set({}, true);
     for (const Fault& surge : scenario_.faults) {
       turn_until([&] { return net::now() >= around_.timed.from + surge.at; });
       matchmaker_.surge({.fault = &surge, .from = net::now()});
+      begin(fmt::format("surge at {:.0f} s", to_seconds(surge.at)), around_.timed.from + surge.at,
+            surge.matches, [&progress] { return progress.surging == 0; });
     }
     turn_until([&] { return net::now() >= around_.timed.until; });
     weather_.set({}, false);
+    begin("ending", around_.timed.until, progress.live,
+          [&] { return progress.saved == tally_.totals.created; });
     wind_down();
+    tally_.requests_ms = {{"create", progress.create_ms}, {"end_and_save", progress.save_ms}};
     tally_.bots = swarm_.stop();
     tally_.players_datagrams = ways_.counts();
     tally_.hosts[options_.share.index].stalls = feeds_.long_host_stalls();
@@ -119,6 +129,20 @@ class Part {
   }
 
  private:
+  void begin(const std::string& phase, Instant from, std::size_t matches, std::function<bool()> is_done) {
+    if (matches == 0) return;
+    tally_.stints[phase] = {.from = from + unix_offset(), .matches = matches};
+    under_way_[phase] = std::move(is_done);
+  }
+
+  void note_stints() {
+    std::erase_if(under_way_, [&](const auto& entry) {
+      if (!entry.second()) return false;
+      tally_.stints[entry.first].until = net::now() + unix_offset();
+      return true;
+    });
+  }
+
   /// Returns the timed part.
   Interval await_mesh() {
     for (const Instant deadline = net::now() + kReadyMax; !doors_.any_open();) {
@@ -155,9 +179,10 @@ class Part {
       // No request may name a joined relay that has died, since the mesh forgets it.
       if (options_.share.own_relays && beside_)
         scenario_.matches.away_share = doors_.is_open(*beside_) ? options_.away_share : 1;
-      feeds_.poll(around_.timed, tally_);
+      feeds_.poll(around_.timed, matchmaker_.created(), tally_);
       backend_.poll();
       matchmaker_.poll(net::now());
+      note_stints();
       inquest_.follow(matchmaker_.created(), now);
       examiner_.poll();
       if (now >= next_progress_) show_progress(now);
@@ -197,6 +222,7 @@ class Part {
   Examiner examiner_;
   Inquest inquest_;
   Matchmaker matchmaker_;
+  std::map<std::string, std::function<bool()>> under_way_;  ///< By phase: whether it is done.
   Instant next_progress_;
 };
 

@@ -26,6 +26,14 @@ struct nlohmann::adl_serializer<tw::Instant> {
 };
 
 template <>
+struct nlohmann::adl_serializer<std::optional<tw::Instant>> {
+  static void to_json(json& out, std::optional<tw::Instant> at) { out = at ? json(*at) : json(); }
+  static void from_json(const json& in, std::optional<tw::Instant>& at) {
+    at = in.is_null() ? std::nullopt : std::optional(in.get<tw::Instant>());
+  }
+};
+
+template <>
 struct nlohmann::adl_serializer<tw::lab::Distribution> {
   /// Rounded up to three digits, so that long waits do not make it long.
   static void to_json(json& out, const tw::lab::Distribution& distribution) {
@@ -64,23 +72,28 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, standing_by, lacking_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
                                    last_seats, homes, answers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff, successor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departure, relay, epoch, why)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, first_authority, players)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stint, from, until, matches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority, gap, verdict_gap, frame_gap,
                                    far_flung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings,
-                                   first_together, ticks, service, remote)
+                                   first_together, ticks, service, remote, departures, origins, own_led)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms, of_a_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayersDatagrams, on_machine, over_network, unsent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Complaint, count, first)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, faults, stalls, stolen_ms, seconds, complaints)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, wired, away_share, faults, stalls, stolen_ms, core_ms,
+                                   seconds, complaints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
-                                   course, stalls_by_second, worst_stalls, players_datagrams, hosts)
+                                   course, stalls_by_second, worst_stalls, players_datagrams, hosts, stints,
+                                   requests_ms)
 
 namespace {
 
-constexpr int kFormatVersion = 7;
+constexpr int kFormatVersion = 8;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
@@ -114,7 +127,11 @@ void Tally::add(const check::Findings& findings) {
   unchecked += findings.unchecked;
 }
 
-void Tally::add(const Stall& stall) {
+void Tally::add(Stall stall) {
+  // Finer digits would not compress, and a gray machine has thousands.
+  stall.ms = std::floor(stall.ms);
+  stall.bots_ms = std::floor(stall.bots_ms);
+  stall.unix_s = std::round(1000 * stall.unix_s) / 1000;
   stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] +=
       {1, stall.ms, stall.ms >= in_ms(kResumeMax) ? 1U : 0U};
   rank(worst_stalls, stall);
@@ -132,6 +149,7 @@ void Tally::operator+=(const Tally& other) {
   players_datagrams.over_network += other.players_datagrams.over_network;
   players_datagrams.unsent += other.players_datagrams.unsent;
   hosts.insert(other.hosts.begin(), other.hosts.end());
+  for (const auto& [name, times] : other.requests_ms) requests_ms[name] += times;
   checked += other.checked;
   unchecked += other.unchecked;
   for (const auto& [second, sum] : other.stalls_by_second) stalls_by_second[second] += sum;

@@ -48,6 +48,13 @@ struct PlayersDatagrams {
   std::uint64_t unsent = 0;  ///< They were for the wire of another machine.
 };
 
+/// A part's share of a phase that it can time by itself.
+struct Stint {
+  Instant from;
+  std::optional<Instant> until{};
+  std::uint64_t matches = 0;
+};
+
 /// All that one match or one part has found. Tallies add up.
 struct Tally {
   static constexpr std::size_t kListedMax = 200;
@@ -68,9 +75,11 @@ struct Tally {
   std::vector<Unsaved> unsaved;
   PlayersDatagrams players_datagrams;
   std::map<std::size_t, HostRecord> hosts;  ///< By part.
+  std::map<std::string, Stint> stints;      ///< By phase. They do not add up.
+  std::map<std::string, Distribution> requests_ms;
 
   void add(const check::Findings& findings);
-  void add(const Stall& stall);
+  void add(Stall stall);
   void operator+=(const Tally& other);
 };
 

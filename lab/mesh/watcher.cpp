@@ -110,7 +110,8 @@ void Watcher::read_activity() {
                            .ticks = event.value("ticks", 0U),
                            .late_ticks = event.value("late_ticks", 0U),
                            .gated_ticks = event.value("gated_ticks", 0U),
-                           .deep_ticks = event.value("deep_ticks", 0U)});
+                           .deep_ticks = event.value("deep_ticks", 0U),
+                           .why = event.value("why", "")});
     }
   }
 }

@@ -35,6 +35,7 @@ struct Activity {
   std::uint32_t late_ticks = 0;
   std::uint32_t gated_ticks = 0;
   std::uint32_t deep_ticks = 0;
+  std::string why{};
 };
 
 struct RelayStatus {

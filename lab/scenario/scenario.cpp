@@ -6,8 +6,8 @@
 namespace tw::lab {
 
 std::string_view name_of(Fault::Kind kind) {
-  constexpr std::array kNames{"kill", "crash",   "pause", "drain",     "throttle", "isolate",
-                              "cut",  "degrade", "surge", "reconnect", "grow"};
+  constexpr std::array kNames{"kill", "crash",   "pause", "drain", "throttle",  "isolate",
+                              "cut",  "degrade", "slow",  "surge", "reconnect", "grow"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

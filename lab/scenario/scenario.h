@@ -99,6 +99,7 @@ struct Fault {
     kIsolate,
     kCut,
     kDegrade,
+    kSlow,
     kSurge,
     kReconnect,
     kGrow  ///< It has no length: a kill or a drain of the same relays ends it.
@@ -118,6 +119,8 @@ struct Fault {
   std::size_t matches = 0;
   double share = 1;
   double mbit_s = 0;
+  double stolen = 0.4;    ///< The share of its time that a slow machine loses,
+  double packets = 0.45;  ///< and that of its packets in health which its link still carries.
 
   [[nodiscard]] bool stops_process() const { return kind <= Kind::kDrain; }
 };

@@ -321,11 +321,11 @@ class ScenarioReader {
   [[nodiscard]] Fault read_fault(const TomlTable& table) const {
     using enum Fault::Kind;
     table.allow_only({"at_s", "kind", "target", "for_s", "disk", "from", "one_way", "peer", "link", "matches",
-                      "share", "relays", "vanish", "mbit_s"});
+                      "share", "relays", "vanish", "mbit_s", "stolen", "packets"});
     Fault fault{.at = seconds(table, "at_s", std::nullopt),
                 .kind = static_cast<Fault::Kind>(
                     table.choice("kind", {"kill", "crash", "pause", "drain", "throttle", "isolate", "cut",
-                                          "degrade", "surge", "reconnect", "grow"}))};
+                                          "degrade", "slow", "surge", "reconnect", "grow"}))};
     if (fault.at > scenario_.duration) table.fail("at_s", "is later than duration_s");
     if (table.has("for_s")) fault.length = seconds(table, "for_s");
 
@@ -351,6 +351,9 @@ class ScenarioReader {
     for (const std::string_view key : {"relays", "vanish"}) takes(key, {kGrow});
     if (takes("matches", {kSurge})) fault.matches = table.integer("matches", 0, kMatchesMax);
     if (takes("mbit_s", {kThrottle})) fault.mbit_s = read_mbit_s(table);
+    if (takes("stolen", {kSlow})) fault.stolen = table.number("stolen", 0.2, 0.9, fault.stolen);
+    if (takes("packets", {kSlow})) fault.packets = table.number("packets", 0.01, 1, fault.packets);
+    if (fault.kind == kSlow && !fault.length) table.fail("for_s", "is required for a slow fault");
     if (takes("share", {kReconnect})) fault.share = table.number("share", 0, 1, 1);
     return fault;
   }

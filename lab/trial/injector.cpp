@@ -17,7 +17,10 @@ Injector::Injector(Circumstances& circumstances, Rig& rig, Matchmaker& matchmake
       rig_(rig),
       matchmaker_(matchmaker),
       log_(log),
-      dice_(scenario_.seed + 2) {}
+      dice_(scenario_.seed + 2) {
+  if (std::ranges::count(scenario_.faults, Kind::kSlow, &Fault::kind) > 0)
+    throw std::runtime_error("only a fleet has machines for a slow fault: try `fleet rehearse`");
+}
 
 void Injector::poll(Instant now) {
   listen();

@@ -54,6 +54,7 @@ void Matchmaker::request(Instant now, const Strike* surge) {
   match->from_surge = surge != nullptr;
   if (surge != nullptr) record.own_faults.push_back(surge->fault);
   ++requests_open_;
+  progress_.surging += match->from_surge ? 1 : 0;
   const bool aimed = surge != nullptr && surge->fault->target.kind != Target::Kind::kEveryRelay;
   send(match, aimed ? surge->targets[lineups_drawn_ % surge->targets.size()]
                     : parts_.monitor.healthy_near(record.lineup.players.front().city));
@@ -80,6 +81,7 @@ void Matchmaker::on_creation(const std::shared_ptr<Match>& match, const api::Ans
     return;
   }
   --requests_open_;
+  progress_.surging -= match->from_surge ? 1 : 0;
   if (answer.ok()) return start(std::move(*match), answer.body);
   ++parts_.totals.refused;
   if (!match->from_surge) wanted_at_.push(now + kPauseAfterRefusal);
@@ -106,6 +108,7 @@ void Matchmaker::start(Match match, const api::Json& reply) {
   created_.push_back(*id);
   ++parts_.totals.created;
   ++progress_.live;
+  progress_.create_ms.add(std::round(in_ms(now - matches_.at(*id).record.requested)));
 }
 
 void Matchmaker::hear(const Activity& event) {
@@ -204,6 +207,8 @@ void Matchmaker::ask_for_result(Match& match, Instant now) {
         if (!answer.ok()) return;
         asked->saved_at = net::now();
         ++progress_.saved;
+        const Instant ended = std::min({asked->end_at, asked->record.live.until, asked->saved_at});
+        progress_.save_ms.add(std::round(in_ms(asked->saved_at - ended)));
         mark_over(*asked, asked->saved_at);
       });
 }

@@ -29,6 +29,9 @@ class Matchmaker {
     std::size_t takeovers = 0;
     std::size_t handoffs = 0;
     std::size_t long_waits = 0;  ///< See Swarm::Waited.
+    std::size_t surging = 0;     ///< A surge's requests that are still open.
+    Distribution create_ms;      ///< From the first request until the tickets.
+    Distribution save_ms;        ///< From when a match was to end until its result was read.
   };
 
   Matchmaker(const Parts& parts, std::size_t players_per_match);

@@ -1,0 +1,30 @@
+// When a fleet's machines were gray: up, but slow. The lab says so from its own meters, and never a relay.
+#pragma once
+
+#include "lab/fleet/tally.h"
+
+namespace tw::lab::fleet {
+
+/// A machine stays gray, and a relay struck, for this long after its trouble.
+inline constexpr Duration kGrayAfter = 10s;
+
+class Grayness {
+ public:
+  Grayness(const Circumstances& around, const Tally& all);
+
+  /// From each stall of 50 ms, 5 s with a fifth stolen, or slow fault, until kGrayAfter later.
+  [[nodiscard]] const Intervals& of_part(std::size_t part) const { return by_part_.at(part); }
+  [[nodiscard]] const Intervals& of_relay(RelayNumber relay) const { return by_relay_.at(relay); }
+  /// When the spell or fault began for which the relay was not sound then, if it was not.
+  [[nodiscard]] std::optional<Instant> unsound_since(RelayNumber relay, Instant at) const;
+
+ private:
+  const Circumstances& around_;
+  std::map<std::size_t, Intervals> by_part_;
+  std::vector<Intervals> by_relay_;
+};
+
+/// How much of `interval` they cover.
+Duration overlap(const Intervals& intervals, const Interval& interval);
+
+}  // namespace tw::lab::fleet
