@@ -22,14 +22,16 @@ TEST(EventFeed, F1261BringsABurstThoughOnlyTheFramesBetweenItsBatchesArrive) {
   EventFeed feed;
   EventFeed::Source source{.ledger = ledger, .confirmed = ledger.next_event(), .path = path, .tick_rate = 60};
   for (const Instant end = now + 4s; now < end; now += 17ms) {
-    if (!feed.begin_frame(source.confirmed, source.acknowledged, now)) break;
+    if (source.next >= source.confirmed) break;
+    source.unanswered_since = std::min(source.unanswered_since, now);
     source.frame = source.frame + 1;
     const std::optional<down::EventBatch> batch = feed.for_frame(source, 50, now);
     if (batch && batch->events.size() > kEventsThatFit) continue;
     source.acknowledged = source.frame;
-    if (batch) feed.acknowledge(batch->end);
+    source.unanswered_since = kNever;
+    if (batch) source.next = batch->end;
   }
-  EXPECT_EQ(feed.next(), ledger.next_event());
+  EXPECT_EQ(source.next, ledger.next_event());
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ class Streams : public testing::Test {
     bodies_.begin(head, corrected_from);
     streams.begin_frame({head});
     const std::optional<FrameBodies::Shape> shape = streams.plan(0, {head}, now, has_room);
-    if (shape) streams.sent(0, *shape, 100, now);
+    if (shape) streams.sent(0, *shape, 50, 100, now);
     return shape;
   }
 
@@ -34,9 +34,10 @@ class Streams : public testing::Test {
   Referee referee_{summing::game(), replica_, Referee::Succession::kOrderly, clock_, clock_.origin};
   FrameBodies::Scratch scratch_;
   FrameBodies bodies_{referee_, {.players = {{}}}, Epoch{1}, scratch_};
+  std::array<Row, 1> rows_;
 
  protected:
-  FrameStreams streams{bodies_, 1, 60};
+  FrameStreams streams{bodies_, rows_, 60};
 };
 
 TEST_F(Streams, AClientThatLeavesADeadPathIsToldOfCorrectionsInTheFramesThatItWasNotSent) {
