@@ -1,5 +1,4 @@
-// Whatever a game does to a stream of parcels, and however that is cut, only what was packed is taken from
-// it.
+// Whatever a game does to some parcels, and wherever it says that they end, only what was packed is taken.
 #include "game/mailbox.h"
 
 #include "fuzz/fuzz.h"
@@ -12,22 +11,22 @@ void fuzz(FuzzedDataProvider& input) {
   Bytes stream;
   for (Bytes& content : packed) {
     content = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange(0, 100));
-    packer.append({.kind = mailbox::Kind::kDone, .slot = 7}, content, stream);
+    const std::size_t at = stream.size();
+    stream.resize(at + mailbox::parcel_bytes(content.size()));
+    packer.pack({.kind = mailbox::Kind::kDone, .slot = 7}, content, &stream[at]);
   }
-  const auto piece = input.ConsumeIntegralInRange<std::size_t>(1, 200);
+  stream.resize(stream.size() - input.ConsumeIntegralInRange<std::size_t>(0, stream.size()));
   while (!stream.empty() && input.remaining_bytes() > 0) {
     const auto at = input.ConsumeIntegralInRange<std::size_t>(0, stream.size() - 1);
     stream[at] ^= input.ConsumeIntegral<std::uint8_t>();
   }
 
   mailbox::Unpacker unpacker;
-  std::size_t taken = 0;
-  ByteView arrived(stream.data(), std::size_t{0});
-  for (std::size_t sent = 0; sent < stream.size(); sent += piece) {
-    arrived = {arrived.data(), arrived.size() + std::min(piece, stream.size() - sent)};
-    while (const std::optional<mailbox::Parcel> parcel = unpacker.take(arrived))
-      TW_CHECK(parcel->label.slot == 7 && std::ranges::equal(parcel->content, packed.at(taken++)));
-  }
+  Bytes copy;
+  ByteView rest = stream;
+  for (std::size_t taken = 0; const std::optional<mailbox::Parcel> parcel = unpacker.take(rest, &copy);)
+    TW_CHECK(parcel->label.slot == 7 && std::ranges::equal(parcel->content, packed.at(taken++)));
+  TW_CHECK(rest.empty() != unpacker.found_damage());
 }
 
 }  // namespace tw

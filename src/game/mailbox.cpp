@@ -7,41 +7,44 @@
 namespace tw::mailbox {
 namespace {
 
-using Checksum = std::uint64_t;
-static_assert(kHeadBytes % 16 == 0);
+struct Head {
+  std::uint64_t checksum = 0;
+  Label label;
+};
+static_assert(sizeof(Head) == kHeadBytes && kHeadBytes % 16 == 0);
 
-Checksum checksum(const std::uint8_t* parcel, const Label& label, std::uint64_t number) {
-  return XXH3_64bits_dispatch(parcel + sizeof(Checksum), sizeof label + label.size) + number;
+std::uint64_t checksum(const Parcel& parcel, std::uint64_t number) {
+  const Head covered{XXH3_64bits_dispatch(parcel.content.data(), parcel.content.size()) + number,
+                     parcel.label};
+  return XXH3_64bits_dispatch(&covered, sizeof covered);
 }
 
 }  // namespace
 
-void Packer::pack(const Label& label, std::uint8_t* parcel) {
-  std::memcpy(parcel + sizeof(Checksum), &label, sizeof label);
-  const Checksum sum = checksum(parcel, label, packed_++);
-  std::memcpy(parcel, &sum, sizeof sum);
-}
-
-void Packer::append(Label label, ByteView content, Bytes& stream) {
+std::size_t Packer::pack(Label label, ByteView content, std::uint8_t* parcel) {
   label.size = static_cast<std::uint32_t>(content.size());
-  const std::size_t at = stream.size();
-  stream.resize(at + parcel_bytes(content.size()));
-  copy_bytes(content, stream.data() + at + kHeadBytes);
-  pack(label, stream.data() + at);
+  if (content.data() != parcel + kHeadBytes) copy_bytes(content, parcel + kHeadBytes);
+  const Head head{checksum({label, content}, packed_++), label};
+  std::memcpy(parcel, &head, sizeof head);
+  return parcel_bytes(content.size());
 }
 
-std::optional<Parcel> Unpacker::take(ByteView& stream) {
-  if (found_damage_ || stream.size() < kHeadBytes) return std::nullopt;
-  Checksum sum = 0;
-  Label label;
-  std::memcpy(&sum, stream.data(), sizeof sum);
-  std::memcpy(&label, stream.data() + sizeof sum, sizeof label);
-  found_damage_ = label.size > kContentBytesMax;
-  if (found_damage_ || stream.size() < parcel_bytes(label.size)) return std::nullopt;
-  found_damage_ = sum != checksum(stream.data(), label, taken_++);
-  if (found_damage_) return std::nullopt;
-  const Parcel parcel{label, stream.subspan(kHeadBytes, label.size)};
-  stream = stream.subspan(parcel_bytes(label.size));
+std::optional<Parcel> Unpacker::take(ByteView& parcels, Bytes* copy) {
+  if (found_damage_ || parcels.empty()) return std::nullopt;
+  found_damage_ = true;
+  if (parcels.size() < kHeadBytes) return std::nullopt;
+  Head head;
+  std::memcpy(&head, parcels.data(), sizeof head);
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // Or the compiler might read the original again.
+  if (parcels.size() < parcel_bytes(head.label.size)) return std::nullopt;
+  Parcel parcel{head.label, parcels.subspan(kHeadBytes, head.label.size)};
+  if (copy != nullptr) {
+    copy->assign(parcel.content.begin(), parcel.content.end());
+    parcel.content = *copy;
+  }
+  if (head.checksum != checksum(parcel, taken_++)) return std::nullopt;
+  found_damage_ = false;
+  parcels = parcels.subspan(parcel_bytes(head.label.size));
   return parcel;
 }
 

@@ -1,9 +1,10 @@
-// How a relay and a child that runs its games talk: two streams of parcels, through one piece of shared
-// memory.
+// How a relay and a child that runs its games talk: parcels, which each writes in place in one piece of
+// shared memory.
 //
-// The two take turns. The relay fills the mailbox and rings the child's bell. The child runs each job that is
-// whole by then, fills the mailbox with answers and writes a Notice to a pipe. Each side copies what it
-// gets before looking at it, since a game may write anywhere in its process at any time.
+// The two take turns. The relay writes jobs from the start of the mailbox and rings the child's bell. The
+// child writes its answers after them, and gives a Notice. A game may write anywhere in its process at any
+// time. So the child checks each job just before it runs it, and the relay copies each answer before it looks
+// at it.
 #pragma once
 
 #include <array>
@@ -15,22 +16,13 @@
 
 namespace tw::mailbox {
 
-inline constexpr std::size_t kBytes = 252 * 1024;
-
-struct Shared {
-  CallProgress progress;
-  std::atomic<std::uint32_t> running = 0;  ///< The slot of the latest job. It is only a hint.
-  /// The child is to leave its states as they are, and answer every kJob with kEmpty.
-  std::atomic<std::uint32_t> is_retired = 0;
-  alignas(64) std::array<std::uint8_t, kBytes> bytes;
-};
-
-struct Notice {
+struct alignas(8) Notice {
   enum class Kind : std::uint32_t {
     kStarted = 0x7477'0001,  ///< `value` is the child's process id.
-    kPart,                   ///< So many bytes are in the mailbox. Ring, sending nothing, for more.
+    kPart,                   ///< So many bytes of answers follow the jobs. Ring, sending nothing, for more.
     kAll,                    ///< So many, and the child waits for jobs.
     kEnded,                  ///< From the spawner, with the child's wait status.
+    kVacant,                 ///< See Shared::notice.
   };
 
   Kind kind{};
@@ -73,11 +65,27 @@ constexpr std::size_t parcel_bytes(std::size_t content_bytes) {
   return kHeadBytes + (content_bytes + 15) / 16 * 16;
 }
 
+/// Neither side begins another parcel once it has written so much in one turn. Pages that are never touched
+/// take no memory.
+inline constexpr std::size_t kTurnBytes = 256 * 1024;
+inline constexpr std::size_t kTurnBytesMax = kTurnBytes + parcel_bytes(kContentBytesMax);
+
+struct Shared {
+  CallProgress progress;
+  std::atomic<std::uint32_t> running = 0;  ///< The slot of the latest job. It is only a hint.
+  /// The child is to leave its states as they are, and answer every kJob with kEmpty.
+  std::atomic<std::uint32_t> is_retired = 0;
+  /// While this is kVacant the relay is not waiting, and the child leaves its notice here. Otherwise that
+  /// goes down a pipe.
+  std::atomic<Notice> notice;
+  alignas(64) std::array<std::uint8_t, 2 * kTurnBytesMax> bytes;
+};
+static_assert(std::atomic<Notice>::is_always_lock_free);
+
 class Packer {
  public:
-  /// Writes the head of a parcel whose content is in place.
-  void pack(const Label& label, std::uint8_t* parcel);
-  void append(Label label, ByteView content, Bytes& stream);
+  /// Writes a parcel, whose content may be in its place already. Returns its size.
+  std::size_t pack(Label label, ByteView content, std::uint8_t* parcel);
 
  private:
   std::uint64_t packed_ = 0;
@@ -86,8 +94,9 @@ class Packer {
 /// Takes only what one Packer wrote, in the same order.
 class Unpacker {
  public:
-  /// Removes the first parcel from `stream`. Nothing if that is not whole yet, or is damaged.
-  [[nodiscard]] std::optional<Parcel> take(ByteView& stream);
+  /// Removes the first of some whole parcels. Nothing if there is none, or it is damaged. Given a `copy`, it
+  /// reads each byte of `parcels` once, and the content lies in that.
+  [[nodiscard]] std::optional<Parcel> take(ByteView& parcels, Bytes* copy = nullptr);
   [[nodiscard]] bool found_damage() const { return found_damage_; }
 
  private:

@@ -20,13 +20,6 @@ bool is_own_doing(int status) {
   return WIFEXITED(status) || std::ranges::count(kFaults, WTERMSIG(status)) != 0;
 }
 
-/// One that carried a large state gives its memory back.
-void empty(Bytes& stream, std::size_t& place) {
-  place = 0;
-  stream.clear();
-  if (stream.capacity() > 2 * mailbox::kBytes) stream.shrink_to_fit();
-}
-
 }  // namespace
 
 ChildProcess::ChildProcess(Spawner& spawner, spawning::Tenancy tenancy)
@@ -55,13 +48,43 @@ ChildProcess::~ChildProcess() {
   if (shared_ != nullptr) munmap(shared_, sizeof *shared_);
 }
 
+bool ChildProcess::can_post() const {
+  return turn_ == Turn::kOurs && answers_.empty() && posted_ < mailbox::kTurnBytes;
+}
+
+void ChildProcess::send(const mailbox::Label& label, ByteView content) {
+  if (can_post() && waiting_.empty()) {
+    posted_ += packer_.pack(label, content, &shared_->bytes[posted_]);
+  } else {
+    packer_.pack(label, content, waiting_.emplace_back(mailbox::parcel_bytes(content.size())).data());
+  }
+}
+
+void ChildProcess::start(const Schedule& schedule) {
+  if (end_ || is_running()) return;
+  adopt(schedule);
+  ring(false);
+}
+
+bool ChildProcess::collect() {
+  if (std::exchange(is_awaited_, true)) return false;
+  const Notice left = shared_->notice.exchange({});
+  if (left.kind == Notice::Kind::kVacant && left.value == 0) return false;
+  if (left.kind == Notice::Kind::kPart || left.kind == Notice::Kind::kAll) {
+    hear(left);
+  } else {
+    end_ = End::kGarbled;
+  }
+  return true;
+}
+
 bool ChildProcess::exchange(Duration patience, const Schedule& schedule) {
-  if (end_) return true;
+  if (end_ || collect()) return true;
   if (far_ends_ && spawner_.request(tenancy_, {far_ends_->mailbox.get(), bell_.get(),
                                                far_ends_->notices.get(), far_ends_->lifeline.get()}))
     far_ends_.reset();
   adopt(schedule);
-  if (turn_ != Turn::kChilds) ring();
+  if (!is_running()) ring(true);
   pollfd news{notices_.get(), POLLIN};
   const timespec timeout{.tv_nsec = patience.count()};
   if (ppoll(&news, 1, &timeout, nullptr) <= 0) return false;
@@ -99,14 +122,19 @@ void ChildProcess::adopt(const Schedule& schedule) {
   schedule_ = schedule;
 }
 
-void ChildProcess::ring() {
-  const std::size_t size = turn_ == Turn::kOurs ? std::min(unsent_.size() - sent_, mailbox::kBytes) : 0;
-  copy_bytes(ByteView(unsent_).subspan(sent_, size), shared_->bytes.data());
-  if ((sent_ += size) == unsent_.size()) empty(unsent_, sent_);
+void ChildProcess::ring(bool awaits) {
+  answers_ = {};  // If any are left, the next will not pass for the one after those that were taken.
+  for (; can_post() && !waiting_.empty(); waiting_.pop_front()) {
+    copy_bytes(waiting_.front(), &shared_->bytes[posted_]);
+    posted_ += waiting_.front().size();
+  }
+  if (turn_ == Turn::kOurs) answers_at_ = posted_;
+  is_awaited_ = awaits;
+  shared_->notice.store(awaits ? Notice{} : Notice{Notice::Kind::kVacant}, std::memory_order_relaxed);
   shared_->is_retired.store(is_retired_ ? 1 : 0, std::memory_order_relaxed);
   turn_ = Turn::kChilds;
   timer_->reset();
-  eventfd_write(bell_.get(), size + 1);
+  eventfd_write(bell_.get(), std::exchange(posted_, 0) + 1);
 }
 
 void ChildProcess::hear(const Notice& notice) {
@@ -119,11 +147,8 @@ void ChildProcess::hear(const Notice& notice) {
     if (clock_getcpuclockid(process_, &cpu_clock_) != 0) return void(end_ = End::kKilled);
     timer_.emplace(process_, cpu_clock_, true);
     turn_ = Turn::kOurs;
-  } else if (has_answers && has_started() && notice.value <= mailbox::kBytes) {
-    if (taken_ == received_.size()) empty(received_, taken_);
-    received_.erase(received_.begin(),
-                    received_.begin() + static_cast<std::ptrdiff_t>(std::exchange(taken_, 0)));
-    received_.insert(received_.end(), shared_->bytes.data(), shared_->bytes.data() + notice.value);
+  } else if (has_answers && has_started() && notice.value <= mailbox::kTurnBytesMax) {
+    answers_ = ByteView(shared_->bytes).subspan(answers_at_, notice.value);
     turn_ = notice.kind == Notice::Kind::kAll ? Turn::kOurs : Turn::kOursToAskForMore;
   } else {
     end_ = End::kGarbled;
@@ -131,9 +156,8 @@ void ChildProcess::hear(const Notice& notice) {
 }
 
 std::optional<mailbox::Parcel> ChildProcess::take() {
-  ByteView stream = ByteView(received_).subspan(taken_);
-  const std::optional<mailbox::Parcel> parcel = unpacker_.take(stream);
-  taken_ = received_.size() - stream.size();
+  thread_local Bytes copy;
+  const std::optional<mailbox::Parcel> parcel = unpacker_.take(answers_, &copy);
   if (unpacker_.found_damage()) end_ = End::kGarbled;
   return parcel;
 }

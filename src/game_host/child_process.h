@@ -1,6 +1,8 @@
 // The relay's end of one process that runs games.
 #pragma once
 
+#include <list>
+
 #include "game/call_timer.h"
 #include "game/mailbox.h"
 #include "game_host/leak_watch.h"
@@ -32,10 +34,14 @@ class ChildProcess {
   ChildProcess(const ChildProcess&) = delete;
   ~ChildProcess();
 
-  void send(const mailbox::Label& label, ByteView content) { packer_.append(label, content, unsent_); }
+  void send(const mailbox::Label& label, ByteView content);
+  /// Lets the child go on once this thread waits, for whichever child. Its answers will wake nobody.
+  void start(const Schedule& schedule);
   /// Lets the child go on, and waits so long for it to say something. Says whether it did.
   bool exchange(Duration patience, const Schedule& schedule);
-  /// Good until the next exchange.
+  /// Whether a child that was start()ed has answered. It makes no system call.
+  bool collect();
+  /// Good until this thread next takes one. Take all before the next exchange.
   [[nodiscard]] std::optional<mailbox::Parcel> take();
 
   /// For a child that has had its time. See CallTimer.
@@ -54,7 +60,8 @@ class ChildProcess {
   [[nodiscard]] bool is_retired() const { return is_retired_; }
 
   /// It has been sent everything, and says that it has answered everything.
-  [[nodiscard]] bool is_idle() const { return turn_ == Turn::kOurs && unsent_.empty(); }
+  [[nodiscard]] bool is_idle() const { return turn_ == Turn::kOurs && posted_ == 0 && waiting_.empty(); }
+  [[nodiscard]] bool is_running() const { return turn_ == Turn::kChilds; }
   /// If it has no jobs, that can only be that it has started, or ended.
   [[nodiscard]] bool has_news() const;
   [[nodiscard]] bool has_started() const { return process_ != 0; }
@@ -76,7 +83,8 @@ class ChildProcess {
   };
 
   void adopt(const Schedule& schedule);
-  void ring();
+  [[nodiscard]] bool can_post() const;
+  void ring(bool awaits);
   void hear(const mailbox::Notice& notice);
 
   Spawner& spawner_;
@@ -94,12 +102,13 @@ class ChildProcess {
   bool is_retired_ = false;
 
   enum class Turn : std::uint8_t { kOurs, kOursToAskForMore, kChilds } turn_ = Turn::kChilds;
+  bool is_awaited_ = true;  ///< Its next notice comes down the pipe.
   mailbox::Packer packer_;
-  Bytes unsent_;
-  std::size_t sent_ = 0;
+  std::size_t posted_ = 0;      ///< The bytes of jobs in the mailbox that it has not been told of.
+  std::size_t answers_at_ = 0;  ///< In the mailbox.
+  ByteView answers_;            ///< Those there that have yet to be taken.
   mailbox::Unpacker unpacker_;
-  Bytes received_;
-  std::size_t taken_ = 0;
+  std::list<Bytes> waiting_;  ///< Parcels that found the mailbox full, or in the child's hands.
 
   clockid_t cpu_clock_{};
   Duration cpu_time_{};

@@ -95,9 +95,9 @@ struct ProcessHost::Family {
   std::multimap<MatchId, Tenant*> joined;
   Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
   Duration job_time{};     ///< A moving mean, of authorities' jobs.
+  Duration hand_over{};    ///< Likewise, of what a child in a chain takes beyond its jobs.
   Duration failed_at = -kProbation;
   Duration waited_in_vain_at = -kProbation;  ///< For a child to start.
-  Duration held{};                           ///< By its children, in this run().
 };
 
 class ProcessHost::Tenant final : public Slot {
@@ -330,24 +330,61 @@ void ProcessHost::vacate(Tenant& tenant) {
   child->idle_since = now_;
 }
 
+/// One that is late already has the core no more, and one that delays only itself has less of it.
+Duration ProcessHost::share_of(const Child& child) {
+  if (child.is_late || (child.rehearsals > 0 && child.tenancy != Tenancy::kShared)) return {};
+  const bool is_doubted = !child.tenants.empty() &&
+                          (child.tenants.size() == 1 || child.tenancy != Tenancy::kShared) &&
+                          child.tenants.front()->is_doubted();
+  return is_doubted ? kHoldMax / 5 : kHoldMax;
+}
+
 void ProcessHost::run() {
   now_ = read_clock();
   Core core;
-  for (Child* const child : busy_) child->family.held = {};
-  for (Child* const child : busy_) {
-    // One that is late already has the core no more, and one that delays only itself has less of it.
-    const bool is_doubted = !child->tenants.empty() &&
-                            (child->tenants.size() == 1 || child->tenancy != Tenancy::kShared) &&
-                            child->tenants.front()->is_doubted();
-    const Duration share = child->is_late || (child->rehearsals > 0 && child->tenancy != Tenancy::kShared)
-                               ? Duration{}
-                           : is_doubted ? kHoldMax / 5
-                                        : kHoldMax;
-    const Duration began = now_;
-    attend(*child, began + std::min(share, kHoldMax - child->family.held), core);
-    child->family.held += now_ - began;
+  for (std::span<Child*> left = busy_; !left.empty();) {
+    Family& family = left.front()->family;
+    const auto is_kin = [&](const Child* child) { return &child->family == &family; };
+    const std::span kin(left.begin(), std::ranges::all_of(left, is_kin)
+                                          ? left.end()
+                                          : std::ranges::stable_partition(left, is_kin).begin());
+    left = left.subspan(kin.size());
+    const Duration deadline = now_ + kHoldMax;
+    chain_.clear();
+    std::ranges::copy_if(kin, std::back_inserter(chain_), [](const Child* child) {
+      return !child->jobs.empty() && !child->process.is_running() && share_of(*child) == kHoldMax;
+    });
+    if (chain_.size() > 1) run_chain(chain_, core);
+    // Those of the chain that are not done still have the core, so they come first.
+    for (Child* const child : chain_) attend(*child, deadline, core);
+    for (Child* const child : kin) {
+      if (std::ranges::count(chain_, child) == 0)
+        attend(*child, std::min(now_ + share_of(*child), deadline), core);
+    }
   }
   tidy();
+}
+
+/// A switch to another process costs more than a light game's step. This takes one for each child, where
+/// waiting for each takes three: there, back, and there again to fall asleep.
+void ProcessHost::run_chain(std::span<Child* const> chain, Core& core) {
+  const Duration began = now_;
+  const Duration took_before = jobs_took_;
+  for (Child* const child : chain.first(chain.size() - 1)) child->process.start(core.lend());
+  const bool last_spoke = chain.back()->process.exchange(kHoldMax / 2, core.lend());
+  now_ = read_clock();
+  Duration& hand_over = chain.front()->family.hand_over;
+  bool all_spoke = true;
+  for (Child* const child : chain) {
+    if (child == chain.back() ? last_spoke : child->process.collect()) {
+      take_answers(*child, {}, hand_over);
+    } else {
+      all_spoke = false;
+      if (!last_spoke) examine(*child);
+    }
+  }
+  const Duration spent = (now_ - began - (jobs_took_ - took_before)) / std::ssize(chain);
+  if (all_spoke) hand_over += (std::clamp(spent, Duration{}, 4 * kLightJob) - hand_over) / 16;
 }
 
 bool ProcessHost::is_ready(Tenant& tenant, Patience patience) {
@@ -423,7 +460,7 @@ void ProcessHost::attend(Child& child, Duration deadline, Core& core) {
   child.is_late = !child.jobs.empty();
 }
 
-void ProcessHost::take_answers(Child& child, Duration waited) {
+void ProcessHost::take_answers(Child& child, Duration waited, Duration hand_over) {
   ChildProcess& process = child.process;
   while (const std::optional<mailbox::Parcel> parcel = process.take()) {
     const mailbox::Label& label = parcel->label;
@@ -436,6 +473,7 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
         label.kind == Kind::kDone)
       child.family.spawner.weigh(process.id(), now_);
     waited -= Duration{label.took_ns};
+    jobs_took_ += Duration{label.took_ns};
     Reply reply{.answers = parcel->content.first(label.answer_bytes),
                 .took = Duration{label.took_ns},
                 .alone = child.tenancy != Tenancy::kShared};
@@ -455,7 +493,7 @@ void ProcessHost::take_answers(Child& child, Duration waited) {
     if (child.group != kOffBeat && !process.is_retired())
       mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
     // A shared child's hand-over costs no more for one more match.
-    if (reply.alone) reply.took += std::max(waited, Duration{});
+    if (reply.alone) reply.took += std::max(waited, Duration{}) + std::exchange(hand_over, {});
     if (tenant == nullptr) continue;
     reply.memory = tenant->memory();
     tenant->reply(label.kind == Kind::kDone ? reply : Reply{Fate::kLost});

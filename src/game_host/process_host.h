@@ -52,10 +52,15 @@ class ProcessHost final : public GameHost {
   void vacate(Tenant& tenant);
   [[nodiscard]] bool is_ready(Tenant& tenant, Patience patience);
   void await(Tenant& tenant);
-  /// Until it has answered everything or has ended, or else until the deadline.
   void tell_of_wait(Duration began);
+  /// How long one run() may wait for it.
+  [[nodiscard]] static Duration share_of(const Child& child);
+  /// Lets children of one build run one after another, and waits a while for the last.
+  void run_chain(std::span<Child* const> chain, Core& core);
+  /// Until it has answered everything or has ended, or else until the deadline.
   void attend(Child& child, Duration deadline, Core& core);
-  void take_answers(Child& child, Duration waited);
+  /// A job that ran alone is also charged for what it did not take of the wait, and for `hand_over`.
+  void take_answers(Child& child, Duration waited, Duration hand_over = {});
   void examine(Child& child);
   /// Convicts the slot that was running, if it was alone.
   void blame(Child& child, std::string_view cause = "a call damaged its process");
@@ -74,6 +79,8 @@ class ProcessHost final : public GameHost {
   std::size_t children_ = 0;
   std::map<const Spawner*, std::unique_ptr<Family>> families_;
   std::vector<Child*> busy_;
+  std::vector<Child*> chain_;
+  Duration jobs_took_{};  ///< A running total, as children report it.
   bool has_dismissed_ = false;
   std::uint32_t slots_opened_ = 0;
   Duration now_{};

@@ -5,7 +5,6 @@
 
 #include "game/child/game_memory.h"
 #include "game/executor.h"
-#include "game/fence.h"
 #include "game/mailbox.h"
 #include "game/spawning.h"
 
@@ -66,7 +65,7 @@ class Worker final : private Supervisor {
   [[noreturn]] void give_last_answer(mailbox::Kind kind, std::string_view cause = {});
   [[nodiscard]] std::size_t await_bell() const;
   void notify(mailbox::Notice::Kind kind, std::size_t value) const;
-  void deliver(mailbox::Notice::Kind last);
+  void deliver(mailbox::Notice::Kind kind);
 
   const Game& game_;
   GameMemory* memory_;  ///< If it was sealed.
@@ -77,10 +76,8 @@ class Worker final : private Supervisor {
   WithLocals with_locals_;
   const spawning::ChildFiles files_;
   mailbox::Shared& shared_;
-  Fenced inbox_;
-  ByteView unread_;  ///< In the inbox.
-  Fenced outbox_;
-  std::size_t outbox_size_ = 0;
+  ByteView jobs_;     ///< In the mailbox: those that have yet to run.
+  ByteSpan answers_;  ///< After them: those that have yet to be delivered.
   mailbox::Unpacker unpacker_;
   mailbox::Packer packer_;
   std::unordered_map<std::uint32_t, Slot> slots_;
