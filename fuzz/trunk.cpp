@@ -10,10 +10,15 @@ constexpr Peer kSender{RelayId{1}, 1};
 constexpr Peer kReceiver{RelayId{2}, 1};
 constexpr Secret kMeshSecret{1};
 
+/// Aliases are confirmed.
 struct NoOutlet : Outlet {
-  ByteSpan datagram(const Address& /*to*/, std::size_t /*size*/, Instant /*not_after*/) override {
-    std::abort();
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    TW_CHECK(size <= kDatagramBytesMax);
+    unsent.resize(size);
+    return unsent;
   }
+
+  Bytes unsent;
 };
 
 /// Trunks would never write a malformed payload, so this writes the format by itself.
@@ -29,6 +34,23 @@ Bytes seal(std::uint64_t run, std::uint64_t number, ByteView payload) {
   return datagram;
 }
 
+/// A row of items with few slots and serials, so that they meet.
+Bytes take_aliases(FuzzedDataProvider& input) {
+  Bytes row;
+  while (row.size() < 1000 && input.ConsumeBool()) {
+    const auto few = [&] { return input.ConsumeIntegralInRange<std::uint8_t>(0, 3); };
+    const AliasMark mark{static_cast<AliasMark::Form>(few()), few(), few(),
+                         input.ConsumeIntegral<std::uint8_t>()};
+    const Bytes bytes = take_bytes(input, 255);
+    const Bytes item = encode(mark);
+    Writer writer(row);
+    writer(std::uint64_t{item.size() + bytes.size()} << 1 | 1);
+    writer.raw(item);
+    writer.raw(bytes);
+  }
+  return row;
+}
+
 }  // namespace
 
 void fuzz(FuzzedDataProvider& input) {
@@ -36,12 +58,13 @@ void fuzz(FuzzedDataProvider& input) {
       Mesh{.secret = kMeshSecret, .relays = {{.id = kSender.relay}, {.id = kReceiver.relay}}});
   NoOutlet outlet;
   Trunks trunks(mesh, kReceiver, {}, outlet);
-  Bytes well_formed = seal(0, 0, Bytes{1, 1});
+  Bytes well_formed = seal(0, 0, Bytes{2, 1});
   TW_CHECK(trunks.receive(well_formed, {}));  // Or else the format has changed, and this tests nothing.
 
   while (input.remaining_bytes() > 0) {
     Bytes bytes = take_bytes(input, 255);
     if (input.ConsumeBool()) bytes = encode(ByteView{}, take_piece(input, bytes));
+    if (input.ConsumeBool()) bytes = take_aliases(input);
     const auto run = input.ConsumeIntegralInRange(0, 5);
     Bytes datagram = run == 5 ? bytes : seal(run, input.ConsumeIntegral<std::uint8_t>(), bytes);
     const std::optional<Trunks::Delivery> delivery = trunks.receive(datagram, {});

@@ -6,14 +6,6 @@
 #include "shard/peers/brief_forms.h"
 
 namespace tw::sim {
-namespace {
-
-bool lies_in(ByteView part, ByteView whole) {
-  return std::less_equal{}(whole.data(), part.data()) &&
-         std::less{}(part.data(), whole.data() + whole.size());
-}
-
-}  // namespace
 
 void Wiretap::sent(const Datagram& datagram, Instant now) {
   if (spectators_[node_of(datagram.to)]) return;
@@ -74,7 +66,7 @@ void Wiretap::read_trunk(const Datagram& datagram) {
       listener_.sent_between(node_of(datagram.from), static_cast<Node>(mesh_->index_of(*target)), *message);
     if (target != &receiver) continue;
     // One that went in pieces may never be whole.
-    if (const auto* const up = std::get_if<between::Up>(&*message); up != nullptr && lies_in(bytes, opened_))
+    if (const auto* const up = std::get_if<between::Up>(&*message); up != nullptr && !delivery->is_piece)
       under_way_[datagram.bytes].ups.push_back(encode(*up));
     const auto* const to_seat = std::get_if<between::ToSeat>(&*message);
     if (to_seat != nullptr && std::holds_alternative<seat::Dismiss>(to_seat->message))
@@ -90,8 +82,8 @@ void Wiretap::read_trunk(const Datagram& datagram) {
 
 void Wiretap::read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down) {
   std::vector<ByteView> parts;
-  for_each_item(down, parts, [&](between::DownItem item, ByteView shared) {
-    const Bytes whole = encode(Rest{shared}, Rest{item.own});
+  for_each_item(down, parts, [&](between::Recipient recipient, ByteView shared, ByteView own) {
+    const Bytes whole = encode(Rest{shared}, Rest{own});
     const std::optional<down::Message> message = decode<down::Message>(whole);
     if (!message || !std::holds_alternative<down::Frame>(*message)) return;
     if (down.lease_left == 0) listener_.misbehaved("a frame crossed a trunk without its lease");
@@ -99,7 +91,8 @@ void Wiretap::read_forwarded(Node from, const Relay& via, PortIndex port, const 
     const Link* newest = nullptr;
     for (const auto& [node, links] : links_) {
       for (const Link& link : links) {
-        const bool fits = link.welcome.handle == item.handle && link.relay == via.address.plus_ports(port);
+        const bool fits =
+            link.welcome.handle == recipient.handle && link.relay == via.address.plus_ports(port);
         if (fits && (newest == nullptr || link.made > newest->made)) newest = &link;
       }
     }

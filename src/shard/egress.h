@@ -55,7 +55,9 @@ class Egress final : public Downlink {
   void send(RelayId to, const MatchId& match, Traffic traffic, const between::Message& message) {
     send(peer_for(to, match), traffic, message);
   }
-  void send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message);
+  void send(Peer to, Traffic traffic, const between::Message& message, const Postage& postage);
+  void send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message,
+            Postage postage = Postage::pressing());
   void send(SeatId to, const MatchId& match, Traffic traffic, const seat::Message& message) {
     send(peer_for(to.relay, match), to.token, traffic, message);
   }
@@ -64,8 +66,8 @@ class Egress final : public Downlink {
   void send_by(Peer hop, Peer to, Traffic traffic, const between::Message& message);
 
   /// A message from one of our links, to a seat of its match.
-  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message,
-               RelayId go_between = kNoRelay);
+  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message, RelayId go_between = kNoRelay,
+               Duration waited = {});
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
   [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {
@@ -103,8 +105,11 @@ class Egress final : public Downlink {
   struct Bundle {
     Path way;  ///< That of any of them.
     std::vector<ByteView> shared;
+    Bytes recipients;
     Bytes items;
     std::size_t admitted_bytes = 0;  ///< In the first of its way: what may yet go without asking the trunk.
+
+    [[nodiscard]] std::size_t size() const { return recipients.size() + items.size(); }
   };
 
   /// A courier gets a Down as a go-between does, and so minds its lease.
@@ -118,7 +123,7 @@ class Egress final : public Downlink {
   }
   void add_to_bundle(const Path& path, ByteView shared, ByteView own, Instant not_after);
   void send_admitted(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);
-  void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message);
+  void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message, Postage postage = {});
 
   std::shared_ptr<const Mesh> mesh_;
   Peer self_;

@@ -217,9 +217,9 @@ TEST(TrunkFlow, WhatMayExpireSharesNoDatagramWithWhatMayNot) {
     std::vector<Instant> seen;
   } outlet;
   Trunks trunks(std::make_shared<const Mesh>(Mesh{.relays = {{.id = kReceiver.relay}}}), kSender, {}, outlet);
-  trunks.send(kReceiver, Bytes{1}, Instant{2s});
+  trunks.send(kReceiver, Bytes{1}, {.not_after = Instant{2s}});
   trunks.send(kReceiver, Bytes{2});
-  trunks.send(kReceiver, Bytes{3}, Instant{1s});
+  trunks.send(kReceiver, Bytes{3}, {.not_after = Instant{1s}});
   trunks.flush({});
   EXPECT_EQ(outlet.seen, (std::vector{Instant{1s}, kNever}));
 }

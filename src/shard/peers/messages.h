@@ -61,25 +61,52 @@ struct Reply {
 
 /// A player's up::Message, from the relay where its link ends.
 struct Up {
+  static constexpr Duration kWaitUnit = 250us;
+
   MatchId match;
   PlayerIndex player = 0;
   TicketNumber ticket = 0;  ///< Whose key opened the link.
   ConnectionId connection{};
   std::uint32_t handle = 0;
   ByteView message;
+  std::uint8_t waited = 0;  ///< In units: how long the relay kept it, to go with the match's others.
 
-  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), Rest{message}); }
+  /// The wait comes last, since an alias can stand for the message's first bytes too.
+  void fields(auto& io) {
+    io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle));
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading)
+      message = io.raw(io.rest().size() - 1);
+    else
+      io.raw(message);
+    io(waited);
+  }
 };
 
-/// One down::Message in a Down. Its first part may be one that an earlier item carried.
-struct DownItem {
+/// Whom one down::Message in a Down is for.
+struct Recipient {
   std::uint32_t handle = 0;
   TicketNumber ticket = 0;
-  std::uint8_t shared_index = 0;  ///< If it is one past the last, `shared` is that part.
+
+  void fields(auto& io) { io(Fixed<4>(handle), ticket); }
+};
+
+/// That message. Its first part may be one that an earlier item carried.
+struct DownItem {
+  std::uint16_t shared_index = 0;
+  bool brings_shared = false;  ///< Its index is then one past the last.
   ByteView shared;
   ByteView own;
 
-  void fields(auto& io) { io(Fixed<4>(handle), ticket, shared_index, shared, own); }
+  void fields(auto& io) {
+    auto packed = static_cast<std::uint16_t>(shared_index << 1 | (brings_shared ? 1 : 0));
+    io(packed);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      shared_index = packed >> 1;
+      brings_shared = packed % 2 == 1;
+    }
+    if (brings_shared) io(shared);
+    io(own);
+  }
 };
 
 /// Messages for players whose links end at the receiver.
@@ -87,6 +114,8 @@ struct Down {
   static constexpr Duration kLeaseUnit = 4ms;
 
   MatchId match;
+  ByteView
+      recipients;  ///< One for each item. They are the same from tick to tick, so an alias can cover them.
   /// For frames, what was left of their lease, in units and rounded down; 0 for anything else. Clocks differ,
   /// so the receiver counts it from their arrival, less what TrunkDelays finds.
   std::uint8_t lease_left = 0;
@@ -101,20 +130,22 @@ struct Down {
   }
 
   void fields(auto& io) {
-    io(match, lease_left);
+    io(match, recipients, lease_left);
     if (lease_left > 0) io(Fixed<4>(sent_ms));
     io(Rest{items});
   }
 };
 
-/// Calls `visit(item, shared)` for each item. False if one is malformed. `parts` is scratch space.
+/// Calls `visit(recipient, shared, own)` for each item. False if one is malformed. `parts` is scratch space.
 bool for_each_item(const Down& down, std::vector<ByteView>& parts, const auto& visit) {
   parts.clear();
+  Reader recipients(down.recipients);
   for (Reader reader(down.items); !reader.empty();) {
+    const auto recipient = recipients.read<Recipient>();
     const auto item = reader.read<DownItem>();
-    if (!reader.ok() || item.shared_index > parts.size()) return false;
-    if (item.shared_index == parts.size()) parts.push_back(item.shared);
-    visit(item, parts[item.shared_index]);
+    if (item.brings_shared) parts.push_back(item.shared);
+    if (!reader.ok() || !recipients.ok() || item.shared_index >= parts.size()) return false;
+    visit(recipient, parts[item.shared_index], item.own);
   }
   return true;
 }
