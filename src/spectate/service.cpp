@@ -233,7 +233,7 @@ void Service::offer_relays(Link& link, Instant now) {
   };
   add(view.me());
   const std::vector<Relay>& relays = view.mesh->relays;
-  const std::uint64_t first = scatter(link.handle, link.sealer.next_number()) % relays.size();
+  const std::uint64_t first = scatter(link.handle, link.sealed) % relays.size();
   for (std::size_t step = 0; step < relays.size() && offer.seats.size() < 3; ++step) {
     const Relay& relay = relays[(first + step) % relays.size()];
     if (relay.id != view.self && view.of(relay).well()) add(relay);

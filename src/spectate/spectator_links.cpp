@@ -63,9 +63,9 @@ std::optional<SpectatorLinks::Call> SpectatorLinks::take_call() {
   ups_.pop_front();
   const UpHeader header = *UpHeader::peek(waiting.datagram());
   Link* const link = links.find(header.link);
-  const bool newest = link != nullptr && header.number >= link->opener.end();
+  const bool newest = link != nullptr && header.number >= link->opened.end();
   const std::optional<ByteView> payload =
-      newest ? link->opener.open(header.number, waiting.datagram(), UpHeader::kBytes) : std::nullopt;
+      newest ? link->open(header.number, waiting.datagram()) : std::nullopt;
   std::optional<watch::Message> message = payload ? decode<watch::Message>(*payload) : std::nullopt;
   if (!message || !link->datagrams.take(kLinkRate, waiting.arrival)) {
     ++figures_.dropped;

@@ -55,9 +55,9 @@ class Inbox {
     prefetch_line(end + kCacheLineBytes);
   }
 
-  /// Hands over each letter, player by player and each player's in order of arrival, which is the order
-  /// that the game wants its inputs in. `take` puts nothing back.
-  void drain(const auto& take) {
+  /// Hands each letter to `look` with its place in order of arrival. Then hands them to `take`, player by
+  /// player, which is the order that the game wants its inputs in. Neither puts anything back.
+  void drain(const auto& look, const auto& take) {
     std::array<std::uint16_t, 64> places;
     std::array<std::uint64_t, kFromStandby + 1> letters_of{};  // A bit for each.
     std::uint64_t senders = 0;
@@ -67,15 +67,16 @@ class Inbox {
       places[index] = static_cast<std::uint16_t>(at);
       letters_of[label.sender] |= std::uint64_t{1} << index;
       senders |= std::uint64_t{1} << label.sender;
+      look(index, label, letter_at(at));
       at += span_of(label.size);
     }
     used_ = 0;
     while (senders != 0) {
       std::uint64_t& letters = letters_of[std::countr_zero(senders)];
-      const std::size_t at = places[std::countr_zero(letters) % places.size()];
+      const std::size_t index = std::countr_zero(letters) % places.size();
       letters &= letters - 1;
       senders &= senders - (letters == 0 ? 1 : 0);
-      take(label_at(at), ByteSpan{bytes_}.subspan(at + sizeof(Label), label_at(at).size));
+      take(index, label_at(places[index]), letter_at(places[index]));
     }
   }
 
@@ -88,6 +89,10 @@ class Inbox {
 
   [[nodiscard]] const Label& label_at(std::size_t at) const {
     return *std::launder(reinterpret_cast<const Label*>(&bytes_[at]));
+  }
+
+  [[nodiscard]] ByteSpan letter_at(std::size_t at) {
+    return {&bytes_[at + sizeof(Label)], label_at(at).size};
   }
 
   std::uint8_t count_ = 0;
