@@ -6,7 +6,6 @@
 namespace tw::lab::fleet {
 namespace {
 
-constexpr Duration kAftermath = 2s;
 constexpr Duration kLeftOut = 1s;
 
 void operator+=(TickCounts& sum, const TickCounts& other) {
@@ -63,8 +62,17 @@ void Course::add(const Activity& event, Instant unix_time, std::uint32_t own_lat
   using enum Activity::Kind;
   const Period period{event.relay, period_of(unix_time)};
   if (event.kind == kTally) ticks[period] += {event.ticks, event.late_ticks, own_late, event.gated_ticks};
-  if (event.other && (event.kind == kTookOver || event.kind == kSeatLost))
+  if (event.other && (event.kind == kTookOver || event.kind == kSeatLost)) {
     dealings.emplace(period, *event.other);
+    short_of_seats.try_emplace(event.match, period, *event.other);
+  }
+  if (event.kind == kHandingOff || event.kind == kSteppedDown) short_of_seats.erase(event.match);
+  if (const auto lost = short_of_seats.find(event.match);
+      lost != short_of_seats.end() && event.kind == kWhole) {
+    Regrouping& regrouping = regroupings[lost->second];
+    regrouping = {regrouping.matches + 1, std::max(regrouping.last_at, unix_time)};
+    short_of_seats.erase(lost);
+  }
   if (event.kind == kHandingOff)
     departures[to_string(event.match)].push_back({event.relay, event.epoch.value, event.why});
   if (event.kind != kTookOver && event.kind != kInherited) return;
@@ -129,6 +137,7 @@ void Course::operator+=(const Course& other) {
   remote += other.remote;
   for (const auto& [match, more] : other.departures)
     std::ranges::copy(more, std::back_inserter(departures[match]));
+  regroupings.insert(other.regroupings.begin(), other.regroupings.end());
   origins.insert(other.origins.begin(), other.origins.end());
   for (const auto& [second, count] : other.own_led) own_led[second] += count;
 }

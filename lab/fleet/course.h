@@ -15,6 +15,8 @@ using Period = std::pair<RelayNumber, std::int64_t>;
 inline constexpr Duration kPeriodLength = 250ms;
 inline constexpr Duration kClocksDiffer = 100ms;
 inline constexpr Duration kResumeMax = 1s;
+/// A move may follow a fault for this long after its end.
+inline constexpr Duration kAftermath = 2s;
 
 constexpr std::int64_t period_of(Instant unix_time) {
   return unix_time.time_since_epoch() / kPeriodLength;
@@ -70,6 +72,12 @@ struct Standstill {
   RelayNumber first_authority = 0;
 };
 
+/// The matches of one relay that lost a seat at one other in one period, and have since become whole.
+struct Regrouping {
+  std::uint64_t matches = 0;
+  Instant last_at = kLongAgo;
+};
+
 struct TickCounts {
   std::uint64_t due = 0;
   std::uint64_t late = 0;
@@ -84,6 +92,7 @@ struct Course {
   std::vector<Standstill> standstills;  ///< Only of matches that were promised the second.
   /// A relay, and another whose seat or match it lost or took then.
   std::set<std::pair<Period, RelayNumber>> dealings;
+  std::map<std::pair<Period, RelayNumber>, Regrouping> regroupings;  ///< By dealing.
   /// When two relays, the lower first, were first given seats in one new match.
   std::map<std::pair<RelayNumber, RelayNumber>, Instant> first_together;
   std::map<Period, TickCounts> ticks;
@@ -105,6 +114,9 @@ struct Course {
   void judge(const Circumstances& around, Figures& figures) const;
   /// The lone failures of an authority after which a wired player waited over a second, or for good.
   [[nodiscard]] std::vector<check::Violation> late_resumptions(const Circumstances& around) const;
+
+  /// The dealing after which each match is not yet whole. It is not saved.
+  std::map<MatchId, std::pair<Period, RelayNumber>> short_of_seats;
 
  private:
   void note_together(std::pair<RelayNumber, RelayNumber> pair, Instant at);

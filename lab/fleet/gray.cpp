@@ -53,14 +53,19 @@ Grayness::Grayness(const Circumstances& around, const Tally& all)
   }
 }
 
-std::optional<Instant> Grayness::unsound_since(RelayNumber relay, Instant at) const {
+std::optional<Instant> Grayness::gray_since(RelayNumber relay, Instant at) const {
   std::optional<Instant> since;
   for (const Interval& spell : of_relay(relay)) {
     if (spell.contains(at)) since = spell.from;
     if (!since && spell.contains(at + kClocksDiffer)) since = spell.from;
   }
+  return since;
+}
+
+std::optional<Instant> Grayness::unsound_since(RelayNumber relay, Instant at) const {
+  std::optional<Instant> since = gray_since(relay, at);
   for (const Strike& strike : around_.strikes) {
-    if (strike.touches(relay) && strike.overlaps(at - kGrayAfter, at + kClocksDiffer))
+    if (strike.touches(relay) && strike.overlaps(at - kAftermath, at + kClocksDiffer))
       since = std::max(since.value_or(kLongAgo), strike.from);
   }
   return since;

@@ -5,7 +5,7 @@
 
 namespace tw::lab::fleet {
 
-/// A machine stays gray, and a relay struck, for this long after its trouble.
+/// A machine stays gray for this long after its trouble.
 inline constexpr Duration kGrayAfter = 10s;
 
 class Grayness {
@@ -15,7 +15,9 @@ class Grayness {
   /// From each stall of 50 ms, 5 s with a fifth stolen, or slow fault, until kGrayAfter later.
   [[nodiscard]] const Intervals& of_part(std::size_t part) const { return by_part_.at(part); }
   [[nodiscard]] const Intervals& of_relay(RelayNumber relay) const { return by_relay_.at(relay); }
-  /// When the spell or fault began for which the relay was not sound then, if it was not.
+  /// When the spell began in which the relay was gray then, if it was.
+  [[nodiscard]] std::optional<Instant> gray_since(RelayNumber relay, Instant at) const;
+  /// Or the fault that struck it, until 2 s after its end.
   [[nodiscard]] std::optional<Instant> unsound_since(RelayNumber relay, Instant at) const;
 
  private:

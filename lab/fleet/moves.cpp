@@ -54,8 +54,8 @@ api::Json moves_json(const Circumstances& around, const Course& course, const Gr
       const std::string cause = cause_of(*move, course);
       trouble = fled.value_or(trouble);
       ++by_trouble[trouble];
-      if (fled || gray.unsound_since(move->successor, move->at)) {
-        ++counts[fled ? "from_unsound" : "to_unsound"][cause];
+      if (fled || gray.gray_since(move->successor, move->at)) {
+        ++counts[fled ? "from_unsound" : "to_gray"][cause];
       } else if (cause == "placement" && leads_home(*move, scenario, course)) {
         ++counts["home"][cause];
       } else {

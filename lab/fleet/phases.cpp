@@ -8,7 +8,6 @@ namespace {
 using api::Json;
 
 constexpr std::size_t kLastListed = 3;
-constexpr Duration kBefore = 5s;
 
 struct Finisher {
   std::size_t part = 0;
@@ -47,22 +46,15 @@ Phase resumption(const Strike& strike, const std::string& name, const Tally& all
   return phase;
 }
 
-/// Until no more of the matches that a machine leads lack a seat than did before. It is read once a second.
+/// Until the last of the matches that a machine led was whole again, of those that lost a seat by the fault.
 Phase regrouping(const Strike& strike, const std::string& name, const std::vector<Tally>& parts) {
   Phase phase{"regrouping after " + name, strike.from};
   for (const Tally& part : parts) {
-    Finisher one{*part.parts.begin()};
-    std::uint64_t usual = 0;
-    for (const auto& [second, pulse] : part.pulses) {
-      const Instant at = middle_of(second);
-      if (at < strike.from) {
-        if (at >= strike.from - kBefore) usual = std::max(usual, pulse.lacking_a_seat);
-      } else if (pulse.lacking_a_seat > usual) {
-        one.work = std::max(one.work, pulse.lacking_a_seat);
-      } else if (one.work > 0 || at > strike.from + kBefore) {
-        one.at = at;
-        break;
-      }
+    Finisher one{*part.parts.begin(), kLongAgo};
+    for (const auto& [dealing, done] : part.course.regroupings) {
+      const auto& [period, other] = dealing;
+      if (strike.aims_at(other) && strike.overlaps(start_of(period.second), start_of(period.second + 1)))
+        one = {one.part, std::max(one.at, done.last_at), one.work + done.matches};
     }
     if (one.work > 0) phase.finishers.push_back(one);
   }

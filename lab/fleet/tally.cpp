@@ -35,7 +35,8 @@ struct nlohmann::adl_serializer<std::optional<tw::Instant>> {
 
 template <>
 struct nlohmann::adl_serializer<tw::lab::Distribution> {
-  /// Rounded up to three digits, so that long waits do not make it long.
+  /// Rounded up to three digits, so that long waits do not make it long. Each value is given as the step from
+  /// the one before, which compresses far better.
   static void to_json(json& out, const tw::lab::Distribution& distribution) {
     std::map<std::int64_t, std::uint64_t> rounded;
     for (const auto& [tenths, count] : distribution.counts()) {
@@ -43,10 +44,14 @@ struct nlohmann::adl_serializer<tw::lab::Distribution> {
       while (tenths / step > 1000) step *= 10;
       rounded[(tenths + step - 1) / step * step] += count;
     }
-    out = rounded;
+    out = json::array();
+    std::int64_t before = 0;
+    for (const auto& [tenths, count] : rounded)
+      out.push_back({tenths - std::exchange(before, tenths), count});
   }
   static void from_json(const json& in, tw::lab::Distribution& distribution) {
-    for (const json& pair : in) distribution.add(pair.at(0).get<double>() / 10, pair.at(1));
+    double tenths = 0;
+    for (const json& pair : in) distribution.add((tenths += pair.at(0).get<double>()) / 10, pair.at(1));
   }
 };
 
@@ -73,6 +78,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_un
                                    last_seats, homes, answers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departure, relay, epoch, why)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Regrouping, matches, last_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, first_authority, players)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stint, from, until, matches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authority)
@@ -80,7 +86,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority
                                    far_flung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings,
-                                   first_together, ticks, service, remote, departures, origins, own_led)
+                                   first_together, ticks, service, remote, departures, origins, own_led,
+                                   regroupings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms, of_a_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayersDatagrams, on_machine, over_network, unsent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
@@ -93,7 +100,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, tota
 
 namespace {
 
-constexpr int kFormatVersion = 8;
+constexpr int kFormatVersion = 9;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);

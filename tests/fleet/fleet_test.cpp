@@ -128,6 +128,26 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   EXPECT_GE(kept("1/history"), 2);
 }
 
+TEST_F(FleetTest, ASummarySaysWhyAMatchWasHandedOff) {
+  std::deque<Child> relays = start_relays();
+  Scenario longer = scenario;
+  longer.matches.length = {60s, 60s};
+  auto only = std::async(std::launch::async, [&] { return run_part(longer, part(1)); });
+  const MeshFile mesh = read_mesh_file(dir / "mesh.toml");
+  api::Client paris({mesh.relays[1].api_url(), mesh.token});
+  const auto leads = [&] {
+    const api::Answer status = paris.status();
+    return status.ok() && status.body.at("leading") == 2;
+  };
+  while (!leads() && only.wait_for(100ms) != std::future_status::ready) {
+  }
+  std::ignore = paris.drain();
+  std::vector<std::string> causes;
+  for (const auto& [match, departures] : only.get().course.departures)
+    causes.push_back(departures.back().why);
+  EXPECT_THAT(causes, Contains("drain"));
+}
+
 TEST_F(FleetTest, AMatchThatIsNeverSavedIsDescribed) {
   std::deque<Child> relays = start_relays();
   Scenario longer = scenario;

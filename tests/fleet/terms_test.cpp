@@ -159,9 +159,11 @@ TEST_F(Terms, NoOtherMoveBetweenSoundMachinesHolds) {
   move(20s, kParis, kLondon, "players");
   stall(kLondon, 30s);
   move(41s, kLondon, kAmsterdam);
-  EXPECT_THAT(missed(), testing::Contains("moves between sound machines but to go home: 3"));
+  move(241s, kAmsterdam, kFrankfurt, "placement");
+  move(243s, kFrankfurt, kParis, "line");
+  EXPECT_THAT(missed(), testing::Contains("moves between sound machines but to go home: 5"));
   EXPECT_EQ(at("/terms/moves/by_cause/needless"),
-            api::Json::parse(R"({"placement": 1, "players": 1, "takeover": 1})"));
+            api::Json::parse(R"({"line": 1, "placement": 2, "players": 1, "takeover": 1})"));
 }
 
 TEST_F(Terms, AMatchMayMoveTwiceForEachFault) {
@@ -170,9 +172,9 @@ TEST_F(Terms, AMatchMayMoveTwiceForEachFault) {
   move(11s, kFrankfurt, kParis);
   move(30s, kParis, kFrankfurt, "placement");
   move(200200ms, kFrankfurt, kParis);
-  move(242s, kParis, kFrankfurt, "placement");
+  move(241s, kParis, kFrankfurt, "placement");
   EXPECT_THAT(missed(), IsEmpty());
-  move(245s, kFrankfurt, kParis, "line");
+  move(241500ms, kFrankfurt, kParis, "line");
   EXPECT_THAT(missed(), ElementsAre("matches that moved more than twice for one fault: 1"));
 }
 
@@ -223,8 +225,15 @@ TEST_F(Terms, APhaseSaysWhenItsMachinesWereDoneAndWhyTheLastWereLast) {
   parts[kParis].stints["ending"].matches = 200;
   parts[kLondon].course.successions = {{"m", 2, kT0 + 200200ms, kFrankfurt, false, kLondon}};
   parts[kFrankfurt].course.changeovers = {{"m", 2, kT0 + 200250ms}};
-  for (std::int64_t second = 200; second < 203; ++second)
-    parts[kLondon].pulses[kZero + second].lacking_a_seat = 9;
+  const auto tell = [&](Activity::Kind kind, std::uint8_t match, RelayNumber other, Duration after) {
+    Activity event{.relay = kLondon, .kind = kind, .other = other};
+    event.match.bytes[0] = match;
+    parts[kLondon].course.add(event, kT0 + 200s + after, 0);
+  };
+  tell(Activity::Kind::kSeatLost, 1, kFrankfurt, 300ms);
+  tell(Activity::Kind::kSeatLost, 2, kParis, 300ms);
+  tell(Activity::Kind::kWhole, 1, kFrankfurt, 3500ms);
+  tell(Activity::Kind::kWhole, 2, kParis, 9s);
   for (std::int64_t second = 200; second < 244; ++second)
     parts[kFrankfurt].pulses[kZero + second].leading = 0;
   missed();

@@ -1,0 +1,29 @@
+# Judging the launch
+
+[The last tries](the-launch-again.md) could not meet the term "nothing moves outside the struck cells" at any load, since some shared host stood still every ten seconds. They also could not say why a match had moved.
+So the lab now says which machines were gray, and judges the others. `docs/scale.md` has the terms. The old verdict is still printed. This entry has the choices that the terms' words left open.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who says that a machine is gray? | The lab's stall meter and the kernel's count of stolen time | A relay's `ailing`: the product would excuse itself |
+| When do 5 s with a fifth stolen begin? | At their first second that itself lost a fifth | At the window's start, which excuses up to 4 s before any trouble |
+| A `slow` fault stops only relays, so the meters miss it | It counts as gray, and must take at least a fifth | Stopping the lab too: its bots and its meter of the relays would stand as well |
+| Whose grayness excuses a wait? | Only that of the players' own machine, for as long as it lasted | The authority's or a standby's, as in the old verdict: getting away from those is what is tested |
+| Is a dead site's machine gray? | No, so its players' waits count. Matches may leave its relay until 2 s after the fault | Calling it unsound for 10 s, as I first did: in a rehearsal that left 23 of 42 handoffs unjudged, as moves to a relay that had just come back |
+| What is going home? | The relay says `placement`, **and** the lab sees that it leads to the first authority, its site or the players' | The relay's word alone, by which any wandering would pass |
+| Which fault has a move? | The trouble that the match last fled | The fleet's latest fault: with a stall somewhere every ten seconds, no match would reach three |
+| What do moved matches' players need? | 50 packets a second each: 59 kB in full datagrams | 120, one each way for each tick. For Frankfurt's 12,900 matches that would allow 17% more, and not 7% |
+| Which seats are others'? | All but those from which the machine leads its own players | Exact counts: no feed tells of a standby's seat, and reading each match would load the gray machine. So its own matches' standbys count as others' |
+| A gray relay that does not answer | Misses | Counting it as empty |
+| 120,000 live of 122,000 asked for | 60 in 61, at any size | The old 95%, by which 115,900 would pass |
+
+**What they cannot see.** Packets are summed over the fleet, so a small region's could double unnoticed. Moves in the warm-up are not recorded. A machine with three lone stalls 10 s apart has stayed gray, and must lose its seats, though no relay may notice.
+
+## The slow machine
+
+A thread above the relays stops and wakes their process groups. The link is an `ifb` device with one `htb` queue for both ways, in which each packet counts as 1,500 bytes, since the tunnels that we have met are limited by packets.
+The rehearsal's backbone could have narrowed it with no `tc`, but then a rehearsal would not try what real machines run. Only the fleet's ports are filtered, so an operator's shell stays usable.
+
+## Each move's cause
+
+The feed's `handing_off` names the rule. A counter for each cause would have been smaller, but could not be set beside a machine's grayness at that moment. The merge joins it to the heir's `inherited` by match and epoch.
