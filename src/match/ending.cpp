@@ -169,7 +169,7 @@ bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
       uncount(player, seq, now.verdict);
       now = {.verdict = {Fate::kMatchOver}};
     }
-    rulings_[ruling_slot(player, seq)] = now;
+    rule(player, seq, now);
   }
   entrant.streak = {entrant.next_seq};
   entrant.deferred_from.reset();

@@ -35,10 +35,10 @@ Fills fills_of(const OrderBook& book) {
 
 }  // namespace
 
-std::optional<Summary> read_record(Ledger& ledger, ByteView payload) {
+std::optional<Summary> read_record(Ledger& ledger, ByteView payload, Ledger::Bookmark* bookmark) {
   Reader reader(payload);
   const auto summary = reader.read<Summary>();
-  if (!ledger.read(reader) || summary.sealed < ledger.sealed() ||
+  if (!ledger.read(reader, bookmark) || summary.sealed < ledger.sealed() ||
       summary.head - ledger.sealed() > Ledger::kOpenTicksMax)
     return std::nullopt;
   ledger.reach(summary.head);
@@ -54,47 +54,48 @@ std::optional<std::int64_t> Replica::replay(const HostedGame& game, ByteView pay
 RecordBatch::RecordBatch(Replica& replica, const HostedGame& game, bool may_be_taken_back)
     : replica_(replica),
       first_(replica.ledger.sealed()),
-      ledger_before_(may_be_taken_back ? std::make_unique<Ledger>(replica.ledger) : nullptr) {
+      ledger_before_(may_be_taken_back ? std::make_unique<Ledger::Bookmark>(replica.ledger) : nullptr) {
   replica.state.run_in(game);
+  unstepped_.reserve(kStepsPerJob);
 }
 
 bool RecordBatch::read(ByteView payload, const std::function<void()>& stepped) {
   Ledger& ledger = replica_.ledger;
-  const std::optional<Summary> summary = read_record(ledger, payload);
+  const std::optional<Summary> summary = read_record(ledger, payload, ledger_before_.get());
   if (!summary) return false;
   while (ledger.sealed() < summary->sealed) {
     seal_next(*summary);
-    if ((stepped || count_ == unstepped_.size()) && !step(stepped, false)) return false;
+    if ((stepped || unstepped_.size() == kStepsPerJob) && !step(stepped, false)) return false;
   }
   return true;
 }
 
 void RecordBatch::seal_next(const Summary& summary) {
   Ledger& ledger = replica_.ledger;
-  if (replica_.fit && count_ >= replica_.state.newest())
+  if (replica_.fit && unstepped_.size() >= replica_.state.newest())
     replica_.state.plan(ledger.tick(ledger.sealed() + 1));
-  Sealed& sealed = unstepped_[count_++];
-  sealed = {.presence = ledger.seal_next_without_events()};
+  Sealed& sealed = unstepped_.emplace_back();
+  sealed.presence = ledger.seal_next_without_events();
   if (ledger.sealed() < summary.sealed) return;
   sealed.hash = summary.state_hash;
   sealed.passed = ledger.passed();
 }
 
 void RecordBatch::queue() {
-  if (count_ > 0 && replica_.fit && !replica_.ledger.diverged()) replica_.state.queue_in_place();
+  if (!unstepped_.empty() && replica_.fit && !replica_.ledger.diverged()) replica_.state.queue_in_place();
 }
 
 std::optional<std::int64_t> RecordBatch::cut_short() {
   HostedStates& state = replica_.state;
-  if (!ledger_before_ || std::cmp_not_equal(count_, steps()) || !state.ran_out_of_time()) return std::nullopt;
-  replica_.ledger = *ledger_before_;
+  if (!ledger_before_ || std::ssize(unstepped_) != steps() || !state.ran_out_of_time()) return std::nullopt;
+  ledger_before_->go_back(replica_.ledger);
   state.drop_after(state.newest());
-  count_ = 0;
+  unstepped_.clear();
   return state.newest();
 }
 
 void RecordBatch::take_back() {
-  replica_.ledger = std::move(*ledger_before_);
+  ledger_before_->go_back(replica_.ledger);
   replica_.state.drop_after(0);
   replica_.state.take_failure();
   if (state_before_) replica_.state = std::move(*state_before_);
@@ -103,21 +104,22 @@ void RecordBatch::take_back() {
 bool RecordBatch::step(const std::function<void()>& stepped, bool is_last) {
   auto& [ledger, state, fit] = replica_;
   if (ledger.diverged()) state.keep_every_state();
+  if (ledger_before_ && !is_last) ledger_before_->keep_events(ledger);
   if (ledger_before_ && !state_before_ && fit && !is_last)
     state_before_ = std::make_unique<HostedStates>(state.copy_of(0));
   lacks_process_ =
       !state.step_in_place() && state.failure()->kind == HostedStates::Failure::Kind::kUnavailable;
   if (lacks_process_) return false;
-  for (std::size_t at = 1; at <= count_; ++at) {
+  for (std::size_t at = 1; at <= unstepped_.size(); ++at) {
     const Sealed& sealed = unstepped_[at - 1];
     fit = fit && at <= state.newest();
-    ledger.add_events(ledger.sealed() - static_cast<std::int64_t>(count_ - at), sealed.presence,
+    ledger.add_events(ledger.sealed() - static_cast<std::int64_t>(unstepped_.size() - at), sealed.presence,
                       fit ? state.emitted(at) : std::span<const tw_game_event>{});
     if (stepped && fit) stepped();
     fit = fit && agrees(sealed, state.hash(at));
   }
   state.forget(state.newest());
-  count_ = 0;
+  unstepped_.clear();
   return true;
 }
 

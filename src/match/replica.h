@@ -1,7 +1,6 @@
 // A match as of one record: its ledger, and the game's state at the seal.
 #pragma once
 
-#include <array>
 #include <functional>
 
 #include "match/hosted_states.h"
@@ -10,7 +9,8 @@
 namespace tw {
 
 /// Applies a record's entries, and leaves its ticks to be sealed. Nothing if it is malformed.
-[[nodiscard]] std::optional<Summary> read_record(Ledger& ledger, ByteView payload);
+[[nodiscard]] std::optional<Summary> read_record(Ledger& ledger, ByteView payload,
+                                                 Ledger::Bookmark* bookmark = nullptr);
 
 struct Replica {
   Ledger ledger;
@@ -69,11 +69,10 @@ class RecordBatch {
 
   Replica& replica_;
   Tick first_;
-  std::unique_ptr<Ledger> ledger_before_;
+  std::unique_ptr<Ledger::Bookmark> ledger_before_;
   std::unique_ptr<HostedStates> state_before_;  ///< A single job that fails needs none.
   bool lacks_process_ = false;
-  std::array<Sealed, kStepsPerJob> unstepped_;
-  std::size_t count_ = 0;
+  std::vector<Sealed> unstepped_;
   entry::Passed passed_;
 };
 
