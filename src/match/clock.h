@@ -21,6 +21,11 @@ struct MatchClock {
     return origin + Duration{(tick.value * kSecond + tick_rate - 1) / tick_rate};
   }
 
+  /// `when < due(tick)`, without its division.
+  [[nodiscard]] bool is_before(Instant when, Tick tick) const {
+    return when < origin || (when - origin).count() * tick_rate < tick.value * kSecond;
+  }
+
   /// The newest tick that is due.
   [[nodiscard]] Tick tick_at(Instant when) const {
     return when <= origin ? Tick{} : Tick{} + (when - origin).count() * tick_rate / kSecond;

@@ -28,5 +28,15 @@ TEST(FollowedClock, IsNeverAheadNorFarBehindAtAnyRateThatIsAllowed) {
   }
 }
 
+TEST(MatchClock, KnowsToTheNanosecondWhetherATickIsDue) {
+  for (const std::int64_t rate : {1, 30, 60, 64, 127}) {
+    const MatchClock clock{Instant{5s}, rate};
+    for (const Tick tick : {Tick{}, Tick{1}, Tick{7}, Tick{60}, Tick{10'000'001}}) {
+      EXPECT_TRUE(clock.is_before(clock.due(tick) - 1ns, tick));
+      EXPECT_FALSE(clock.is_before(clock.due(tick), tick));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tw
