@@ -54,6 +54,11 @@ class Footprint {
     if (bytes == 0 || count_ == stretches_.size()) return;
     stretches_[count_++] = {reinterpret_cast<std::uintptr_t>(start), std::min(bytes, kStretchBytesMax)};
   }
+  /// Some neighbouring fields of one object, however long.
+  void add_between(const void* first, const void* end) {
+    for (const auto* at = static_cast<const char*>(first); at < end; at += kStretchBytesMax)
+      add(at, static_cast<std::size_t>(static_cast<const char*>(end) - at));
+  }
   /// Both as one stretch, if little lies between them.
   void add(const std::array<ByteView, 2>& parts) {
     const auto [first, second] = parts;
@@ -85,15 +90,12 @@ class Footprint {
 class Lookahead {
  public:
   /// Whatever was left of the last one is dropped.
-  void aim(std::span<const Footprint::Stretch> stretches) {
+  void aim(ByteView bytes = {}) {
     target_.truncate(0);
-    target_.add(stretches);
+    target_.add_elements(bytes);
     next_ = 0;
   }
-  void aim_also(std::span<const Footprint::Stretch> stretches, ByteView bytes) {
-    target_.add(stretches);
-    target_.add_elements(bytes);
-  }
+  void aim_also(std::span<const Footprint::Stretch> stretches) { target_.add(stretches); }
 
   /// To be called between pieces of work that each take about as long as a miss.
   void sip() { fetch(kLinesPerSip); }

@@ -63,6 +63,11 @@ class Log {
     footprint.add_end(bytes_);
     footprint.add_object(seating());
   }
+  void prefetch_end() const {
+    tw::prefetch_end(slots_);
+    tw::prefetch_end(bytes_);
+    prefetch_object(seating());
+  }
 
  private:
   struct Slot {

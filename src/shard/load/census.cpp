@@ -32,12 +32,29 @@ std::uint8_t first_permille(const Seat& seat, const Game& game, Duration turns, 
   return static_cast<std::uint8_t>(std::clamp(std::ceil(1000 * share), 1.0, 255.0));
 }
 
+/// Every seat is cold. Each step asks for what the one before has shown the way to, a few seats ahead.
+void visit_all(std::span<LocalMatch* const> seated, const auto& visit) {
+  constexpr std::ptrdiff_t kLead = 2;
+  for (std::ptrdiff_t at = -4 * kLead; at < std::ssize(seated); ++at) {
+    const auto ahead = [&](std::ptrdiff_t steps) {
+      const auto place = static_cast<std::size_t>(at + steps * kLead);
+      return place < seated.size() ? seated[place] : nullptr;
+    };
+    if (const LocalMatch* const local = ahead(4)) prefetch_between(&local->seat, &local->footprint);
+    if (const LocalMatch* const local = ahead(3)) local->seat->prefetch_head();
+    if (const LocalMatch* const local = ahead(2)) local->seat->prefetch_company();
+    if (const LocalMatch* const local = ahead(1))
+      prefetch_elements(local->seat->group().log().seating().seats);
+    if (LocalMatch* const local = ahead(0)) visit(*local);
+  }
+}
+
 }  // namespace
 
 void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
                  report::Load& load) {
   const auto share = [&](Duration time) { return std::chrono::duration<double>(time) / period; };
-  matches.for_each_seated([&](LocalMatch& local) {
+  visit_all(matches.seated(), [&](LocalMatch& local) {
     Seat& seat = *local.seat;
     SeatMeter& meter = local.meter;
     const auto known = seat.committed();
