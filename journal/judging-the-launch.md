@@ -27,3 +27,17 @@ The rehearsal's backbone could have narrowed it with no `tc`, but then a rehears
 ## Each move's cause
 
 The feed's `handing_off` names the rule. A counter for each cause would have been smaller, but could not be set beside a machine's grayness at that moment. The merge joins it to the heir's `inherited` by match and epoch.
+
+## Rehearsals
+
+One run each, on three shared cores, so they try the lab and not the product. None broke a promise, and every result was read back.
+
+| Run | Outcome |
+|---|---|
+| Six machines on wires, 48 matches, one slow for 30 s | Its card went from about 4,500 packets a second to 2,000. Its own players had 30 waits of up to 4.1 s, and nobody else had one. It held none of its 27 seats after 20 s. `placement` took one match from a sound relay to another that was not its home. The cores were overfull: 1.2% of ticks were late |
+| The same with 18 matches, by `fleet rehearse` | 24 waits, all on the slow machine. Packets were just over 1.2 times those of health while it was slow. One machine in six is also more gray than the 5% allowed |
+| `crossing.toml` with 8 matches | It held by both verdicts. Health is measured before the surge, so its one extra match took packets to 1.18 |
+
+I first timed regrouping by the relays' `matches_lacking_a_seat`, read each second. It never showed: matches were whole again in 0.6 to 0.7 s. It now goes by the feed, and so leaves out a match that ends or moves first.
+
+Two thirds of a summary were the players' distributions. They now store each value as a step from the last. Summaries of the second run were 12 to 20 kB. None has been measured at the launch's load.
