@@ -17,7 +17,7 @@ Each shard times its own end of every checkpoint: packing as an authority, with 
 | Snapshots at a match's birth are not used, though they are always at hand | Tick 0 is mostly zeros and needs no trip to the process, so they would make a light game's checkpoints look free |
 | Not a higher constant alone | It hides this case, but books a heavy game's standbys at a price that nothing ever corrects, and says nothing of a state that compresses badly |
 
-A sample may raise a mean by an eighth of itself and 20 µs, where it was 5. With the higher threshold and the old bound, a game that became heavy took 14 batches to be seen so, not 6, and three stories failed.
+A sample may raise a mean by a quarter of itself and 5 µs, which is quicker than before in proportion to the higher threshold. With the old bound, a game that became heavy took 14 batches to be seen so, not 6, and three stories failed.
 
 ## Tests
 

@@ -79,6 +79,35 @@ TEST_F(Checkpoints, AreNotForALightGameOnASlowedMachine) {
   EXPECT_TRUE(match_.result().value().checked);
 }
 
+TEST_F(Checkpoints, AreNotForABriefShortage) {
+  for (const auto& machine : story_.machines) machine->step_cost = 40us;
+  story_.run_for(3s);
+  for (int spell = 0; spell < 3; ++spell) {
+    crowd_standbys(250ms);
+    EXPECT_EQ(during(1s).checkpoints, 0);
+  }
+  story_.conclude();
+  EXPECT_TRUE(match_.result().value().checked);
+}
+
+TEST(ASecondStandby, ThatBecomesFirstHeirMakesUpWhatItPutOff) {
+  Story story;
+  for (const auto& machine : story.machines) machine->step_cost = 40us;
+  Fixture& match = story.play({.entrants = wired(2).entrants, .pin = "a"});
+  story.run_for(3s);
+  const auto seats = match.roll().newest().seats;
+  const Node second = node_of(seats.at(2));
+  fault::crowd(story, second, 500ms);
+  story.run_for(500ms);
+  const std::uint64_t steps = story.loads().at(second).counters.standby_steps;
+  ASSERT_EQ(story.loads().at(second).counters.standby_steps, steps);
+  ASSERT_EQ(story.loads().at(second).counters.standby_steps, steps);
+  fault::crash(story, node_of(seats.at(0)), kForGood);
+  story.run_for(6s);
+  story.conclude();
+  EXPECT_TRUE(match.result().value().checked);
+}
+
 TEST_F(Checkpoints, AreWeighedAtWhatTheyLatelyTook) {
   const Game& game = *story_.game;
   ReplayBudget budget;
@@ -90,7 +119,8 @@ TEST_F(Checkpoints, AreWeighedAtWhatTheyLatelyTook) {
     }
   };
   measure(40us, 100us);
-  EXPECT_NEAR(budget.saving(game), 0.75, 0.01);
+  EXPECT_NEAR(budget.saving(game, true), 0.75, 0.01);
+  EXPECT_NEAR(budget.saving(game, false), 0.92, 0.01);
   measure(40us, 700us);
   EXPECT_FALSE(budget.is_sheddable(game));
   for (Instant now; now < Instant{} + 60s; now += 100ms) budget.account(100ms, 0, now);

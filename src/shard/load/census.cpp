@@ -89,7 +89,8 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     meter.first_permille = 0;
     sum.timed += size;
     sum.joined += size * seat.playing_share(now);
-    const double saved = replay > Duration{} ? share(replay) * budget.saving(*meter.game) : 0;
+    const double saved =
+        replay > Duration{} ? share(replay) * budget.saving(*meter.game, seat.group().is_first_heir()) : 0;
     sum.time += share(turns + replay) - saved;
     game.replaying += saved;
   });

@@ -9,8 +9,9 @@
 
 namespace tw {
 
-/// Replay is the shard's reserve of time: it is given up as soon as the shard runs short, by first heirs
-/// last, and taken up again little by little while there is room.
+/// Replay is the shard's reserve of time: it is given up when the shard stays short, by first heirs last, and
+/// taken up again little by little while there is room. A brief shortage only delays it, since a tick that
+/// no standby replays leaves its result unchecked for good.
 class ReplayBudget {
  public:
   /// A standby's place in line.
@@ -30,8 +31,8 @@ class ReplayBudget {
   void charge(const Game& game, End end, Duration taken);
 
   /// The share of the cost of a game's replay that checkpoints are known to save.
-  [[nodiscard]] double saving(const Game& game) const;
-  [[nodiscard]] bool is_sheddable(const Game& game) const { return saving(game) > 0; }
+  [[nodiscard]] double saving(const Game& game, bool first_heir) const;
+  [[nodiscard]] bool is_sheddable(const Game& game) const { return saving(game, true) > 0; }
   /// False if the standby should do with checkpoints.
   [[nodiscard]] bool allows(const Game& game, Rank rank) const;
 
@@ -45,13 +46,14 @@ class ReplayBudget {
 
   Costs& costs_of(const Game& game);
 
-  /// One for the first heirs, and one for the rest.
+  static constexpr double kFirstHeirs = 1;
   static constexpr double kEveryone = 2;
 
   double hot_ = kEveryone;
   Instant period_start_ = kLongAgo;
   Instant short_at_ = kLongAgo;
   std::uint64_t late_ticks_ = 0;
+  std::array<double, 4> lately_busy_{};  ///< As many periods as a first heir's state may be old.
   Duration spare_{};
   Duration replaying_{};
   std::map<GameVersion, Costs> costs_;
