@@ -133,4 +133,9 @@ std::optional<tw_tick> TickReader::read(ByteView bytes) {
   return reader.ok() && reader.empty() ? std::optional(tick) : std::nullopt;
 }
 
+void TickReader::trace(Footprint& footprint) const {
+  footprint.add_elements(presence_);
+  footprint.add_elements(inputs_);
+}
+
 }  // namespace tw

@@ -29,11 +29,13 @@ struct Load {
   void fields(auto& io) { io(number, state, doubts_marks); }
 };
 
-/// Comes before any other use of a state that an earlier job made.
-struct Check {
+/// Comes before any other use of a state that an earlier job made. It names the one that this job goes on
+/// from.
+struct Resume {
+  StateNumber oldest = 0;  ///< Earlier ones are forgotten.
   StateNumber number = 0;
   std::uint32_t hash = 0;
-  void fields(auto& io) { io(number, Fixed<4>(hash)); }
+  void fields(auto& io) { io(oldest, number, Fixed<4>(hash)); }
 };
 
 /// Makes a state from the one before it, and drops any after it. Answered by Stepping, and then Stepped.
@@ -44,6 +46,7 @@ struct Step {
   void fields(auto& io) { io(number, in_place, tick); }
 };
 
+/// This and the next two are each answered by one Shown.
 struct View {
   StateNumber number = 0;
   Viewer viewer = 0;
@@ -55,17 +58,19 @@ struct IsOver {
   void fields(auto& io) { io(number); }
 };
 
+/// IsOver, and a View for each bit. Each of several views comes after a Yield.
+struct Show {
+  StateNumber number = 0;
+  std::uint32_t viewers = 0;
+  void fields(auto& io) { io(number, viewers); }
+};
+
 struct Outcome {
   StateNumber number = 0;
   void fields(auto& io) { io(number); }
 };
 
 struct Save {
-  StateNumber number = 0;
-  void fields(auto& io) { io(number); }
-};
-
-struct ForgetBefore {
   StateNumber number = 0;
   void fields(auto& io) { io(number); }
 };
@@ -92,8 +97,8 @@ struct Rehearse {
   void fields(auto& io) { io(number, is_last, packed_ticks); }
 };
 
-using Any =
-    std::variant<Init, Load, Check, Step, View, IsOver, Outcome, Save, ForgetBefore, Yield, Prime, Rehearse>;
+/// Primers are stored, so Load, Step, View and IsOver must keep their places and fields.
+using Any = std::variant<Init, Load, Resume, Step, View, IsOver, Outcome, Save, Show, Yield, Prime, Rehearse>;
 
 }  // namespace call
 
@@ -125,17 +130,21 @@ struct Stepped {
   void fields(auto& io) { io(number, Fixed<4>(hash), events); }
 };
 
-struct Viewed {
+/// It grows where it lies, as each view is made. So its size has a fixed width, and comes last.
+struct Shown {
   StateNumber number = 0;
-  Viewer viewer = 0;
-  ByteView view;
-  void fields(auto& io) { io(number, viewer, view); }
-};
+  std::optional<bool> is_over;
+  ByteView views;  ///< Each follows a byte that names its viewer.
 
-struct IsOver {
-  StateNumber number = 0;
-  bool over = false;
-  void fields(auto& io) { io(number, over); }
+  void fields(auto& io) {
+    auto size = static_cast<std::uint32_t>(views.size());
+    io(number, is_over, Fixed<4>(size));
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      views = io.raw(size);
+    } else {
+      io.raw(views);
+    }
+  }
 };
 
 struct Outcome {
@@ -154,7 +163,7 @@ struct Refused {
   void fields(auto& io) { io(complaint); }
 };
 
-using Any = std::variant<Stepping, Stepped, Viewed, IsOver, Outcome, Saved, Refused, Priming, ChangedGlobals>;
+using Any = std::variant<Stepping, Stepped, Shown, Outcome, Saved, Refused, Priming, ChangedGlobals>;
 
 /// What one call's answers take, beyond the events, view, text or state in them.
 inline constexpr std::size_t kOverheadBytes = 16;
@@ -179,6 +188,7 @@ class TickReader {
  public:
   /// Good until the next call. Nothing if the bytes are malformed.
   [[nodiscard]] std::optional<tw_tick> read(ByteView bytes);
+  void trace(Footprint& footprint) const;
 
  private:
   HiddenVector<tw_presence> presence_;

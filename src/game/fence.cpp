@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 
 #include "base/check.h"
@@ -25,11 +26,18 @@ constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
   return (size + unit - 1) / unit * unit;
 }
 
+void* next_scratch_address(std::size_t span) {
+  constexpr std::uintptr_t kBytesPerDirectory = 1 << 30;
+  static std::atomic next = round_up(reinterpret_cast<std::uintptr_t>(random_address()), kBytesPerDirectory);
+  return reinterpret_cast<void*>(next.fetch_add(span));  // NOLINT(performance-no-int-to-ptr)
+}
+
 /// The pages between the fences.
-ByteSpan map_fenced(std::size_t size) {
+ByteSpan map_fenced(std::size_t size, Fenced::Use use = Fenced::Use::kAny) {
   const std::size_t usable = round_up(size, kPageBytes);
-  void* const memory =
-      mmap(random_address(), usable + 2 * Fenced::kFenceBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const std::size_t span = usable + 2 * Fenced::kFenceBytes;
+  void* const wanted = use == Fenced::Use::kScratch ? next_scratch_address(span) : random_address();
+  void* const memory = mmap(wanted, span, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
   const ByteSpan pages{static_cast<std::uint8_t*>(memory) + Fenced::kFenceBytes, usable};
   if (mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
@@ -54,6 +62,10 @@ void* random_address() {
 
 void* map_hidden(std::size_t bytes) {
   return map_fenced(bytes).last(round_up(bytes, kStateAlignment)).data();
+}
+
+void* map_scratch(std::size_t bytes) {
+  return map_fenced(bytes, Fenced::Use::kScratch).last(round_up(bytes, kStateAlignment)).data();
 }
 
 void unmap_hidden(void* memory, std::size_t bytes) {
@@ -98,7 +110,7 @@ bool is_every_state_fenced() {
   return every_state_is_fenced;
 }
 
-Fenced::Fenced(std::size_t size) : pages_(map_fenced(size)) {
+Fenced::Fenced(std::size_t size, Use use) : pages_(map_fenced(size, use)) {
   resize(size);
 }
 

@@ -14,7 +14,10 @@ class Fenced {
   /// On each side. It costs only addresses, and an index that is far out should not clear it.
   static constexpr std::size_t kFenceBytes = 4 << 20;
 
-  explicit Fenced(std::size_t size);
+  /// Scratch lies as map_scratch() says.
+  enum class Use : std::uint8_t { kAny, kScratch };
+
+  explicit Fenced(std::size_t size, Use use = Use::kAny);
   Fenced(const Fenced&) = delete;
   Fenced& operator=(const Fenced&) = delete;
   ~Fenced();

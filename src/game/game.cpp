@@ -21,10 +21,10 @@ constexpr std::size_t kEventsRoom = 8 * TW_EVENTS_PER_TICK_MAX;
 struct Workshop {
   Fenced state{TW_STATE_BYTES_MAX};
   HiddenVector<std::uint8_t> setup;
-  Fenced tick{sizeof(tw_tick)};
-  Fenced marks{TW_STATE_BYTES_MAX / TW_BLOCK_BYTES};
-  Fenced events{kEventsRoom * sizeof(tw_game_event)};
-  Fenced view{TW_VIEW_BYTES_MAX};
+  Fenced tick{sizeof(tw_tick), Fenced::Use::kScratch};
+  Fenced marks{TW_STATE_BYTES_MAX / TW_BLOCK_BYTES, Fenced::Use::kScratch};
+  Fenced events{kEventsRoom * sizeof(tw_game_event), Fenced::Use::kScratch};
+  Fenced view{TW_VIEW_BYTES_MAX, Fenced::Use::kScratch};
   Fenced outcome{TW_OUTCOME_BYTES_MAX};
 };
 
@@ -62,11 +62,17 @@ bool before_canary(ByteSpan state, const auto& call) {
   return returned && (!overran || blame_overrun("step", "state"));
 }
 
-bool make_view(const char* name, const tw_game& table, ByteSpan view, const auto& write) {
+bool write_view(const tw_game& table, ByteView state, std::optional<tw_audience> audience, ByteSpan view) {
   std::memset(view.data(), 0, view.size());
-  const auto call = [&](std::uint8_t* out) { return guarded(name, [&] { write(out); }); };
-  if (InPlace::is_wanted()) return call(view.data());
-  return on_copy(name, "view", own_workshop().view, view.first(table.view_bytes), call);
+  return audience ? guarded("view", [&] { table.view(state.data(), *audience, view.data()); })
+                  : guarded("public_view", [&] { table.public_view(state.data(), view.data()); });
+}
+
+bool copy_view(const Game& game, ByteView state, std::optional<tw_audience> audience, ByteSpan view) {
+  if (InPlace::is_wanted()) return write_view(game.table(), state, audience, view);
+  const std::optional<ByteView> made = game.view(state, audience);
+  std::fill(copy_bytes(made.value_or(ByteView{}), view.data()), std::to_address(view.end()), 0);
+  return made.has_value();
 }
 
 /// Good until the next call.
@@ -159,11 +165,19 @@ bool Game::step(ByteSpan state, bool has_spare, const tw_tick& tick, std::vector
 }
 
 bool Game::view(ByteView state, tw_audience audience, ByteSpan view) const {
-  return make_view("view", table_, view, [&](void* out) { table_.view(state.data(), audience, out); });
+  return copy_view(*this, state, audience, view);
 }
 
 bool Game::public_view(ByteView state, ByteSpan view) const {
-  return make_view("public_view", table_, view, [&](void* out) { table_.public_view(state.data(), out); });
+  return copy_view(*this, state, std::nullopt, view);
+}
+
+std::optional<ByteView> Game::view(ByteView state, std::optional<tw_audience> audience) const {
+  Fenced& room = own_workshop().view;
+  const ByteSpan view = room.resize(table_.view_bytes);
+  const bool made = write_view(table_, state, audience, view) &&
+                    (!room.was_overrun() || blame_overrun(audience ? "view" : "public_view", "view"));
+  return made ? std::optional<ByteView>(view) : std::nullopt;
 }
 
 std::optional<bool> Game::is_over(ByteView state) const {
@@ -183,6 +197,16 @@ std::optional<std::string> Game::outcome(ByteView state) const {
     return std::nullopt;
   }
   return std::string(text, size);
+}
+
+void Game::trace(Footprint& footprint) const {
+  const Workshop& workshop = own_workshop();
+  footprint.add_object(workshop);
+  footprint.add_elements(workshop.tick.bytes());
+  footprint.add(workshop.events.bytes().data(), 1);
+  footprint.add_elements(workshop.view.bytes());
+  if (marks_writes()) footprint.add_elements(workshop.marks.bytes());
+  footprint.add_object(*this);
 }
 
 std::string Game::last_failure() {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/footprint.h"
 #include "game/state_memory.h"
 #include "state/game_setup.h"
 #include "state/game_table.h"
@@ -71,8 +72,13 @@ class Game : public GameTable {
   [[nodiscard]] bool view(ByteView state, tw_audience audience, ByteSpan view) const;
   /// Likewise. The table must have one.
   [[nodiscard]] bool public_view(ByteView state, ByteSpan view) const;
+  /// Either, or the public one if there is no audience, where the game wrote it. Good until the next call.
+  [[nodiscard]] std::optional<ByteView> view(ByteView state, std::optional<tw_audience> audience) const;
   [[nodiscard]] std::optional<bool> is_over(ByteView state) const;
   [[nodiscard]] std::optional<std::string> outcome(ByteView state) const;
+
+  /// What a step and a view touch on this thread, beside the game's own memory.
+  void trace(Footprint& footprint) const;
 
   /// Why the last call that failed on this thread did so, such as "step divided by zero".
   [[nodiscard]] static std::string last_failure();

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 #include <optional>
 
 #include "base/bytes.h"
@@ -81,6 +82,15 @@ struct Shared {
   alignas(64) std::array<std::uint8_t, 2 * kTurnBytesMax> bytes;
 };
 static_assert(std::atomic<Notice>::is_always_lock_free);
+
+/// Calls `visit` with the slots that some parcels name. Nothing has checked them.
+void for_each_slot(ByteView parcels, const auto& visit) {
+  for (Label label; parcels.size() >= kHeadBytes;) {
+    std::memcpy(&label, &parcels[kHeadBytes - sizeof label], sizeof label);
+    visit(label.slot);
+    parcels = parcels.subspan(std::min(parcels.size(), parcel_bytes(label.size)));
+  }
+}
 
 class Packer {
  public:

@@ -27,6 +27,9 @@ inline constexpr std::size_t kSpareStateBytes = 64;
 
 /// Zeroed memory that ends at pages which fault, but for what alignment to 64 bytes leaves.
 [[nodiscard]] void* map_hidden(std::size_t bytes);
+/// The same, for what is written afresh for each call. All of that lies in one neighbourhood, fences apart,
+/// so that a process which wakes has fewer page tables to fetch.
+[[nodiscard]] void* map_scratch(std::size_t bytes);
 void unmap_hidden(void* memory, std::size_t bytes);
 
 [[nodiscard]] void* allocate_state(std::size_t bytes);
@@ -50,9 +53,9 @@ struct AllocatorOf {
   bool operator==(const AllocatorOf&) const = default;
 };
 
-/// For anything else that a game is shown, and so may write beside.
+/// For anything else that a call is shown, and so may write beside.
 template <class Item>
-using HiddenVector = std::vector<Item, AllocatorOf<Item, map_hidden, unmap_hidden>>;
+using HiddenVector = std::vector<Item, AllocatorOf<Item, map_scratch, unmap_hidden>>;
 
 /// Give it its size once, so that it has no spare room before its fence.
 template <class Item>

@@ -107,8 +107,7 @@ HostedStates::JobWriter HostedStates::begin_job(StateNumber used) {
     job.holds_all = false;
     job.add(call::Load{used, *history_.saved(used), true});
   } else if (is_resident_) {
-    job.add(call::ForgetBefore{history_.oldest()});
-    job.add(call::Check{used, history_.facts(used).hash});
+    job.add(call::Resume{history_.oldest(), used, history_.facts(used).hash});
   } else {
     write_restoration(job, history_.oldest());
   }
@@ -135,11 +134,8 @@ void HostedStates::write_steps(JobWriter& job, bool in_place, bool yields, const
     job.add_step(next, in_place || !job.holds_all, ticks);
     if (keeps_all && (!in_place || next == history_.newest())) job.add(call::Save{next}, state_bytes());
     if (questions == nullptr) continue;
-    job.add(call::IsOver{next});
-    for (std::uint32_t left = questions->viewers; left != 0; left &= left - 1) {
-      if (!std::has_single_bit(questions->viewers)) job.add(call::Yield{});
-      job.add(call::View{next, static_cast<Viewer>(std::countr_zero(left))}, game().table().view_bytes);
-    }
+    job.add(call::Show{next, questions->viewers},
+            std::popcount(questions->viewers) * (1 + std::size_t{game().table().view_bytes}));
   }
 }
 
@@ -404,41 +400,38 @@ HostedStates::Verdict HostedStates::accept(const answer::Any& given, bool alone)
     return Verdict::kSound;
   };
   using Facts = StateHistory::Facts;
-  return std::visit(
-      Overloaded{
-          [&](const answer::Stepping& /*stepping*/) { return Verdict::kSound; },
-          [&](const answer::Priming& /*priming*/) { return Verdict::kSound; },
-          [&](const answer::ChangedGlobals& /*changed*/) { return Verdict::kSound; },
-          [&](const answer::Stepped& stepped) { return accept(stepped); },
-          [&](const answer::Viewed& viewed) {
-            return about(viewed.number, viewed.view.size() == game().table().view_bytes, [&](Facts& facts) {
-              facts.views.push_back(viewed.viewer);
-              facts.views.insert(facts.views.end(), viewed.view.begin(), viewed.view.end());
-            });
-          },
-          [&](const answer::IsOver& said) {
-            return about(said.number, true, [&](Facts& facts) { facts.is_over = said.over; });
-          },
-          [&](const answer::Outcome& outcome) {
-            return about(made_, outcome.text.size() <= TW_OUTCOME_BYTES_MAX,
-                         [&](Facts& /*facts*/) { outcome_ = text_of(outcome.text); });
-          },
-          [&](const answer::Saved& saved) {
-            // Alone, only a game that leaves writes unmarked can differ. Hashing every state whole mends
-            // that, but not for a large one.
-            const bool fits = saved.state.size() == state_bytes();
-            const bool is_kept = history_.oldest() <= saved.number && saved.number <= made_;
-            if (fits && is_kept && !(alone && is_large_state(state_bytes())) &&
-                StateHash::of_whole(game(), saved.state) != history_.facts(saved.number).hash)
-              return Verdict::kDiffers;
-            return about(saved.number, fits, [&](Facts& /*facts*/) {
-              history_.save(saved.number, saved.state);
-              since_saved_ = {};
-            });
-          },
-          [&](const answer::Refused& /*refused*/) { return Verdict::kMalformed; },
-      },
-      given);
+  return std::visit(Overloaded{
+                        [&](const answer::Stepping& /*stepping*/) { return Verdict::kSound; },
+                        [&](const answer::Priming& /*priming*/) { return Verdict::kSound; },
+                        [&](const answer::ChangedGlobals& /*changed*/) { return Verdict::kSound; },
+                        [&](const answer::Stepped& stepped) { return accept(stepped); },
+                        [&](const answer::Shown& shown) {
+                          const bool fits = shown.views.size() % (1 + game().table().view_bytes) == 0;
+                          return about(shown.number, fits, [&](Facts& facts) {
+                            if (shown.is_over) facts.is_over = shown.is_over;
+                            facts.views.insert(facts.views.end(), shown.views.begin(), shown.views.end());
+                          });
+                        },
+                        [&](const answer::Outcome& outcome) {
+                          return about(made_, outcome.text.size() <= TW_OUTCOME_BYTES_MAX,
+                                       [&](Facts& /*facts*/) { outcome_ = text_of(outcome.text); });
+                        },
+                        [&](const answer::Saved& saved) {
+                          // Alone, only a game that leaves writes unmarked can differ. Hashing every state
+                          // whole mends that, but not for a large one.
+                          const bool fits = saved.state.size() == state_bytes();
+                          const bool is_kept = history_.oldest() <= saved.number && saved.number <= made_;
+                          if (fits && is_kept && !(alone && is_large_state(state_bytes())) &&
+                              StateHash::of_whole(game(), saved.state) != history_.facts(saved.number).hash)
+                            return Verdict::kDiffers;
+                          return about(saved.number, fits, [&](Facts& /*facts*/) {
+                            history_.save(saved.number, saved.state);
+                            since_saved_ = {};
+                          });
+                        },
+                        [&](const answer::Refused& /*refused*/) { return Verdict::kMalformed; },
+                    },
+                    given);
 }
 
 /// It may have been one of the job's questions that changed them, and no step.
@@ -452,12 +445,12 @@ void HostedStates::extend_primer(ByteView answers, std::uint32_t words) {
     asked.add(question);
   };
   for (Reader rest(answers); !rest.empty();) {
-    std::visit(Overloaded{[&](const answer::Viewed& viewed) {
-                            repeat(call::View{viewed.number, viewed.viewer});
-                          },
-                          [&](const answer::IsOver& said) { repeat(call::IsOver{said.number}); },
-                          [](const auto& /*other*/) {}},
-               rest.read<answer::Any>());
+    const auto given = rest.read<answer::Any>();
+    const auto* const shown = std::get_if<answer::Shown>(&given);
+    if (shown == nullptr) continue;
+    if (shown->is_over) repeat(call::IsOver{shown->number});
+    for (std::size_t at = 0; at < shown->views.size(); at += 1 + game().table().view_bytes)
+      repeat(call::View{shown->number, shown->views[at]});
   }
   Bytes calls;
   JobWriter passage(0, calls);

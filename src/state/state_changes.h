@@ -24,6 +24,11 @@ class StateChanges final : public StateRun {
   void forget(std::size_t count) override;
   ByteView state(std::size_t at) override;
   ByteView hashed_state(std::size_t at) override;
+  void trace(Footprint& footprint) const override {
+    footprint.add_object(*this);
+    footprint.add_elements(changes_.items_and_next());
+    for (const Lines* const lines : {&stepped_, &before_}) footprint.add(lines->data(), kLineBytes);
+  }
 
  private:
   using Line = std::array<std::uint64_t, 8>;

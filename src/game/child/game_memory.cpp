@@ -243,6 +243,13 @@ void GameMemory::enter(ByteView locals) const {
     std::memset(reinterpret_cast<void*>(stack_open_from_), 0, stack_top_ - stack_open_from_);
 }
 
+void GameMemory::trace(Footprint& footprint) const {
+  constexpr std::size_t kStackBytes = 512;
+  footprint.add_object(*this);
+  if (stack_top_ != 0) footprint.add(reinterpret_cast<void*>(stack_top_ - kStackBytes), kStackBytes);
+  for (const ByteSpan local : locals_) footprint.add(local.data(), 1);
+}
+
 std::size_t own_bytes(std::string_view name) {
   std::ifstream status("/proc/self/status");
   std::size_t kib = 0;

@@ -48,6 +48,8 @@ class GameMemory {
   void enter(ByteView locals) const;
   void leave(Bytes& locals) const;
 
+  void trace(Footprint& footprint) const;
+
   struct SeenLocals {
     Bytes values;
     std::vector<bool> changed;

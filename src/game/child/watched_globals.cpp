@@ -1,5 +1,7 @@
 #include "game/child/watched_globals.h"
 
+#include <xxh_x86dispatch.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -24,6 +26,10 @@ __attribute__((no_sanitize("address", "thread"))) void poke(volatile std::uint64
   *word = value;
 }
 
+std::uint64_t hash_page(const std::uint64_t* page) {
+  return XXH3_64bits_dispatch(page, kPageBytes);
+}
+
 }  // namespace
 
 std::span<WatchedGlobals::Page> WatchedGlobals::pages() const {
@@ -37,6 +43,7 @@ bool WatchedGlobals::watch(std::uint8_t* page) {
   Page& added = *std::to_address(pages().end());
   added.live = live;
   for (std::size_t word = 0; word < kPageWords; ++word) added.seen[word] = peek(live + word);
+  added.hash_seen = hash_page(added.seen.data());
   ++count_;
   return true;
 }
@@ -44,7 +51,7 @@ bool WatchedGlobals::watch(std::uint8_t* page) {
 std::uint32_t WatchedGlobals::count_first_changes() {
   std::uint32_t count = 0;
   for (Page& page : pages()) {
-    if (!differ(page.live, page.seen.data())) continue;
+    if (hash_page(page.live) == page.hash_seen) continue;
     for (std::size_t word = 0; word < kPageWords; ++word) {
       const Word now = peek(page.live + word);
       if (std::exchange(page.seen[word], now) == now) continue;
@@ -52,8 +59,16 @@ std::uint32_t WatchedGlobals::count_first_changes() {
       count += page.changed[word] ? 0 : 1;
       page.changed[word] = true;
     }
+    page.hash_seen = hash_page(page.seen.data());
   }
   return count;
+}
+
+void WatchedGlobals::trace(Footprint& footprint) const {
+  for (const Page& page : pages()) {
+    footprint.add_object(page.hash_seen);
+    footprint.add(page.live, 1);
+  }
 }
 
 void OwnGlobals::enter() {

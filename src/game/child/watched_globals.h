@@ -18,6 +18,7 @@ class WatchedGlobals final : public Executor::Globals {
   /// Before that page is first written. It may be called from a signal handler. False if it watches too many.
   bool watch(std::uint8_t* page);
   std::uint32_t count_first_changes() override;
+  void trace(Footprint& footprint) const;
 
  private:
   friend class OwnGlobals;
@@ -29,6 +30,8 @@ class WatchedGlobals final : public Executor::Globals {
     std::array<Word, kPageWords> seen;
     std::bitset<kPageWords> changed;
     Word* live;
+    /// A page that nobody writes is shared with the other children, and so is in the cache. `seen` is not.
+    std::uint64_t hash_seen;
   };
 
   [[nodiscard]] std::span<Page> pages() const;

@@ -45,6 +45,7 @@ class Worker final : private Supervisor {
   struct Slot {
     Slot(const Game& game, const WatchedGlobals& shared) : executor(game), globals(shared) {}
 
+    Footprint footprint;  ///< Of its next job.
     Executor executor;
     OwnGlobals globals;
     Bytes thread_locals;
@@ -63,11 +64,15 @@ class Worker final : private Supervisor {
   void run_job(const mailbox::Parcel& job);
   void answer(mailbox::Kind kind, std::string_view cause = {});
   [[noreturn]] void give_last_answer(mailbox::Kind kind, std::string_view cause = {});
+  void trace_turn();
   [[nodiscard]] std::size_t await_bell() const;
   void notify(mailbox::Notice::Kind kind, std::size_t value) const;
   void deliver(mailbox::Notice::Kind kind);
 
+  Footprint footprint_;  ///< Of every turn.
+  std::uint32_t turns_ = 0;
   const Game& game_;
+  const GameMemory& layout_;
   GameMemory* memory_;  ///< If it was sealed.
   WatchedGlobals globals_;
   const bool is_shared_;
