@@ -7,6 +7,7 @@
 #include "group/moves.h"
 #include "group/peer_health.h"
 #include "group/record.h"
+#include "trunk/blob.h"
 
 namespace tw::seat {
 
@@ -101,31 +102,22 @@ struct Ack {
 };
 
 struct SnapshotPart {
-  static constexpr std::size_t kBytesMax = 1024;
-  static constexpr std::size_t kCountMax = 8192;
-
   Heading heading;
-  LogIndex index;  ///< With the epoch, names the snapshot.
-  std::uint16_t part = 0;
-  std::uint16_t count = 0;
-  ByteView bytes;
+  LogIndex index;         ///< With the epoch, names the snapshot.
   bool of_sheaf = false;  ///< It is a Sheaf's part, and `index` only numbers that.
+  BlobPart part;
 
-  void fields(auto& io) {
-    io(heading, index, part, count, of_sheaf, Rest{bytes});
-    io.require(part < count && count <= kCountMax);
-    io.require(part + 1 == count ? bytes.size() <= kBytesMax : bytes.size() == kBytesMax);
-  }
+  void fields(auto& io) { io(heading, index, of_sheaf, part); }
 };
 
 struct PartAck {
   Epoch epoch;
   std::uint8_t tag = 0;
   LogIndex index;
-  std::uint16_t part = 0;
   bool of_sheaf = false;
+  BlobReceipt receipt;
 
-  void fields(auto& io) { io(epoch, tag, index, part, of_sheaf); }
+  void fields(auto& io) { io(epoch, tag, index, of_sheaf, receipt); }
 };
 
 /// As of this committed record the seat was no member, or it wanted to leave and the group could spare it.

@@ -42,45 +42,42 @@ class SnapshotSender {
   /// `number` names the sheaf, and is above any before it in this epoch.
   SnapshotSender(LogIndex number, const Sheaf& sheaf) : SnapshotSender(number, true, encode(sheaf)) {}
 
-  /// Sends as much as the trunk admits, and says if that was any. After the last part it waits for
-  /// `patience`, then goes over those that were not acknowledged.
+  /// Sends as much as the trunk admits, and says if that was any. `patience` is as for a BlobSender.
   bool pump(Group& group, const Correspondent& to, const seat::Heading& heading, Duration patience,
             Instant now);
   /// Whether that was news.
-  bool acknowledge(const seat::PartAck& ack);
-
-  [[nodiscard]] LogIndex index() const { return index_; }
-  [[nodiscard]] bool done() const { return missing_ == 0; }
-  [[nodiscard]] double share_done() const {
-    return 1 - static_cast<double>(missing_) / static_cast<double>(acknowledged_.size());
+  bool acknowledge(const seat::PartAck& ack, Instant now) {
+    return ack.index == index_ && parts_.acknowledge(ack.receipt, now);
   }
 
+  [[nodiscard]] LogIndex index() const { return index_; }
+  [[nodiscard]] bool done() const { return parts_.done(); }
+  [[nodiscard]] double share_done() const { return parts_.share_done(); }
+
  private:
-  SnapshotSender(LogIndex index, bool of_sheaf, Bytes bytes);
+  SnapshotSender(LogIndex index, bool of_sheaf, Bytes bytes)
+      : index_(index), of_sheaf_(of_sheaf), bytes_(std::move(bytes)), parts_(bytes_.size()) {}
 
   LogIndex index_;
   bool of_sheaf_;
   Bytes bytes_;
-  std::vector<bool> acknowledged_;
-  std::size_t missing_;
-  std::size_t cursor_ = 0;
-  Instant resume_at_ = kLongAgo;
+  BlobSender parts_;
 };
 
 class SnapshotReceiver {
  public:
-  /// The Snapshot or Sheaf, if this was its last missing part.
+  /// Answers the part. The Snapshot or Sheaf, if this was the last that it lacked.
   template <class Whole>
-  std::optional<Whole> add(const seat::SnapshotPart& part) {
-    return completes(part) ? decode<Whole>(std::exchange(bytes_, {})) : std::nullopt;
+  std::optional<Whole> add(Group& group, const Correspondent& from, const seat::SnapshotPart& part,
+                           Instant now) {
+    return completes(group, from, part, now) ? decode<Whole>(parts_.take()) : std::nullopt;
   }
 
  private:
-  bool completes(const seat::SnapshotPart& part);
+  bool completes(Group& group, const Correspondent& from, const seat::SnapshotPart& part, Instant now);
 
   std::pair<Epoch, LogIndex> name_;
-  Bytes bytes_;
-  std::vector<bool> held_;
+  BlobReceiver parts_;
 };
 
 }  // namespace tw

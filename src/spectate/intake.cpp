@@ -14,11 +14,7 @@ constexpr Duration kSkipAfter = 1500ms;
 constexpr Duration kSourceSilenceMax = 3s;
 /// What a source said is good for this long.
 constexpr Duration kOfferStands = kSourceSilenceMax / 2;
-constexpr Duration kFetchPeriod = 200ms;
 constexpr Duration kDownloadStallMax = 1s;
-constexpr std::size_t kChunksPerFetchMin = 32;
-/// With more loss, the path may be full.
-constexpr std::size_t kChunksPerLossBorne = 5;
 constexpr std::size_t kEarlyReelsMax = 32;
 
 }  // namespace
@@ -45,8 +41,7 @@ void Intake::tend(Instant now) {
     ask(source, source.relay == streaming_from_ ? Want::Ask::kStream : Want::Ask::kKeep, now);
   }
   if (download_ && now - download_->progressed > kDownloadStallMax) download_.reset();
-  if (download_ && now - std::max(download_->asked, download_->progressed) > kFetchPeriod)
-    fetch_after_loss(now);
+  if (download_ && now - download_->asked > kUrgentAskPeriod / 2) fetch(download_->bytes.receipt(), now);
 }
 
 void Intake::ask(Source& source, Want::Ask ask, Instant now) {
@@ -84,14 +79,8 @@ void Intake::hear(RelayId from, const Offer& offer, Instant now) {
   }
   const bool needed = !started_ || (offer.key > received_ && stalled_for(kSkipAfter, now));
   if (!needed || download_ || !has_usable_key(offer) || awaits_older_key(offer, now)) return;
-  download_ = {from,
-               offer.key,
-               offer.ripe,
-               Bytes(offer.key_bytes),
-               std::vector<bool>((offer.key_bytes + kChunkBytes - 1) / kChunkBytes),
-               now};
-  download_->window = kChunksPerFetchMin;
-  fetch(now);
+  download_ = {from, offer.key, offer.ripe, static_cast<std::uint32_t>(to_ms(now.time_since_epoch())), now};
+  fetch({}, now);
 }
 
 /// The first to answer may be a seat that has only just replaced another.
@@ -105,48 +94,24 @@ bool Intake::awaits_older_key(const Offer& offer, Instant now) {
   });
 }
 
-void Intake::fetch(Instant now) {
-  Fetch fetch{download_->key};
-  for (std::size_t number = 0; number < download_->held.size() && fetch.chunks.size() < download_->window;
-       ++number) {
-    if (!download_->held[number]) fetch.chunks.push_back(static_cast<std::uint16_t>(number));
-  }
+void Intake::fetch(const BlobReceipt& held, Instant now) {
   download_->asked = now;
-  download_->awaited = fetch.chunks.size();
-  download_->last_asked = fetch.chunks.back();
-  mail_.send(download_->from, {showing_, std::move(fetch)});
-}
-
-void Intake::fetch_after_loss(Instant now) {
-  download_->window = std::max(download_->window / 2, kChunksPerFetchMin);
-  fetch(now);
+  mail_.send(download_->from, {showing_, Fetch{download_->key, download_->attempt, held}});
 }
 
 void Intake::hear(RelayId from, const Chunk& chunk, Instant now) {
   if (!download_ || from != download_->from || chunk.key != download_->key) return;
   Download& download = *download_;
-  const std::size_t offset = chunk.number * kChunkBytes;
-  if (chunk.number >= download.held.size() || download.held[chunk.number] ||
-      chunk.bytes.size() != std::min(kChunkBytes, download.bytes.size() - offset)) {
-    return;
-  }
-  std::ranges::copy(chunk.bytes, &download.bytes[offset]);
-  download.held[chunk.number] = true;
-  download.progressed = now;
-  if (std::ranges::count(download.held, false) != 0) {
-    // They are sent in order, so any that the last has overtaken are lost.
-    if (--download.awaited != 0 && chunk.number != download.last_asked) return;
-    if (download.awaited > download.window / kChunksPerLossBorne) return fetch_after_loss(now);
-    download.window = std::min(2 * download.window, kChunksPerFetchMax);
-    return fetch(now);
-  }
+  if (download.bytes.add(chunk.part)) download.progressed = now;
+  fetch(download.bytes.receipt_for(chunk.part), now);
+  if (!download.bytes.is_whole()) return;
 
   if (!started_ || download.key > received_) {
     start_over();
     started_ = true;
     received_ = download.key;
     goal_ = download.ripe;
-    key_ = std::move(download.bytes);
+    key_ = download.bytes.take();
     progressed_ = chosen_ = now;
     streaming_from_ = from;
     mail_.send(from, {showing_, Want{Want::Ask::kRewind, received_}});

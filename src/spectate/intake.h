@@ -68,21 +68,17 @@ class Intake {
     RelayId from{};
     LogIndex key;
     LogIndex ripe;
-    Bytes bytes;
-    std::vector<bool> held;  ///< By chunk.
+    std::uint32_t attempt = 0;
     Instant progressed;
     Instant asked = kLongAgo;
-    std::size_t awaited = 0;
-    std::uint16_t last_asked = 0;
-    std::size_t window = 0;  ///< Chunks to ask for at a time. It grows while nearly all come.
+    BlobReceiver bytes{};
   };
 
   void ask(Source& source, Want::Ask ask, Instant now);
   /// Its relay is leaving, and all that is still to come from it is on the spool of one that stays.
   [[nodiscard]] bool can_spare(const Source& source, Instant now) const;
   [[nodiscard]] bool awaits_older_key(const Offer& offer, Instant now);
-  void fetch(Instant now);
-  void fetch_after_loss(Instant now);
+  void fetch(const BlobReceipt& held, Instant now);
   void unreel(const Reel& reel, Instant now);
   [[nodiscard]] bool has_usable_key(const Offer& offer) const {
     return offer.key_bytes > 0 && offer.key >= least_key_;

@@ -8,12 +8,12 @@
 
 #include "protocol/spectating.h"
 #include "spectate/key.h"
+#include "trunk/blob.h"
 
 namespace tw::spectate {
 
-inline constexpr std::size_t kChunkBytes = 1024;
 inline constexpr std::size_t kKeyBytesMax = TW_STATE_BYTES_MAX + (2 << 20);
-inline constexpr std::size_t kChunksPerFetchMax = 128;
+static_assert(kKeyBytesMax <= BlobPart::kCountMax * BlobPart::kBytesMax);
 
 /// Goes to every seat, so that each keeps a spool. Answered by an Offer.
 struct Want {
@@ -63,22 +63,20 @@ struct Reel {
   void fields(auto& io) { io(after, Rest{payloads}); }
 };
 
+/// Asks for a key, and answers each of its chunks.
 struct Fetch {
   LogIndex key;
-  std::vector<std::uint16_t> chunks;
+  std::uint32_t attempt = 0;  ///< Another one begins with nothing.
+  BlobReceipt held;
 
-  void fields(auto& io) {
-    io(key, chunks);
-    io.require(chunks.size() <= kChunksPerFetchMax);
-  }
+  void fields(auto& io) { io(key, Fixed<4>(attempt), held); }
 };
 
 struct Chunk {
   LogIndex key;
-  std::uint16_t number = 0;
-  ByteView bytes;
+  BlobPart part;
 
-  void fields(auto& io) { io(key, number, Rest{bytes}); }
+  void fields(auto& io) { io(key, part); }
 };
 
 /// A match at one delay. All its audiences share one stream.

@@ -31,7 +31,7 @@ class Mail {
   }
 
   [[nodiscard]] bool admits_chunk(Peer to) {
-    return to == host_.self() ? admits(to, kChunkBytes) : host_.admits_chunk(to);
+    return to == host_.self() ? admits(to, BlobPart::kBytesMax) : host_.admits_chunk(to);
   }
 
   /// False if there is no room.

@@ -11,6 +11,11 @@ constexpr Duration kSpoolUnwantedMax = 30s;
 /// And for those of one that drains, which tells them to go.
 constexpr Duration kNeedLasts = 5s;
 
+/// A guess, until a chunk has been answered.
+constexpr Duration kFirstRoundTrip = 200ms;
+/// Both ends read their letters in spare time.
+constexpr Duration kChunkSlack = 20ms;
+
 /// A reel fits one datagram, unless a single record does not.
 constexpr std::size_t kReelBytes = 1000;
 constexpr int kReelsPerVisitMax = 4;
@@ -62,11 +67,25 @@ void Supplier::hear(Peer from, const Showing& showing, const Fetch& fetch, Insta
   if (deck == decks_.end() || is_barred(from.relay, deck->second)) return;
   const Spool::Item* const key = deck->second.spool.fetch_key(fetch.key, now - showing.delay(), now);
   if (key == nullptr) return;
-  for (const std::uint16_t number : fetch.chunks) {
-    if (number * kChunkBytes >= key->bytes.size() || !mail_.admits_chunk(from)) return;
-    const ByteView rest = ByteView{key->bytes}.subspan(number * kChunkBytes);
-    mail_.send(from, {showing, Chunk{fetch.key, number, rest.first(std::min(rest.size(), kChunkBytes))}});
-  }
+  std::vector<Upload>& uploads = deck->second.uploads;
+  auto upload = std::ranges::find_if(
+      uploads, [&](const Upload& one) { return one.to == from && one.delay_s == showing.delay_s; });
+  const bool is_new = upload == uploads.end();
+  if (is_new && uploads.size() == kStreamsPerSpoolMax) return;
+  if (is_new) upload = uploads.emplace(upload);
+  if (is_new || upload->key != fetch.key || upload->attempt != fetch.attempt)
+    *upload = {from, showing.delay_s, fetch.key, fetch.attempt, now, BlobSender(key->bytes.size())};
+  upload->wanted = now;
+  upload->chunks.acknowledge(fetch.held, now);
+  send_chunks(showing, key->bytes, *upload, now);
+}
+
+/// Its receiver asks again and again, so it needs no timer.
+void Supplier::send_chunks(const Showing& showing, ByteView key, Upload& upload, Instant now) {
+  BlobSender& chunks = upload.chunks;
+  const Duration patience = chunks.round_trip().value_or(kFirstRoundTrip) * 5 / 4 + kChunkSlack;
+  while (chunks.has_next(patience, now) && mail_.admits_chunk(upload.to))
+    mail_.send(upload.to, {showing, Chunk{upload.key, chunks.next(key, now)}});
 }
 
 /// A replay holds the whole state, as a seat does, so it is held to the same sites.
@@ -103,6 +122,7 @@ bool Supplier::tend(const MatchId& match, Deck& deck, Instant now) {
   owed_ += deck.owed ? 1 : 0;
 
   std::erase_if(deck.streams, [&](const Stream& stream) { return now - stream.wanted > kStreamUnwantedMax; });
+  std::erase_if(deck.uploads, [&](const Upload& upload) { return now - upload.wanted > kStreamUnwantedMax; });
   for (Stream& stream : deck.streams) send_reels(match, deck.spool, stream, now);
   return true;
 }

@@ -43,6 +43,16 @@ class Supplier {
     LogIndex repeat_after;  ///< The next reel starts here, so that a lost one costs no round trip.
   };
 
+  /// A key on its way.
+  struct Upload {
+    Peer to;
+    std::uint16_t delay_s = 0;
+    LogIndex key{};
+    std::uint32_t attempt = 0;
+    Instant wanted{};
+    BlobSender chunks{};
+  };
+
   struct Deck {
     Spool spool;
     std::vector<std::string> allowed_sites;
@@ -50,6 +60,7 @@ class Supplier {
     Instant wanted = kLongAgo;
     Instant seated = kLongAgo;
     std::vector<Stream> streams;
+    std::vector<Upload> uploads;
     /// By relay, port and delay: when each delayed showing last wanted it, and did not spare it.
     std::map<std::tuple<RelayId, PortIndex, std::uint16_t>, Instant> needed;
     bool owed = false;  ///< It is counted in `owed_`.
@@ -58,6 +69,7 @@ class Supplier {
   [[nodiscard]] bool is_barred(RelayId relay, const Deck& deck) const;
   void follow(Deck& deck, const SeatView& seat, Instant now);
   bool tend(const MatchId& match, Deck& deck, Instant now);
+  void send_chunks(const Showing& showing, ByteView key, Upload& upload, Instant now);
   void send_reels(const MatchId& match, const Spool& spool, Stream& stream, Instant now);
 
   Host& host_;

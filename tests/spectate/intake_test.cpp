@@ -13,7 +13,7 @@ class Sparing : public testing::Test, BareHost {
   void fail_a_replay_at(LogIndex key) {
     const Bytes bytes(1);
     intake_.hear(kOther, Offer{.key = key, .key_bytes = 1, .seats = {kOther, kSelf}}, now_);
-    intake_.hear(kOther, Chunk{key, 0, bytes}, now_);
+    intake_.hear(kOther, Chunk{key, BlobPart::of(bytes, 0)}, now_);
     intake_.start_over();
   }
   bool spares_if_ours_begins_after(LogIndex unbroken) {

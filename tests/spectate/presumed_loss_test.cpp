@@ -20,7 +20,7 @@ class PresumedLoss : public testing::Test, protected BareHost {
     const Bytes key = Key::pack({.setup = {.players = {1, GameSetup::Player{}}}},
                                 {Ledger(1, 60), Bytes(sizeof(summing::State))});
     offer(static_cast<std::uint32_t>(key.size()));
-    broadcast_.intake.hear(kSeat, Chunk{.bytes = key}, now_);
+    broadcast_.intake.hear(kSeat, Chunk{.part = BlobPart::of(key, 0)}, now_);
     run_for(1s, Seat::kStreaming);
     ASSERT_TRUE(broadcast_.is_live());
   }

@@ -32,14 +32,13 @@ class CheckpointSource {
     Instant asked_at;
     bool wants_new = false;
     std::uint32_t primed_words = 0;
-    checkpoint::Name name{};            ///< Of the last that was made for it.
-    Bytes state{};                      ///< As of that. Empty if the standby cannot build on it.
-    Bytes frame{};                      ///< And as it travels.
-    std::vector<std::uint16_t> owed{};  ///< Parts of it, the next to go last.
+    checkpoint::Name name{};  ///< Of the last that was made for it.
+    Bytes state{};            ///< As of that. Empty if the standby cannot build on it.
+    Bytes frame{};            ///< And as it travels.
+    BlobSender owed{};        ///< Nothing goes again unless it is asked for.
   };
 
   [[nodiscard]] bool is_owed_one(const Standby& standby) const;
-  static void owe(Standby& standby, ByteView parts_held);
   void send(Standby& standby);
   [[nodiscard]] bool trunk_admits(const Standby& standby) const;
 

@@ -5,17 +5,18 @@
 #include <variant>
 
 #include "group/record.h"
+#include "trunk/blob.h"
 
 namespace tw::checkpoint {
 
 /// Asks for a state newer than `held`. It is repeated until one has come whole.
 struct Ask {
   LogIndex held;
-  LogIndex receiving;              ///< Of the checkpoint that `parts` is about.
-  ByteView parts;                  ///< A bit for each part that has come.
+  LogIndex receiving;  ///< Of the checkpoint that `parts` is about.
+  BlobReceipt parts;
   std::uint32_t primed_words = 0;  ///< A later Primer than this comes with the state.
 
-  void fields(auto& io) { io(held, receiving, primed_words, Rest{parts}); }
+  void fields(auto& io) { io(held, receiving, primed_words, parts); }
 };
 
 /// Tells one checkpoint from another.
@@ -29,19 +30,10 @@ struct Name {
 };
 
 struct Part {
-  static constexpr std::size_t kBytesMax = 1024;
-  static constexpr std::size_t kCountMax = 8192;
-
   Name name;
-  std::uint16_t number = 0;
-  std::uint16_t count = 0;
-  ByteView bytes;
+  BlobPart part;
 
-  void fields(auto& io) {
-    io(name, number, count, Rest{bytes});
-    io.require(number < count && count <= kCountMax);
-    io.require(number + 1 == count ? bytes.size() <= kBytesMax : bytes.size() == kBytesMax);
-  }
+  void fields(auto& io) { io(name, part); }
 };
 
 /// The match is ending. The standby is to replay it at once, and to answer when it has reached that tick.

@@ -20,22 +20,16 @@ struct ToSeat {
 
 /// A part of a ToSeat's records: see slices.h.
 struct Slice {
-  static constexpr std::size_t kBytesMax = 1024;
-  static constexpr std::size_t kCountMax = 128;
+  static constexpr std::size_t kTotalBytesMax = 128 << 10;
 
   SeatToken to{};
-  std::uint64_t hash = 0;  ///< Of all the records, like the next.
-  std::uint32_t total_bytes = 0;
-  std::uint8_t index = 0;
-  ByteView message;  ///< The seat::Message without them.
-  ByteView bytes{};
-
-  [[nodiscard]] std::size_t offset() const { return index * kBytesMax; }
-  [[nodiscard]] std::size_t size() const { return std::min(total_bytes - offset(), kBytesMax); }
+  std::uint64_t hash = 0;  ///< Of all the records.
+  ByteView message;        ///< The seat::Message without them.
+  BlobPart part{};
 
   void fields(auto& io) {
-    io(Fixed<kSeatTokenBytes>(to), Fixed<8>(hash), total_bytes, index, message, Rest{bytes});
-    io.require(total_bytes <= kCountMax * kBytesMax && offset() < total_bytes && bytes.size() == size());
+    io(Fixed<kSeatTokenBytes>(to), Fixed<8>(hash), message, part);
+    io.require(part.total_bytes <= kTotalBytesMax);
   }
 };
 

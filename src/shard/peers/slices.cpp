@@ -24,37 +24,33 @@ auto* records_of(auto& message) {
 bool send_in_slices(SeatToken to, const seat::Message& message,
                     const std::function<void(const Slice&)>& send) {
   const ByteView* const records = records_of(message);
-  if (records == nullptr || records->size() <= Slice::kBytesMax) return false;
+  if (records == nullptr || records->size() <= BlobPart::kBytesMax) return false;
   seat::Message bare = message;
   *records_of(bare) = {};
   const Bytes heading = encode(bare);
-  Slice slice{to, XXH3_64bits(records->data(), records->size()), static_cast<std::uint32_t>(records->size()),
-              0, heading};
-  for (; slice.offset() < records->size(); ++slice.index) {
-    slice.bytes = records->subspan(slice.offset(), slice.size());
-    send(slice);
-  }
+  const std::uint64_t hash = XXH3_64bits(records->data(), records->size());
+  for (std::size_t index = 0; index < BlobPart::count_for(records->size()); ++index)
+    send({to, hash, heading, BlobPart::of(*records, index)});
   return true;
 }
 
 std::optional<seat::Message> SliceStore::add(const Slice& slice, Instant now) {
   auto partial = std::ranges::find_if(partials_, [&](const Partial& each) {
-    return each.hash == slice.hash && each.records.size() == slice.total_bytes;
+    return each.hash == slice.hash && each.records.size() == slice.part.total_bytes;
   });
   if (partial == partials_.end()) {
-    std::size_t bytes = slice.total_bytes;
+    std::size_t bytes = slice.part.total_bytes;
     for (const Partial& each : partials_) bytes += each.records.size();
     // The newest go, since the records that have been coming for longest are needed first.
     for (; partials_.size() >= kPartialsMax || bytes > kPartialBytesMax; partials_.pop_back())
       bytes -= partials_.back().records.size();
-    partial = partials_.insert(partials_.end(), {slice.hash, Bytes(slice.total_bytes)});
+    partial = partials_.insert(partials_.end(), {slice.hash});
   }
-  std::ranges::copy(slice.bytes, &partial->records[slice.offset()]);
-  partial->held.set(slice.index);
+  partial->records.add(slice.part);
   partial->added_at = now;
-  if (partial->held.count() * Slice::kBytesMax < slice.total_bytes) return std::nullopt;
+  if (!partial->records.is_whole()) return std::nullopt;
 
-  whole_ = std::move(partial->records);
+  whole_ = partial->records.take();
   partials_.erase(partial);
   std::optional<seat::Message> message = decode<seat::Message>(slice.message);
   ByteView* const records = message ? records_of(*message) : nullptr;

@@ -2,7 +2,6 @@
 // attempt, but slices are named by their records' hash, so each repeat fills in what earlier ones lost.
 #pragma once
 
-#include <bitset>
 #include <functional>
 #include <vector>
 
@@ -25,8 +24,7 @@ class SliceStore {
  private:
   struct Partial {
     std::uint64_t hash = 0;
-    Bytes records;
-    std::bitset<between::Slice::kCountMax> held{};
+    BlobReceiver records{};
     Instant added_at{};
   };
 

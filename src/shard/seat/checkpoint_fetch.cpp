@@ -23,7 +23,7 @@ std::optional<checkpoint::Ask> CheckpointFetch::ask(LogIndex held, bool first_he
   if (!due || is_whole() || now < active_at_ + round_trip + kRepeatAfter) return std::nullopt;
   active_at_ = now;
   first_asked_ = std::min(first_asked_, now);
-  return count_ > 0 ? checkpoint::Ask{held, name_.index, parts_held_} : checkpoint::Ask{held};
+  return is_discarded_ ? checkpoint::Ask{held} : checkpoint::Ask{held, name_.index, frame_.receipt()};
 }
 
 bool CheckpointFetch::is_overdue(bool first_heir, Instant now) const {
@@ -32,21 +32,11 @@ bool CheckpointFetch::is_overdue(bool first_heir, Instant now) const {
 
 void CheckpointFetch::receive(const Part& part, LogIndex held, Instant now) {
   const bool usable = part.name.index > held && (part.name.base == LogIndex{} || part.name.base == held);
-  if (!usable || (count_ > 0 && part.name < name_)) return;
-  if (part.name != name_ || part.count != count_) {
-    name_ = part.name;
-    count_ = missing_ = part.count;
-    parts_held_.assign((count_ + 7) / 8, 0);
-    frame_.resize(count_ * Part::kBytesMax);
-  }
-  const auto bit = static_cast<std::uint8_t>(1U << part.number % 8);
-  if ((parts_held_[part.number / 8] & bit) != 0) return;
-  parts_held_[part.number / 8] |= bit;
-  --missing_;
-  active_at_ = now;
-  const std::size_t offset = part.number * Part::kBytesMax;
-  if (part.number + 1 == part.count) frame_.resize(offset + part.bytes.size());
-  std::ranges::copy(part.bytes, frame_.data() + offset);
+  if (!usable || (!is_discarded_ && part.name < name_)) return;
+  if (is_discarded_ || part.name != name_) frame_ = {};
+  is_discarded_ = false;
+  name_ = part.name;
+  if (frame_.add(part.part)) active_at_ = now;
 }
 
 }  // namespace tw

@@ -20,23 +20,21 @@ class CheckpointFetch {
   [[nodiscard]] bool is_overdue(bool first_heir, Instant now) const;
 
   void receive(const checkpoint::Part& part, LogIndex held, Instant now);
-  [[nodiscard]] bool is_whole() const { return count_ > 0 && missing_ == 0; }
+  [[nodiscard]] bool is_whole() const { return !is_discarded_ && frame_.is_whole(); }
   /// Once it is whole.
   [[nodiscard]] const checkpoint::Name& name() const { return name_; }
-  [[nodiscard]] ByteView frame() const { return frame_; }
+  [[nodiscard]] ByteView frame() const { return frame_.bytes(); }
 
-  /// It was of no use.
-  void discard() { count_ = 0; }
+  /// It is wanted no more, though its frame stays until another part comes.
+  void discard() { is_discarded_ = true; }
 
  private:
   Instant since_;
   Instant first_asked_ = kNever;
   Instant active_at_ = kLongAgo;  ///< When it last asked, or a part came.
   checkpoint::Name name_;
-  std::size_t count_ = 0;
-  std::size_t missing_ = 0;
-  Bytes parts_held_;
-  Bytes frame_;
+  BlobReceiver frame_;
+  bool is_discarded_ = true;
 };
 
 }  // namespace tw
