@@ -27,7 +27,8 @@ class Table {
     bool admits(Peer /*to*/, Traffic traffic, std::size_t /*bytes*/) override {
       return !table.links_are_full || traffic <= Traffic::kRepair;
     }
-    void send(Peer to, SeatToken /*seat*/, Traffic /*traffic*/, const seat::Message& message) override {
+    void send(Peer to, SeatToken /*seat*/, Traffic /*traffic*/, const seat::Message& message,
+              const Postage& /*postage*/) override {
       ++table.sent[message.index()];
       if (const auto* const append = std::get_if<seat::Append>(&message))
         table.record_bytes_sent += append->run.records.size();

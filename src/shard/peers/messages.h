@@ -181,6 +181,31 @@ struct Spared {
   void fields(auto& io) { io(way); }
 };
 
+/// From an entry relay to the authority, with inputs: how long before a tick does this arrive?
+struct Sounding {
+  MatchId match;
+  std::uint32_t sent_us = 0;  ///< The low bits of the sender's clock, as its beat began.
+
+  [[nodiscard]] static std::uint32_t stamp_of(Instant time) {
+    return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
+  }
+  [[nodiscard]] Instant sent_before(Instant now) const { return now - (stamp_of(now) - sent_us) * 1us; }
+
+  void fields(auto& io) { io(match, Fixed<4>(sent_us)); }
+};
+
+/// The answer. See Timetable.
+struct Tempo {
+  Sounding sounding;
+  std::uint32_t early_us = 0;
+  std::uint32_t rate = 1;
+
+  void fields(auto& io) {
+    io(sounding, early_us, rate);
+    io.require(rate > 0 && rate <= 20 * TW_TICK_RATE_MAX && early_us <= 1'000'000);
+  }
+};
+
 /// A spectate::Letter. It waits for spare time to be read.
 struct Spectating {
   ByteView letter;
@@ -242,7 +267,8 @@ struct Present {
   }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass,
-                             Vouch, Way, Spared, InUse, Knock, Carried, Call, Present, Slice>;
+using Message =
+    std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass, Vouch, Way,
+                 Spared, InUse, Knock, Carried, Call, Present, Slice, Sounding, Tempo>;
 
 }  // namespace tw::between

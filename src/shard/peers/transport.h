@@ -24,8 +24,9 @@ class ShardTransport final : public Transport {
   bool admits(Peer to, Traffic traffic, std::size_t bytes) override {
     return egress_.admits(to, traffic, bytes);
   }
-  void send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message) override {
-    egress_.send(to, seat, traffic, message);
+  void send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message,
+            const Postage& postage) override {
+    egress_.send(to, seat, traffic, message, postage);
   }
 
   /// Pulses come last, so that they ride on whatever else is going.

@@ -1,0 +1,144 @@
+// Messages that wait on trunks for others to share a datagram with, and what that may not cost.
+#include "shard/players/timetable.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+struct TrunkCount {
+  std::uint64_t datagrams = 0;
+  std::uint64_t bytes = 0;
+};
+
+/// What the shards of one relay send to others' while the world runs for `span`.
+TrunkCount sent_on_trunks(World& world, Node from, Duration span) {
+  TrunkCount count;
+  const auto tap = world.network.on_send;
+  world.network.on_send = [&](const Datagram& datagram) {
+    tap(datagram);
+    if (node_of(datagram.from) != from || node_of(datagram.to) >= world.machines.size() ||
+        datagram.from.port == world.mesh->relays[from].address.port)
+      return;
+    ++count.datagrams;
+    count.bytes += datagram.bytes.size();
+  };
+  world.run_for(span);
+  world.network.on_send = tap;
+  return count;
+}
+
+/// Ten players on Wi-Fi come in at site "b", for a match that is led at "a".
+class ThroughAnEntry : public Story {
+ public:
+  static constexpr Node kEntry = 2;
+
+  explicit ThroughAnEntry(Duration trunk_jitter) : Story(mesh_with(trunk_jitter)) {
+    match = &play(
+        {.entrants = {10, Entrant{{8, -2}, {.delay = 4ms, .jitter = 12ms}}}, .pin = "a", .entries = {"b"}});
+    run_for(3s);
+  }
+
+  /// Of the inputs so far: those that came after their tick was due, and all.
+  [[nodiscard]] std::pair<double, double> rewound() const {
+    std::pair<double, double> sums;
+    for (const auto& player : match->players) {
+      sums.first += player->experience().rewound;
+      sums.second += player->experience().verdicts;
+    }
+    return sums;
+  }
+
+  Fixture* match = nullptr;
+
+ private:
+  static Layout mesh_with(Duration jitter) {
+    Layout layout = region();
+    layout.sites[1].relays = 2;
+    layout.sites[1].entries = 1;
+    layout.backbone.jitter = jitter;
+    layout.rules.players_max = 10;
+    layout.trunks_apart = true;
+    return layout;
+  }
+};
+
+TEST(SharedDatagrams, AnEntryRelaySendsAMatchsInputsInAboutTwoATick) {
+  ThroughAnEntry story(200us);
+  const TrunkCount sent = sent_on_trunks(story, ThroughAnEntry::kEntry, 5s);
+  EXPECT_LT(sent.datagrams, 5 * 140U);
+  EXPECT_LT(sent.bytes, 5 * 600 * 30U);
+  story.expect_smooth_play(*story.match->players[0]);
+}
+
+TEST(SharedDatagrams, InputsThatWaitAreNoLaterHoweverTheTrunkJitters) {
+  for (const Duration jitter : {200us, 3000us, 10'000us}) {
+    ThroughAnEntry story(jitter);
+    const auto before = story.rewound();
+    story.run_for(10s);
+    const auto after = story.rewound();
+    // Clients aim at one in twenty, with 2 ms to spare.
+    EXPECT_LT((after.first - before.first) / (after.second - before.second), jitter < 5ms ? 0.005 : 0.05)
+        << to_us(jitter);
+  }
+}
+
+TEST(SharedDatagrams, NoInputWaitsPastATickOrTheEndOfAWindow) {
+  for (std::int64_t tick_rate = TW_TICK_RATE_MIN; tick_rate <= TW_TICK_RATE_MAX; ++tick_rate) {
+    const std::int64_t rate = Timetable::rate_for(tick_rate);
+    EXPECT_EQ(rate % tick_rate, 0);
+    EXPECT_EQ(rate * kRewindWindow % 1s, Duration{});
+    EXPECT_GE(rate, 60);
+  }
+  EXPECT_EQ(Timetable::rate_for(60), 60U);
+}
+
+/// Three sites, each so far from the others, and each with a match on every beat.
+class BusyTriangle : public Stage {
+ public:
+  explicit BusyTriangle(double round_trip_ms) : Stage(triangle(round_trip_ms)) {
+    for (std::size_t count = 0; count < 120; ++count) {
+      request::Create request = lobby(1);
+      request.pin = mesh->sites[count % 3].name;
+      const reply::Created created = create(request);
+      if (count % 5 != 0) continue;
+      Guest& guest =
+          guests.emplace_back(*this, created.tickets[0], Visitor::Line{layout.sites[count % 3].place});
+      guest.on_event = [this, &guest](const tw_event& event) {
+        if (event.kind != TW_EVENT_VERDICT) return;
+        ++verdicts;
+        ticks_waited += guest.head - event.verdict.stamp;
+      };
+    }
+    run_for(3s);
+    verdicts = ticks_waited = 0;
+  }
+
+  double verdicts = 0;
+  double ticks_waited = 0;
+
+ private:
+  static Layout triangle(double side) {
+    Layout layout = prop_region({}, 3);
+    layout.sites = {{{0, 0}}, {{side, 0}}, {{side / 2, side * 0.866}}};
+    layout.trunks_apart = true;
+    return layout;
+  }
+};
+
+TEST(SharedDatagrams, RecordsAndAnswersWaitOnlyAsLongAsNoVerdictDoes) {
+  struct Case {
+    double round_trip_ms;
+    double ticks;
+    std::uint64_t datagrams_per_peer_max;  ///< In a second, which has 480 beats.
+  };
+  for (const Case each :
+       {Case{2, 1, 190}, {6, 1, 220}, {10, 1, 290}, {14, 1, 490}, {20, 2, 190}, {26, 2, 290}}) {
+    SCOPED_TRACE(each.round_trip_ms);
+    BusyTriangle story(each.round_trip_ms);
+    EXPECT_LT(sent_on_trunks(story, 0, 1s).datagrams / 2, each.datagrams_per_peer_max);
+    EXPECT_LT(story.ticks_waited / story.verdicts, each.ticks + 0.01);
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
