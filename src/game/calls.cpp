@@ -10,6 +10,11 @@
 namespace tw {
 namespace {
 
+static_assert(kind_of<call::Any>(call::Init{}) == 0 && kind_of<call::Any>(call::Load{}) == 1 &&
+                  kind_of<call::Any>(call::Step{}) == 3 && kind_of<call::Any>(call::View{}) == 4 &&
+                  kind_of<call::Any>(call::IsOver{}) == 5,
+              "Stored primers hold these");
+
 /// An item travels as it lies in memory, but for the unused end of its bytes.
 template <class Item>
 constexpr std::size_t header_bytes() {

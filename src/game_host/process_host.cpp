@@ -376,6 +376,7 @@ void ProcessHost::run_chain(std::span<Child* const> chain, Core& core) {
   Duration& hand_over = chain.front()->family.hand_over;
   bool all_spoke = true;
   for (Child* const child : chain) {
+    if (child->is_dismissed) continue;  // It was retired, and has made way for another.
     if (child == chain.back() ? last_spoke : child->process.collect()) {
       take_answers(*child, {}, hand_over);
     } else {

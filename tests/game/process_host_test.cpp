@@ -171,6 +171,17 @@ TEST_F(Neighbourhood, OnlyTheMatchThatFailsEnds) {
   }
 }
 
+TEST_F(Neighbourhood, AFaultAmidAChainOfChildrenCostsOnlyItsOwn) {
+  use(VANDAL_MODULE, "70000 marks");
+  for (const auto& [setup, cause] : {std::pair{"crash 5", "step hit a trap"},
+                                     {"hang 5", "step did not return within 50 ms"},
+                                     {"sleep 5", "step did not return within 50 ms"},
+                                     {"write 5", "a call damaged its process"}}) {
+    EXPECT_THAT(play(setup), StartsWith(cause));
+    EXPECT_EQ(counters_.lost, 1U) << setup;
+  }
+}
+
 TEST_F(Neighbourhood, WhatOneMatchLeavesInItsProcessReachesNoOther) {
   for (const char* const size : kSizes) {
     use(VANDAL_MODULE, size);

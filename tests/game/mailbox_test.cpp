@@ -1,0 +1,99 @@
+// The relay's end of a mailbox, when something has written all over it.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "game/mailbox.h"
+#include "tests/game/hosted.h"
+
+namespace tw {
+namespace {
+
+void scribble_on_mailboxes() {
+  std::ifstream maps("/proc/self/maps");
+  std::uintptr_t start = 0;
+  for (std::string rest; std::getline(maps >> std::hex >> start, rest);) {
+    if (rest.find("tw-mailbox") == std::string::npos) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    std::fill_n(reinterpret_cast<mailbox::Shared*>(start)->bytes.begin(), mailbox::kTurnBytes, 0x01);
+  }
+}
+
+class Mailbox : public testing::Test {
+ protected:
+  struct Asker final : GameHost::Receiver {
+    void take(const GameHost::Reply& reply) override {
+      if (scribbles) scribble_on_mailboxes();
+      fate = reply.fate;
+      answers.assign(reply.answers.begin(), reply.answers.end());
+    }
+
+    std::unique_ptr<GameHost::Slot> slot;
+    bool scribbles = false;
+    std::optional<GameHost::Fate> fate;
+    Bytes answers;
+  };
+
+  void open(const char* size, std::size_t count) {
+    game_ = load_build(VANDAL_MODULE, size).game;
+    askers_.resize(count);
+    for (Asker& asker : askers_) {
+      asker.slot = host_.open(*game_, 0);
+      ASSERT_TRUE(asker.slot->is_ready(GameHost::Patience::kFull));
+    }
+  }
+
+  /// Each loads a state that is full of its own number, and asks for it back.
+  void queue() {
+    for (std::size_t index = 0; index < askers_.size(); ++index) {
+      const Bytes state = state_of(index);
+      askers_[index].slot->queue(encode(call::Any{call::Load{0, state}}, call::Any{call::Save{0}}),
+                                 answer::kOverheadBytes + state.size(), askers_[index]);
+    }
+  }
+
+  void await() {
+    for (const Asker& asker : askers_) asker.slot->await();
+  }
+
+  [[nodiscard]] Bytes state_of(std::size_t index) const {
+    Bytes state(game_->table().state_bytes, static_cast<std::uint8_t>(index + 2));
+    return state;
+  }
+  [[nodiscard]] Bytes answers_of(std::size_t index) const {
+    return encode(answer::Any{answer::Saved{0, state_of(index)}});
+  }
+
+  std::shared_ptr<const Game> game_;
+  ProcessHost host_;
+  std::vector<Asker> askers_;
+};
+
+TEST_F(Mailbox, AnAnswerCannotChangeOnceItIsCheckedAndALaterOneIsNotBelieved) {
+  open("1000", 2);
+  askers_[0].scribbles = true;
+  queue();
+  await();
+  EXPECT_EQ(askers_[0].answers, answers_of(0));
+  EXPECT_EQ(askers_[1].fate, GameHost::Fate::kLost);
+}
+
+TEST_F(Mailbox, AJobThatChangesWhereItWaitsIsNotRun) {
+  open("1000", 2);
+  queue();
+  scribble_on_mailboxes();
+  await();
+  for (const Asker& asker : askers_) EXPECT_EQ(asker.fate, GameHost::Fate::kLost);
+}
+
+TEST_F(Mailbox, JobsThatFillItManyTimesAreAnsweredInOrder) {
+  open("100000", 20);
+  queue();
+  await();
+  for (std::size_t index = 0; index < askers_.size(); ++index)
+    EXPECT_TRUE(askers_[index].answers == answers_of(index)) << index;
+  EXPECT_EQ(host_.counters().started, 1U);
+}
+
+}  // namespace
+}  // namespace tw
