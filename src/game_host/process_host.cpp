@@ -347,7 +347,7 @@ void ProcessHost::run() {
     const auto is_kin = [&](const Child* child) { return &child->family == &family; };
     const std::span kin(left.begin(), std::ranges::all_of(left, is_kin)
                                           ? left.end()
-                                          : std::ranges::stable_partition(left, is_kin).begin());
+                                          : std::stable_partition(left.begin(), left.end(), is_kin));
     left = left.subspan(kin.size());
     const Duration deadline = now_ + kHoldMax;
     chain_.clear();

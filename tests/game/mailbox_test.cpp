@@ -9,13 +9,13 @@
 namespace tw {
 namespace {
 
-void scribble_on_mailboxes() {
+void scribble_on_mailboxes(std::size_t from = 0, std::size_t bytes = mailbox::kTurnBytes) {
   std::ifstream maps("/proc/self/maps");
   std::uintptr_t start = 0;
   for (std::string rest; std::getline(maps >> std::hex >> start, rest);) {
     if (rest.find("tw-mailbox") == std::string::npos) continue;
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    std::fill_n(reinterpret_cast<mailbox::Shared*>(start)->bytes.begin(), mailbox::kTurnBytes, 0x01);
+    std::fill_n(reinterpret_cast<mailbox::Shared*>(start)->bytes.begin() + from, bytes, 0x01);
   }
 }
 
@@ -81,7 +81,7 @@ TEST_F(Mailbox, AnAnswerCannotChangeOnceItIsCheckedAndALaterOneIsNotBelieved) {
 TEST_F(Mailbox, AJobThatChangesWhereItWaitsIsNotRun) {
   open("1000", 2);
   queue();
-  scribble_on_mailboxes();
+  scribble_on_mailboxes(500, 1);  // In the first one's state.
   await();
   for (const Asker& asker : askers_) EXPECT_EQ(asker.fate, GameHost::Fate::kLost);
 }
