@@ -104,6 +104,7 @@ TEST(ASecondStandby, ThatBecomesFirstHeirMakesUpWhatItPutOff) {
   ASSERT_EQ(story.loads().at(second).counters.standby_steps, steps);
   fault::crash(story, node_of(seats.at(0)), kForGood);
   story.run_for(6s);
+  for (const report::Load& load : story.loads()) EXPECT_EQ(load.counters.checkpoints_sent, 0);
   story.conclude();
   EXPECT_TRUE(match.result().value().checked);
 }
