@@ -91,7 +91,7 @@ TEST_F(Checkpoints, AreNotForABriefShortage) {
 }
 
 TEST(ASecondStandby, ThatBecomesFirstHeirMakesUpWhatItPutOff) {
-  Story story;
+  Story story({.sites = {{{0, 0}}, {{8, 0}}, {{12, 16}}, {{30, 40}}}, .backbone = {.jitter = 200us}});
   for (const auto& machine : story.machines) machine->step_cost = 40us;
   Fixture& match = story.play({.entrants = wired(2).entrants, .pin = "a"});
   story.run_for(3s);
@@ -104,6 +104,7 @@ TEST(ASecondStandby, ThatBecomesFirstHeirMakesUpWhatItPutOff) {
   ASSERT_EQ(story.loads().at(second).counters.standby_steps, steps);
   fault::crash(story, node_of(seats.at(0)), kForGood);
   story.run_for(6s);
+  ASSERT_EQ(node_of(match.roll().newest().seats.at(1)), second);
   for (const report::Load& load : story.loads()) EXPECT_EQ(load.counters.checkpoints_sent, 0);
   story.conclude();
   EXPECT_TRUE(match.result().value().checked);
