@@ -25,8 +25,8 @@ void Network::send(Datagram datagram) {
   fingerprint_ = XXH3_64bits_withSeed(datagram.bytes.data(), datagram.bytes.size(), fingerprint_ ^ now);
   on_send(datagram);
   const std::size_t size = datagram.bytes.size();
-  Line& line = lines_[node_of(datagram.from)];
-  line.bytes_sent += size + kPacketHeaderBytes;
+  lines_[node_of(datagram.from)].bytes_sent += size + kPacketHeaderBytes;
+  Line& line = lines_[node_of(datagram.from)].in_use();
   const std::optional<Instant> left = line.pass(line.outward_empty_at, timeline_.now(), size);
   Path& way = path(node_of(datagram.from), node_of(datagram.to));
   if (!left)
@@ -47,7 +47,7 @@ void Network::send(Datagram datagram) {
 void Network::deliver(Instant when, Datagram datagram) {
   timeline_.at(when, [this, carried = std::move(datagram)]() mutable {
     Host* const host = hosts_[node_of(carried.to)];
-    Line& line = lines_[node_of(carried.to)];
+    Line& line = lines_[node_of(carried.to)].in_use();
     const std::optional<Instant> through =
         line.is_free_inward ? timeline_.now()
                             : line.pass(line.inward_empty_at, timeline_.now(), carried.bytes.size());
@@ -92,7 +92,8 @@ void Network::reorder(Node from, Node to, Reordering reordering, bool on) {
 
 bool Network::is_clear(Node a, Node b) const {
   const auto untouched = [](const Path& way) { return way.cuts == 0 && !way.degraded; };
-  const auto is_wide = [&](const Line& line) {
+  const auto is_wide = [&](const Line& own) {
+    const Line& line = own.shared != nullptr ? *own.shared : own;
     return line.throttles == 0 && timeline_.now() >= line.narrow_until;
   };
   return is_wide(lines_[a]) && is_wide(lines_[b]) && untouched(paths_.at({a, b})) &&

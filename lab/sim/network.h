@@ -59,6 +59,8 @@ class Network {
   /// A relay's own line, which all its paths share. It has the same rate each way.
   void set_line(Node relay, const lab::Bottleneck& line) { lines_[relay].usual = line; }
   [[nodiscard]] const lab::Bottleneck& line(Node relay) const { return lines_[relay].usual; }
+  /// From now on it is behind the line of `host`, as two processes on one machine are.
+  void share_line(Node relay, Node host) { lines_[relay].shared = &lines_[host]; }
   /// From now on its line limits only what it sends.
   void free_inward(Node node) { lines_[node].is_free_inward = true; }
   /// For a while it has this one instead. Throttles nest too.
@@ -106,7 +108,9 @@ class Network {
     bool is_free_inward = false;
     std::uint64_t bytes_sent = 0;
     Datagrams datagrams;
+    Line* shared = nullptr;
 
+    Line& in_use() { return shared != nullptr ? *shared : *this; }
     /// When the datagram is through, unless it is dropped.
     std::optional<Instant> pass(Instant& empty_at, Instant now, std::size_t bytes);
   };
