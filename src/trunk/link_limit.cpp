@@ -19,11 +19,6 @@ constexpr Duration kQueueBegun = 5ms;
 /// the paths' own.
 constexpr Duration kShortQueueWait = 500ms;
 constexpr Duration kShortQueueMax = 1200ms;
-/// A queue that neither drains nor floods for so long may be a route that is a little longer than it was. So
-/// less is sent for a while, which would drain a real one. That excuses no more than a short queue in all.
-constexpr Duration kWaveringMax = 2s;
-constexpr Duration kWaveringTrial = 500ms;
-constexpr double kGainInTrial = 0.8;
 constexpr std::size_t kReviewsToStand = 3;
 /// With a shallow buffer only loss shows. One burst stays in the evidence for four reviews.
 constexpr double kLossTolerance = 0.04;
@@ -130,10 +125,8 @@ void LinkLimit::review(const Reading& reading, Instant now) {
     return back_off(reading, loss, now);
   spell_.reset();
   if (!tight_) slack_at_ = now;
-  const bool outlasted_trial =
-      wavered_for() > kWaveringMax + kWaveringTrial && own_.queueing + standing_queue() <= kQueueFull;
   // It has neither drained nor grown, though the limit has.
-  if (outlasted_trial || now - std::max(slack_at_, full_at_) > kShortQueueMax) {
+  if (now - std::max(slack_at_, full_at_) > kShortQueueMax) {
     own_.queueing += standing_queue();
     slack_at_ = now;
   }
@@ -151,7 +144,9 @@ double LinkLimit::weigh(const Evidence& evidence, std::uint64_t bytes_sent, Inst
   // Sending more again has made more loss, so it was the link after all.
   if (lossy_reviews_ == kLossyReviewsToStand && now - excused_at_ < kProbation) own_ = own_before_;
   if (!is_lossy() && !spell_) own_.loss += (std::min(evidence.loss, kOwnLossMax) - own_.loss) / 32;
-  own_.queueing -= std::max(own_.queueing - evidence.queueing, Duration{}) / 8;
+  longest_queue_.note(std::min(evidence.queueing, std::exchange(last_queue_, evidence.queueing)), now);
+  const Duration seen = trouble_.is_excused ? longest_queue_.at(now) : evidence.queueing;
+  own_.queueing -= std::max(own_.queueing - seen, Duration{}) / 8;
 
   samples_[++newest_ % samples_.size()] = {now, static_cast<double>(bytes_sent),
                                            std::max(evidence.queueing - own_.queueing, Duration{})};
@@ -189,6 +184,10 @@ double LinkLimit::rate_heard_of() const {
 
 void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   if (!spell_) spell_ = {limit_};
+  if (limit_ == 0 || (!trouble_.is_excused && now - full_at_ > kSwing))
+    trouble_ = {now, 0, trouble_.is_excused && own_.queueing > kQueueBegun};
+  // Sending more again has made a longer queue, so it was ours after all.
+  if (trouble_.since == excused_at_ && std::exchange(trouble_.is_excused, false)) own_ = own_before_;
   if (!doubt_ && !was_surely_full_lately()) doubt_ = {limit_};
   if (doubt_ && ++doubt_->full_reviews >= kFullReviewsToBeSure) doubt_.reset();
   if (!doubt_) surely_full_at_ = now;
@@ -203,11 +202,23 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   full_at_ = now;
   if (queueing() > kQueueFlooded) flooded_at_ = now;
 
-  if (!is_futile(reading, passage, now)) return;
+  const bool is_settled = now - trouble_.since > kProbation;
+  trouble_.most = is_settled || flooded_at_ != now ? std::max(trouble_.most, limit_) : 0;
+  const bool is_steady = is_futile(reading, passage, now);
+  // Another sender's queue, or a route that wavers, comes back however little is sent.
+  const bool is_bearable = loss == 0 && !spell_->overflowed && longest_queue_.at(now) < kDrainTime;
+  const bool has_given_way = limit_ < kFutileBelow * trouble_.most || reading.exhausted;
+  const bool keeps_coming = is_bearable && has_given_way && is_settled && queueing() >= at(1).queueing;
+  if (!is_steady && !keeps_coming) return;
   own_before_ = own_;
   excused_at_ = now;
-  own_ = {own_.queueing + queueing(), std::min(own_.loss + loss * (1 - own_.loss), kOwnLossMax)};
-  limit_ = limit_when_full_ = spell_->limit_before;
+  if (is_steady) {
+    own_ = {own_.queueing + queueing(), std::min(own_.loss + loss * (1 - own_.loss), kOwnLossMax)};
+    limit_ = limit_when_full_ = spell_->limit_before;
+  } else {
+    own_.queueing = longest_queue_.at(now);
+    trouble_ = {now, 0, true};
+  }
   gain_ = 1;
   lossy_reviews_ = 0;
   samples_[newest_ % samples_.size()].queueing = {};
@@ -257,9 +268,7 @@ void LinkLimit::advance(double demand, double sent, double loss) {
 }
 
 double LinkLimit::allowed() const {
-  const bool on_trial = wavered_for() > kWaveringMax && wavered_for() <= kWaveringMax + kWaveringTrial;
-  const double gained = limit_ * (on_trial ? std::min(gain_, kGainInTrial) : gain_);
-  return limit_ > 0 && probe_ ? std::max(gained, probe_->rate) : gained;
+  return limit_ > 0 && probe_ ? std::max(limit_ * gain_, probe_->rate) : limit_ * gain_;
 }
 
 double LinkLimit::sure_limit() const {

@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/recent_peak.h"
 #include "trunk/flow.h"
 
 namespace tw {
@@ -89,6 +90,12 @@ class LinkLimit {
     Passage most{};           ///< While the delay has been steady.
     Instant exhausted_since = kNever;
   };
+  /// Spells with short breaks between them.
+  struct Trouble {
+    Instant since = kLongAgo;
+    double most = 0;          ///< Of the limit, but for its first fall through a flood.
+    bool is_excused = false;  ///< The queue's peaks are put down to somebody else.
+  };
   /// From a finding until it is borne out or dropped.
   struct Doubt {
     double limit_before = 0;
@@ -113,9 +120,6 @@ class LinkLimit {
   [[nodiscard]] double rate_heard_of() const;
   [[nodiscard]] double weigh(const Evidence& evidence, std::uint64_t bytes_sent, Instant now);
   [[nodiscard]] Duration standing_queue() const;
-  [[nodiscard]] Duration wavered_for() const {
-    return tight_ ? at(0).at - std::max(slack_at_, flooded_at_) : Duration{};
-  }
   void back_off(const Reading& reading, double loss, Instant now);
   [[nodiscard]] bool is_futile(const Reading& reading, const Passage& passage, Instant now);
   void advance(double demand, double sent, double loss);
@@ -148,6 +152,9 @@ class LinkLimit {
   Evidence own_;                     ///< What the paths have in common however little is sent.
   Evidence own_before_;
   Instant excused_at_ = kLongAgo;  ///< When the last spell was put down to the paths.
+  RecentPeak longest_queue_;       ///< That two reviews in a row have shown.
+  Duration last_queue_{};
+  Trouble trouble_;
   std::optional<Spell> spell_;
   std::optional<Doubt> doubt_;
   std::optional<Probe> probe_;

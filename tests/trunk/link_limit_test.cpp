@@ -142,6 +142,32 @@ TEST(LinkLimit, ALongerRouteThatWaversAboutAFullLinksQueueKeepsNoLimit) {
   EXPECT_GT(line.sent_share, 0.99);
 }
 
+/// TCP keeps any buffer filling and emptying, and takes whatever room the relay gives up.
+TEST(LinkLimit, F1302DoesNotGiveWayToAnotherSendersQueue) {
+  for (const Duration buffer : {30ms, 60ms, 150ms}) {
+    for (const Duration tooth : {100ms, 400ms, 1500ms}) {
+      SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms every " << to_ms(tooth));
+      Line line;
+      line.run_for(1s);
+      const auto share_in = [&](Duration span) {
+        double sum = 0;
+        for (Duration time{}; time < span; time += 10ms) {
+          line.own_delay = buffer / 4 + buffer * 3 / 4 * (time % tooth / 1ms) / (tooth / 1ms);
+          line.run_for(10ms);
+          sum += line.sent_share;
+        }
+        return sum / static_cast<double>(span / 10ms);
+      };
+      share_in(6s);
+      EXPECT_GT(share_in(12s), 0.99);
+      EXPECT_EQ(line.limit.limit(), 0);
+      line.capacity = 0.5;
+      share_in(3s);
+      EXPECT_LT(share_in(6s), 0.6);
+    }
+  }
+}
+
 TEST(LinkLimit, ASlightlyLongerRouteDoesNotKeepALimitThatHasBeenLifted) {
   Line line;
   line.run_for(1s);
