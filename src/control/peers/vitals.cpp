@@ -24,6 +24,8 @@ constexpr double kBorne = 0.25;
 constexpr Duration kEvidenceNeeded = 2250ms;
 /// Soon enough that a match which was taken over at the first stall does not come straight back.
 constexpr Duration kEvidenceOfSuspicion = kEvidenceNeeded / 6;
+/// So many matches, lest one that misjudges its line take the relay out.
+constexpr double kFlightsToTestify = 3;
 
 /// An idle relay shows few symptoms, so one that falls ill again waits twice as long.
 constexpr Duration kQuarantineMin = 1min;
@@ -105,12 +107,15 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
   // The mesh keeps a reserve for only a few.
   const auto is_in_the_third = [&](int ahead) { return 3 * (ahead + 1) <= others.size + 1; };
   if (worst.first > kBorne) cause_ = worst.second;
-  // One relay's leaving may relieve the link that it shares, until its machine has work again.
-  const bool is_proven = evidence_ == kEvidenceNeeded || (others.shares_an_ailing_machine && is_suspect());
+  // Whatever leaves a narrow link relieves it, and takes the symptoms along until there is work again.
+  flights_ *= std::exp(-to_seconds(elapsed) / to_seconds(kEvidenceNeeded));
+  const bool is_relieved = others.shares_an_ailing_machine || flights_ > kFlightsToTestify;
+  const bool is_proven = evidence_ == kEvidenceNeeded || (is_relieved && is_suspect());
   if (symptoms_.ailment != Ailment::kNone) {
     const bool one_too_many = others.ailing_first > 0 && !is_in_the_third(others.ailing_first);
     if (one_too_many) quarantine_ /= 2;
-    if (one_too_many || (now >= retried_at_ && evidence_ == Duration{})) {
+    const bool is_needed = 2 * others.pressed > others.size - others.ailing;
+    if (one_too_many || ((now >= retried_at_ || is_needed) && evidence_ == Duration{})) {
       symptoms_.ailment = Ailment::kNone;
       retried_at_ = now;
     }
