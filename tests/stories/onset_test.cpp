@@ -1,0 +1,117 @@
+// The first seconds of a slow machine in a full cell, before anybody has a verdict on it.
+#include "lab/sim/lines.h"
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+using testing::Each;
+using testing::Le;
+
+/// Each site is one machine, whose relay and entry relay share its line. Each has a dozen matches.
+class Cell : public Story {
+ public:
+  explicit Cell(std::size_t sites) : Story(layout_of(sites)) {
+    for (Node relay = 0; relay < 2 * sites; relay += 2) network.share_line(relay + 1, relay);
+    for (std::size_t match = 0; match < 12 * sites; ++match, run_for(7ms)) {
+      const Place place = layout.sites[match % sites].place;
+      const Entrant wired{place, {.delay = 3ms, .jitter = 2ms}};
+      MatchPlan plan{.entrants = {wired, wired, {place, {.delay = 6ms, .jitter = 12ms, .loss_pct = 0.5}}}};
+      plan.entries = {mesh->sites[match % sites].name};
+      host(plan);
+    }
+    run_for(3s);
+  }
+
+  /// Their machines carry under half of their datagrams from now on, behind a long queue.
+  void narrow(const std::vector<Node>& relays) {
+    std::map<Node, std::uint64_t> before;
+    for (const Node relay : relays) before[relay] = network.datagrams(relay).offered;
+    run_for(1s);
+    for (const Node relay : relays) {
+      const auto usual = static_cast<double>(network.datagrams(relay).offered - before[relay]);
+      fault::throttle(*this, relay, {.bit_s = 1e9, .buffer = 250ms, .datagrams_s = 0.45 * usual}, kForGood);
+    }
+  }
+
+  /// Its machine loses two fifths of its time from now on.
+  void steal(Node relay) {
+    excuse_fault();
+    const Duration stood = dice.chance(0.015) ? dice.between(60ms, 140ms) : dice.between(2ms, 30ms);
+    machines[relay]->pause(stood);
+    machines[relay + 1]->pause(stood);
+    timeline.after(stood + dice.between(3ms, 45ms), [this, relay] { steal(relay); });
+  }
+
+  [[nodiscard]] std::int64_t longest_wait_ms() const {
+    Duration longest{};
+    for (const auto& match : fixtures) {
+      for (const auto& player : match->players) {
+        const Player::Experience& its = player->experience();
+        longest = std::max({longest, its.longest_gap, timeline.now() - its.last_confirmation});
+      }
+    }
+    return to_ms(longest);
+  }
+  [[nodiscard]] std::vector<std::size_t> moves() const {
+    std::vector<std::size_t> counts;
+    for (const auto& match : fixtures) counts.push_back(match->roll().authorities().size() - 1);
+    return counts;
+  }
+
+ private:
+  static Layout layout_of(std::size_t sites) {
+    Layout layout = region();
+    for (const Place place : {Place{4, 18}, Place{18, 2}, Place{20, 14}}) layout.sites.push_back({place});
+    layout.sites.resize(sites);
+    for (Layout::Site& site : layout.sites) site.relays += site.entries = 1;
+    return layout;
+  }
+};
+
+TEST(AFullCell, F1471PlaysOnWithinASecondOfAMachineTurningSlow) {
+  Cell cell(5);
+  cell.narrow({2});
+  cell.steal(2);
+  cell.run_for(3s);
+  EXPECT_LT(cell.longest_wait_ms(), 1000);
+  EXPECT_THAT(cell.moves(), Each(Le(1)));
+}
+
+TEST(AFullCell, LeavesANarrowLinkOnceThoughThatRelievesIt) {
+  Cell cell(5);
+  cell.narrow({2});
+  cell.run_for(13s);
+  EXPECT_LT(cell.longest_wait_ms(), 1000);
+  EXPECT_THAT(cell.moves(), Each(Le(1)));
+  for (const auto& match : cell.fixtures)
+    EXPECT_THAT(match->roll().newest().seats, testing::Not(testing::Contains(cell.mesh->relays[2].id)));
+}
+
+TEST(AFullCell, KeepsASoundAuthorityWhoseStandbysBothTurnSlow) {
+  Cell cell(8);
+  cell.narrow({2, 4});
+  for (const Node relay : std::vector<Node>{2, 4}) cell.steal(relay);
+  cell.run_for(5s);
+  EXPECT_LT(cell.longest_wait_ms(), 3000);
+  EXPECT_THAT(cell.moves(), Each(Le(2)));
+}
+
+TEST(ADeafClient, F1400ReachesAnHeirInTime) {
+  for (Duration deaf = 300ms; deaf < 500ms; deaf += 40ms) {
+    Story story;
+    const Fixture& match = story.play(wired(2));
+    const Player& player = *match.players[0];
+    const Player::Experience before = player.experience();
+    fault::isolate(story, player.node(), 900ms, fault::From::kAll, fault::Way::kInOnly);
+    story.run_for(deaf);
+    crash_with_notice(story, match.authority(), kForGood);
+    story.run_for(2s);
+    EXPECT_EQ(player.experience().on_tick - before.on_tick, player.experience().verdicts - before.verdicts)
+        << to_ms(deaf);
+    story.conclude();
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
