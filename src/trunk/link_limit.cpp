@@ -15,6 +15,8 @@ constexpr Duration kQueueFull = 12ms;
 /// Or sooner, if it has grown to this.
 constexpr Duration kQueueFlooded = 30ms;
 constexpr Duration kQueueBegun = 5ms;
+/// Inputs still have half of their window behind it.
+constexpr Duration kQueueBearable = kRewindWindow / 2;
 /// A queue that has begun but is not full holds the limit still for a while, and in the end counts as
 /// the paths' own.
 constexpr Duration kShortQueueWait = 500ms;
@@ -202,13 +204,13 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   full_at_ = now;
   if (queueing() > kQueueFlooded) flooded_at_ = now;
 
-  const bool is_settled = now - trouble_.since > kProbation;
-  trouble_.most = is_settled || flooded_at_ != now ? std::max(trouble_.most, limit_) : 0;
   const bool is_steady = is_futile(reading, passage, now);
-  // Another sender's queue, or a route that wavers, comes back however little is sent.
-  const bool is_bearable = loss == 0 && !spell_->overflowed && longest_queue_.at(now) < kDrainTime;
-  const bool has_given_way = limit_ < kFutileBelow * trouble_.most || reading.exhausted;
-  const bool keeps_coming = is_bearable && has_given_way && is_settled && queueing() >= at(1).queueing;
+  // A link that we fill ourselves does so at the same rate each time. Another sender's queue, or a route that
+  // wavers, comes back however little is sent.
+  const bool is_bearable = loss == 0 && !spell_->overflowed && longest_queue_.at(now) < kQueueBearable;
+  trouble_.most = is_bearable ? std::max(trouble_.most, limit_) : 0;
+  const bool keeps_coming = limit_ < kFutileBelow * trouble_.most && queueing() >= at(1).queueing &&
+                            now - trouble_.since > kProbation;
   if (!is_steady && !keeps_coming) return;
   own_before_ = own_;
   excused_at_ = now;

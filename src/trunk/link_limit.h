@@ -93,7 +93,7 @@ class LinkLimit {
   /// Spells with short breaks between them.
   struct Trouble {
     Instant since = kLongAgo;
-    double most = 0;          ///< Of the limit, but for its first fall through a flood.
+    double most = 0;          ///< Of the limit, while the queue has been bearable.
     bool is_excused = false;  ///< The queue's peaks are put down to somebody else.
   };
   /// From a finding until it is borne out or dropped.

@@ -144,7 +144,7 @@ TEST(LinkLimit, ALongerRouteThatWaversAboutAFullLinksQueueKeepsNoLimit) {
 
 /// TCP keeps any buffer filling and emptying, and takes whatever room the relay gives up.
 TEST(LinkLimit, F1302DoesNotGiveWayToAnotherSendersQueue) {
-  for (const Duration buffer : {30ms, 60ms, 150ms}) {
+  for (const Duration buffer : {20ms, 30ms, 60ms}) {
     for (const Duration tooth : {100ms, 400ms, 1500ms}) {
       SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms every " << to_ms(tooth));
       Line line;
