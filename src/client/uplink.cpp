@@ -29,9 +29,10 @@ constexpr std::int32_t kSecondPathSaved = 180;
 constexpr Duration kSecondPathHold = 1s;
 /// In an alarm the other seats get inputs in batches, often enough that each is still inside its window.
 constexpr Duration kSeatsGap = 60ms;
-/// With the budget spent they still get some, in case only they can be reached: at the next gap for as long
-/// as a takeover may last, and then at this one.
-constexpr Duration kSpentSeatsGap = 500ms;
+/// With the budget spent they still get some, in case only they can be reached. An earlier alarm may have
+/// spent it, so they go the more seldom the longer this one has lasted.
+constexpr Duration kSpentSeatsGapMin = 150ms;
+constexpr Duration kSpentSeatsGapMax = 500ms;
 /// An authority that has withdrawn second paths is busy, and more likely late than gone. An alarm that added
 /// to its neighbours' work and its own would keep it so.
 constexpr Duration kBusySeatsGap = 100ms;
@@ -193,19 +194,12 @@ void Uplink::measure_afresh() {
   least_first_hop_ = paths_.primary() != nullptr ? paths_.primary()->link.rtt() : kUnmeasured;
 }
 
-bool Uplink::may_await_heir(Instant now) const {
-  return alarmed_at_ != kNever && now < alarmed_at_ + kLongSilence;
-}
-
 void Uplink::send(Instant now) {
   Path* const primary = paths_.primary();
   if (primary == nullptr || now < sent_at_ + least_gap(now)) return;
   // With nothing unheard there is nothing to be clocked by, and only an acknowledgement goes.
   const OpenInputs& open = play_.inputs();
-  // Nobody confirms anything during a takeover, and the controller's probes would miss the window.
-  const bool awaits_heir =
-      may_await_heir(now) && controller_.rate_limit() == 0 && now >= sent_at_ + kBusySeatsGap;
-  if (first_wanted(now) == open.end() || controller_.may_send(now) || awaits_heir) {
+  if (first_wanted(now) == open.end() || controller_.may_send(now)) {
     if (alarmed_at_ != kNever) copy_to_seats(*primary, now);
     send_primary(*primary, now);
     sent_at_ = now;
@@ -236,7 +230,7 @@ void Uplink::send_primary(Path& primary, Instant now) {
 
 void Uplink::copy_to_seats(const Path& primary, Instant now) {
   const Duration gap = play_.is_second_path_withdrawn() ? kBusySeatsGap : kSeatsGap;
-  const Duration spent_gap = may_await_heir(now) ? kBusySeatsGap : kSpentSeatsGap;
+  const Duration spent_gap = std::clamp((now - alarmed_at_) / 2, kSpentSeatsGapMin, kSpentSeatsGapMax);
   if (now < seats_sent_at_ + (copies_.allows() ? gap : spent_gap)) return;
   seats_sent_at_ = now;
   for (const auto& path : paths_.all()) {

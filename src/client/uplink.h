@@ -43,8 +43,6 @@ class Uplink {
   void measure_afresh();
   void test_size(Instant now);
 
-  /// The alarm is no older than a takeover may be.
-  [[nodiscard]] bool may_await_heir(Instant now) const;
   void send(Instant now);
   void send_primary(Path& primary, Instant now);
   /// The first input that the next datagram on the primary path should carry.
