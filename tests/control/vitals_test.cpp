@@ -14,16 +14,17 @@ class Patient {
   Duration until(bool ailing, double stalls) {
     const Instant began = now_;
     for (; is_ailing() != ailing && now_ < began + 1h; now_ += 100ms)
-      vitals_.review(neighbours, others, stalls, now_);
+      vitals.review(neighbours, others, stalls, now_);
     return now_ - began;
   }
-  [[nodiscard]] bool is_ailing() const { return vitals_.symptoms().ailment != Ailment::kNone; }
+  [[nodiscard]] bool is_ailing() const { return vitals.symptoms().ailment != Ailment::kNone; }
 
   std::vector<control::Vitals::Neighbour> neighbours{4};
   control::Vitals::Neighbourhood others{.size = 4};
 
+  control::Vitals vitals;
+
  private:
-  control::Vitals vitals_;
   Instant now_{};
 };
 
@@ -59,6 +60,23 @@ TEST(Vitals, ARelayThatSharesAnAilingMachineNeedsLessEvidenceButSome) {
   patient.others.shares_an_ailing_machine = true;
   EXPECT_EQ(patient.until(true, 0), 1h);
   EXPECT_LT(patient.until(true, 1), 1500ms);
+}
+
+TEST(Vitals, SoDoesOneWhoseMatchesFleeItsLine) {
+  Patient patient;
+  patient.vitals.note_flight();
+  EXPECT_GT(patient.until(true, 1), 2500ms);
+  patient.until(false, 0);
+  for (int match = 0; match < 3; ++match) patient.vitals.note_flight();
+  EXPECT_LT(patient.until(true, 1), 1s);
+}
+
+TEST(Vitals, AQuarantineEndsWithItsSymptomsIfTheOthersNeedTheRoom) {
+  Patient patient;
+  patient.until(true, 1);
+  patient.others.pressed = 3;
+  EXPECT_EQ(patient.until(false, 1), 1h);
+  EXPECT_LT(patient.until(false, 0), 10s);
 }
 
 /// The sites with a relay that calls itself ailing.

@@ -24,8 +24,6 @@ constexpr double kBorne = 0.25;
 constexpr Duration kEvidenceNeeded = 2250ms;
 /// Soon enough that a match which was taken over at the first stall does not come straight back.
 constexpr Duration kEvidenceOfSuspicion = kEvidenceNeeded / 6;
-/// So many matches, lest one that misjudges its line take the relay out.
-constexpr double kFlightsToTestify = 3;
 
 /// An idle relay shows few symptoms, so one that falls ill again waits twice as long.
 constexpr Duration kQuarantineMin = 1min;
@@ -108,8 +106,9 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
   const auto is_in_the_third = [&](int ahead) { return 3 * (ahead + 1) <= others.size + 1; };
   if (worst.first > kBorne) cause_ = worst.second;
   // Whatever leaves a narrow link relieves it, and takes the symptoms along until there is work again.
+  // But one match may misjudge its line.
   flights_ *= std::exp(-to_seconds(elapsed) / to_seconds(kEvidenceNeeded));
-  const bool is_relieved = others.shares_an_ailing_machine || flights_ > kFlightsToTestify;
+  const bool is_relieved = others.shares_an_ailing_machine || flights_ > 1;
   const bool is_proven = evidence_ == kEvidenceNeeded || (is_relieved && is_suspect());
   if (symptoms_.ailment != Ailment::kNone) {
     const bool one_too_many = others.ailing_first > 0 && !is_in_the_third(others.ailing_first);
