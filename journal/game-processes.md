@@ -67,7 +67,7 @@ sends one ordinary signal at the end to learn the line. Nothing is queued (F248)
 
 ## Smaller choices
 
-- **Hand-over:** an eventfd one way and a pipe the other. A futex would save a call or two, but the pipe also tells of death at once.
+- **Hand-over:** an eventfd one way and a pipe the other. A futex would save a call or two, but the pipe also tells of death at once. [The way to the child](the-way-to-the-child.md) measures both.
 - **The core:** the prototype lost 57% with the child on another core. An unpinned shard therefore pins itself and the child for the length of a batch.
 - **Dying with the relay:** `PR_SET_PDEATHSIG` follows the parent *thread*, and a reload's thread ends. A pipe with `F_SETSIG` set to `SIGKILL` follows the
   process, kills a stopped child too, lets children outlive a killed spawner, and needs no process id.

@@ -42,6 +42,7 @@ A chain's children cannot be timed one by one from outside. Each is charged its 
 - **Prefetching code,** one line for each 32 KiB of the program and the module, and the C library's functions. The wake then took 15 µs, and saved about as much: a prefetch waits for its page walk, and fills no instruction TLB. Only pages of data that will surely be touched pay.
 - **Fetching the next job's footprint in sips,** during the job before, with the slots in a sorted vector ([patch](tried/child-fetches-in-sips.patch)). The child's time outside the kernel and the game was 1.03 of what it had been, over four pairs (0.94 to 1.09).
   The stalls only moved, as they would if they are page walks. Fewer pages would help more than better timing.
+- **A prefetch for each page of a large state** ([patch](tried/child-fetches-each-page.patch)). A child of Crates took 1.00 of its time, over four pairs, although a bare program had gained 4 µs.
 - **Saving the third switch of a chain's last child.** No system call both wakes and sleeps, on a kernel that preempts. In a bare program with a sleep between batches, a batch cost 34 to 38 µs of CPU as it is.
   With a thread of the relay's that waits behind the children and wakes the shard, it cost 32 to 41: no gain. With children at the shard's own priority and `sched_yield`, it cost 22 to 23. That is 0.7% of a full core,
   and nothing but a watchdog thread could then take the core from a hang. Neither was built into the relay.
