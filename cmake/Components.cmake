@@ -15,6 +15,8 @@ function(tidewater_component name)
   endif()
   if(name IN_LIST TIDEWATER_COLD_COMPONENTS)
     target_compile_options(tw_${name} PRIVATE $<$<CONFIG:Release>:-O1>)
+  elseif(name IN_LIST TIDEWATER_TRAINED_COMPONENTS)
+    tidewater_profile(tw_${name})
   endif()
 endfunction()
 
