@@ -82,7 +82,7 @@ class Footprint {
 
  private:
   std::uint32_t count_ = 0;  ///< Not the type of a stretch, or each store of one would reload it.
-  std::array<Stretch, 127> stretches_{};
+  std::array<Stretch, 159> stretches_{};
 };
 
 /// Fetches a footprint in sips. A core has only a dozen or two misses in flight: asked for more, it waits
