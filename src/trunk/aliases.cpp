@@ -11,7 +11,11 @@ std::size_t hash_of(ByteView prefix) {
 
 }  // namespace
 
-std::optional<AliasMark> AliasWriter::mark(ByteView prefix, bool is_heard) {
+std::optional<std::uint32_t> AliasWriter::find_or_add(ByteView prefix) {
+  const auto holds_it = [&](std::uint32_t index) {
+    return slots_[index].serial != 0 && text_of(slots_[index].prefix) == text_of(prefix);
+  };
+  if (!slots_.empty() && holds_it(slots_[last_].next)) return slots_[last_].next;
   const auto [known, is_new] = by_hash_.try_emplace(hash_of(prefix));
   if (is_new) {
     if (free_.empty() && slots_.size() < AliasMark::kSlotsMax) {
@@ -29,12 +33,18 @@ std::optional<AliasMark> AliasWriter::mark(ByteView prefix, bool is_heard) {
     fresh.serial = ++serials_;
     fresh.is_confirmed = false;
   }
-  Slot& slot = slots_[known->second];
-  if (text_of(slot.prefix) != text_of(prefix)) return std::nullopt;
+  return holds_it(known->second) ? std::optional(known->second) : std::nullopt;
+}
+
+std::optional<AliasMark> AliasWriter::mark(ByteView prefix, bool is_heard) {
+  const std::optional<std::uint32_t> index = find_or_add(prefix);
+  if (!index) return std::nullopt;
+  slots_[std::exchange(last_, *index)].next = *index;
+  Slot& slot = slots_[*index];
+  prefetch_object(slots_[slot.next]);
   slot.idle_sweeps = 0;
-  if (slot.is_confirmed && is_heard) return AliasMark{AliasMark::Form::kUses, known->second};
-  return AliasMark{AliasMark::Form::kDefines, known->second, slot.serial,
-                   static_cast<std::uint8_t>(prefix.size())};
+  if (slot.is_confirmed && is_heard) return AliasMark{AliasMark::Form::kUses, *index};
+  return AliasMark{AliasMark::Form::kDefines, *index, slot.serial, static_cast<std::uint8_t>(prefix.size())};
 }
 
 void AliasWriter::confirm(const AliasMark& mark) {

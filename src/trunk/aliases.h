@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/wire.h"
 
 namespace tw {
@@ -59,13 +60,18 @@ class AliasWriter {
   void sweep();
 
  private:
-  struct Slot {
+  struct alignas(kCacheLineBytes) Slot {
     AliasPrefix prefix;
     std::uint64_t serial = 0;  ///< 0 while it is free.
+    /// The slot that was used after it last time. Each tick's messages come in much the same order.
+    std::uint32_t next = 0;
     bool is_confirmed = false;
     std::uint8_t idle_sweeps = 0;
   };
 
+  [[nodiscard]] std::optional<std::uint32_t> find_or_add(ByteView prefix);
+
+  std::uint32_t last_ = 0;
   absl::flat_hash_map<std::size_t, std::uint32_t> by_hash_;
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_;  ///< The lowest last.
@@ -81,10 +87,13 @@ class AliasReader {
     return slot < slots_.size() && number > slots_[slot].defined_in ? ByteView{slots_[slot].prefix}
                                                                     : ByteView{};
   }
+  void prefetch(std::uint32_t slot) const {
+    if (slot < slots_.size()) prefetch_object(slots_[slot]);
+  }
   [[nodiscard]] bool empty() const { return slots_.empty(); }
 
  private:
-  struct Slot {
+  struct alignas(kCacheLineBytes) Slot {
     AliasPrefix prefix;
     std::uint64_t serial = 0;
     std::uint64_t defined_in = 0;
