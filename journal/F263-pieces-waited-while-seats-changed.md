@@ -60,3 +60,22 @@ That takes over a MiB that no disk will take, the authority's death during the h
 
 **Tests.** `AreSoThoughThosePiecesAreMore...` was expected to fail, and holds. `AndThoughTheAuthorityDies...` and `Taping.GivesWhatOneSheaf...` are new.
 The first of those two passed at first without the successor's sending again, since the next new seat was given everything. That seat now stores nothing, and the test fails without the rule.
+
+## The seat fetches them, whoever leads
+
+What was left came from the direction: an authority pushed, so a seat that was elected too soon had nobody to push to it. Worse, it then told each newer seat that there was no more.
+
+| Option | |
+|---|---|
+| Keep the push, and add a second transfer from a standby to its authority | Dropped on paper. Two mechanisms, and a draining standby would still be replaced halfway through |
+| A seat that lacks pieces hands the match to one that has them | Dropped on paper. Players would pay for a recording, and the seats that it had seeded would still lack them |
+| **The seat that lacks pieces fetches them from any member** | Kept. `recording::Sheaves` knows nothing of roles or epochs. `Leader`, `Follower` and `Seeder` lose all their code for sheaves |
+
+It asks the snapshot's sender first, and turns to the next member when that one is silent or gives nothing for 3 s. Each tape cuts its own pieces, so a new source starts from the first.
+It is done when a seat that lacks nothing has given all, or when every other member has. A silent member is awaited until it loses its seat. A draining seat does not ask to be replaced while it is giving.
+
+**Cost.** One test of a null pointer for each message to a seat of a match that is not recorded.
+
+**Left.** Pieces are lost if every seat that has them dies before a disk or another seat has taken them. That is K7's limit.
+
+**Tests.** `RecordedMatches.F263*` was expected to fail, and holds. `Fetching.*` are new. I first wrote the case of no giver as a story, but the simulator's links passed 7 MB before the next seat could be killed, and on narrowed ones the order of events hung on the seed.

@@ -103,21 +103,41 @@ struct Ack {
 
 struct SnapshotPart {
   Heading heading;
-  LogIndex index;         ///< With the epoch, names the snapshot.
-  bool of_sheaf = false;  ///< It is a Sheaf's part, and `index` only numbers that.
+  LogIndex index;  ///< With the epoch, names the snapshot.
   BlobPart part;
 
-  void fields(auto& io) { io(heading, index, of_sheaf, part); }
+  void fields(auto& io) { io(heading, index, part); }
 };
 
 struct PartAck {
   Epoch epoch;
   std::uint8_t tag = 0;
   LogIndex index;
-  bool of_sheaf = false;
   BlobReceipt receipt;
 
-  void fields(auto& io) { io(epoch, tag, index, of_sheaf, receipt); }
+  void fields(auto& io) { io(epoch, tag, index, receipt); }
+};
+
+/// To any seat: see recording::Sheaves. It also answers each part.
+struct SheafWanted {
+  SeatToken from{};
+  std::uint32_t number = 0;  ///< Names the sheaf. The sender counts them from 1.
+  std::uint32_t first_item = 0;
+  LogIndex through;  ///< The last record that it may lack.
+  BlobReceipt receipt;
+
+  void fields(auto& io) {
+    io(Fixed<kSeatTokenBytes>(from), number, first_item, through, receipt);
+    io.require(number > 0);
+  }
+};
+
+struct SheafPart {
+  std::uint32_t number = 0;
+  bool is_partial = false;  ///< The sender lacks pieces itself.
+  BlobPart part;
+
+  void fields(auto& io) { io(number, is_partial, part); }
 };
 
 /// As of this committed record the seat was no member, or it wanted to leave and the group could spare it.
@@ -218,7 +238,7 @@ struct Vote {
   }
 };
 
-using Message =
-    std::variant<Append, Ack, SnapshotPart, PartAck, Dismiss, Resign, Doubt, VoteRequest, Vote, Bequest>;
+using Message = std::variant<Append, Ack, SnapshotPart, PartAck, Dismiss, Resign, Doubt, VoteRequest, Vote,
+                             Bequest, SheafWanted, SheafPart>;
 
 }  // namespace tw::seat

@@ -6,14 +6,13 @@ bool SnapshotSender::pump(Group& group, const Correspondent& to, const seat::Hea
                           Duration patience, Instant now) {
   bool sent = false;
   for (; parts_.has_next(patience, now) && group.admits(to, Traffic::kBulk, BlobPart::kBytesMax); sent = true)
-    group.send(to, seat::SnapshotPart{heading, index_, of_sheaf_, parts_.next(bytes_, now)}, now,
-               Traffic::kBulk);
+    group.send(to, seat::SnapshotPart{heading, index_, parts_.next(bytes_, now)}, now, Traffic::kBulk);
   return sent;
 }
 
-bool SnapshotReceiver::completes(Group& group, const Correspondent& from, const seat::SnapshotPart& part,
-                                 Instant now) {
-  seat::PartAck ack{group.epoch(), part.heading.tag, part.index, part.of_sheaf};
+std::optional<Snapshot> SnapshotReceiver::add(Group& group, const Correspondent& from,
+                                              const seat::SnapshotPart& part, Instant now) {
+  seat::PartAck ack{group.epoch(), part.heading.tag, part.index};
   const std::pair name{part.heading.epoch, part.index};
   const bool is_wanted = name >= name_;
   if (is_wanted) {
@@ -23,7 +22,7 @@ bool SnapshotReceiver::completes(Group& group, const Correspondent& from, const 
   // None of an older one is lacking.
   ack.receipt = is_wanted ? parts_.receipt_for(part.part) : BlobReceipt{BlobPart::kCountMax};
   group.send(from, ack, now);
-  return is_wanted && parts_.is_whole();
+  return is_wanted && parts_.is_whole() ? decode<Snapshot>(parts_.take()) : std::nullopt;
 }
 
 }  // namespace tw

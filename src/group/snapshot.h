@@ -9,7 +9,7 @@
 namespace tw {
 
 /// Pieces of the match's recording that a seat has skipped, and that may be on no disk. Play may be waiting
-/// for a snapshot, so that takes only the first sheaf. Any others follow it, one by one.
+/// for a snapshot, so that takes only the first sheaf. The seat fetches any others.
 struct Sheaf {
   std::uint32_t more_from = 0;  ///< Unless 0, pieces that begin at this item or later were left out.
   Bytes pieces;
@@ -38,9 +38,7 @@ struct Snapshot {
 class SnapshotSender {
  public:
   explicit SnapshotSender(const Snapshot& snapshot)
-      : SnapshotSender(snapshot.index, false, encode(snapshot)) {}
-  /// `number` names the sheaf, and is above any before it in this epoch.
-  SnapshotSender(LogIndex number, const Sheaf& sheaf) : SnapshotSender(number, true, encode(sheaf)) {}
+      : index_(snapshot.index), bytes_(encode(snapshot)), parts_(bytes_.size()) {}
 
   /// Sends as much as the trunk admits, and says if that was any. `patience` is as for a BlobSender.
   bool pump(Group& group, const Correspondent& to, const seat::Heading& heading, Duration patience,
@@ -55,27 +53,18 @@ class SnapshotSender {
   [[nodiscard]] double share_done() const { return parts_.share_done(); }
 
  private:
-  SnapshotSender(LogIndex index, bool of_sheaf, Bytes bytes)
-      : index_(index), of_sheaf_(of_sheaf), bytes_(std::move(bytes)), parts_(bytes_.size()) {}
-
   LogIndex index_;
-  bool of_sheaf_;
   Bytes bytes_;
   BlobSender parts_;
 };
 
 class SnapshotReceiver {
  public:
-  /// Answers the part. The Snapshot or Sheaf, if this was the last that it lacked.
-  template <class Whole>
-  std::optional<Whole> add(Group& group, const Correspondent& from, const seat::SnapshotPart& part,
-                           Instant now) {
-    return completes(group, from, part, now) ? decode<Whole>(parts_.take()) : std::nullopt;
-  }
+  /// Answers the part. The snapshot, if this was the last that it lacked.
+  std::optional<Snapshot> add(Group& group, const Correspondent& from, const seat::SnapshotPart& part,
+                              Instant now);
 
  private:
-  bool completes(Group& group, const Correspondent& from, const seat::SnapshotPart& part, Instant now);
-
   std::pair<Epoch, LogIndex> name_;
   BlobReceiver parts_;
 };

@@ -339,9 +339,7 @@ TEST(RecordedMatches, F263AndThoughTheNewSeatTakesOverBeforeItHasThemAll) {
   const Node survivor = node_of(seats()[0]);
   ASSERT_TRUE(story.saves(survivor, story.match));
   story.run_for(1min);
-  const std::optional<Why> why = story.why_missing(survivor);
-  KNOWN_BUG("F263") EXPECT_EQ(why, std::nullopt);
-  EXPECT_THAT(why, testing::AnyOf(Why::kIncomplete, Why::kUnavailable));
+  EXPECT_EQ(story.why_missing(survivor), std::nullopt);
 }
 
 TEST(RecordedMatches, F350AreWholeThoughNoDiskTookWhatTheSeatThatSavesThemSkipped) {

@@ -7,9 +7,9 @@ constexpr int kRouteRepeats = 3;
 
 /// A seat votes before it has all of the recording that is on no disk, but cannot yet stand in for another.
 bool is_whole(const Membership& membership, const Office& office) {
-  return membership.whole() &&
+  return membership.whole() && !office.group.condition.lacks_pieces &&
          std::ranges::none_of(office.leader.standbys(), [](const Leader::Standby& standby) {
-           return standby.is_member() && standby.lacks_pieces();
+           return standby.is_member() && standby.condition.lacks_pieces;
          });
 }
 

@@ -16,7 +16,6 @@ class Seeder {
 
  private:
   [[nodiscard]] bool wants_snapshot() const;
-  [[nodiscard]] bool wants_sheaf() const;
 
   ShardContext& context_;
   const Office& office_;
