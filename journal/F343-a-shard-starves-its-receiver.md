@@ -80,3 +80,20 @@ Yes, of a card as it comes: its receiving runs on return from the interrupt, ahe
 veth's work off the sender's core. That work is still charged to the relay, and no limit of the checker moved. The checker allows 5 ms between sending and arrival, which at this priority is true.
 
 But it covers less. It hides this bug, and it never hands work to `ksoftirqd`, as a real card does under a flood. So the lab's runs say nothing of either, and figures from before and after the change are not comparable.
+
+## Guilty until seen idle
+
+Deafness could be learnt only by doing the harm, so it is gone, and with it the looks every 5 s. A shard now takes real time only while the kernel's ordinary receivers are **seen** to use under 1% of a core for each shard.
+So little is served in its rests, which come at least every 4 ms of work unless one turn is longer. That is no worse than the fair scheduler's slices. The meter works as well outside real time, and no longer depends on who sends when, which ends F420.
+
+| Other ways | Judgement |
+|---|---|
+| Poll the card from the shard | A polling thread that is waiting for its core already owns the queue |
+| Take the core's going idle as proof that nobody waits | Nothing cheap and unprivileged says so within milliseconds |
+| Keep deafness for containers | That keeps the fault there |
+
+**Cost.** A container that hides the kernel's threads gets no real time, and so the lower limit and up to 2% of frames late, unless it shares the host's process ids or its shards are raised. A busy `napi` thread of an unrelated interface on the same cores costs the same.
+In 19 full houses that were not void, `ksoftirqd` never took the traced survivor out of real time.
+
+**Left.** A receiver that goes from idle to busy at once is noticed within 50 to 200 ms, and has only the rests until then. A host that takes the receiving core still delays stamps (F1512).
+The runs with polling threads at nice 0 were not repeated: the rule there is the first table's "never in real time".

@@ -1,5 +1,7 @@
 # F420: deaf, or only unspoken to?
 
+The stamps [no longer decide](F343-a-shard-starves-its-receiver.md#guilty-until-seen-idle). Only the meter of the kernel's threads remains.
+
 **Problem.** A shard takes few arrival stamps during its turns to mean that it [starves the kernel's receiver](F343-a-shard-starves-its-receiver.md), and leaves real time.
 On the [launch's machines](holding-the-launch.md#late-ticks) it was only keeping bots from sending, and to leave made ten times as many ticks late. Senders that keep to beats of their own, as entry relays do, could leave the same gaps.
 

@@ -37,23 +37,20 @@ class PrecedenceTest : public testing::Test {
     in_real_time_ = {};
     for (const Instant end = now_ + span; now_ < end;) {
       if (control_is_served) precedence_.renew(now_);
-      for (; sent_ < now_; sent_ += 37us)
-        precedence_.hear(++count_ % 10 < tenths_waiting_ ? now_ - 1us : sent_);
+      if (now_.time_since_epoch() % 50ms < 1ms) precedence_.note_kernel_work(kernel_work_);
       const Instant finished = now_ + 1ms - slept_in_each;
       if (priority_of(pthread_self()) > 0) in_real_time_ += finished - now_;
       const Duration rest = precedence_.review(finished);
       rests += rest;
       now_ = finished + std::max(rest, slept_in_each);
-      if (now_ > finished) precedence_.slept(finished, now_);
+      precedence_.slept(now_ - finished);
     }
     return rests;
   }
 
   Precedence precedence_;
   Instant now_ = kStart;
-  Instant sent_ = kStart;  ///< The next datagram.
-  int count_ = 0;
-  int tenths_waiting_ = 0;   ///< Of the datagrams, for the end of each turn.
+  std::optional<double> kernel_work_ = 0;
   Duration in_real_time_{};  ///< Its work in the last run.
 };
 
@@ -77,11 +74,20 @@ TEST_F(PrecedenceTest, ItStepsBackForAWhileWhenTheControlThreadStarves) {
   });
 }
 
+TEST_F(PrecedenceTest, ButFirstItRestsForLonger) {
+  as_a_shard([&] {
+    run_for(10ms, true);
+    EXPECT_GT(run_for(145ms, false), 15ms);
+    EXPECT_TRUE(precedence_.is_held());
+    EXPECT_LT(run_for(145ms, true), 10ms);
+  });
+}
+
 TEST_F(PrecedenceTest, OneThatTheOperatorHasRaisedIsLeftSo) {
   as_a_shard([&] {
     const sched_param raised{3};
     if (sched_setscheduler(0, SCHED_FIFO, &raised) != 0) GTEST_SKIP() << "needs the right to that priority";
-    tenths_waiting_ = 10;
+    kernel_work_.reset();
     run_for(12s, true, 200us);
     EXPECT_TRUE(precedence_.is_held());
     EXPECT_EQ(sched_getscheduler(0), SCHED_FIFO);
@@ -98,44 +104,35 @@ TEST_F(PrecedenceTest, ItRestsOnlyIfItDoesNotSleep) {
   });
 }
 
-TEST_F(PrecedenceTest, ItKeepsOutOfRealTimeForAsLongAsNothingIsStampedInItsTurns) {
+TEST_F(PrecedenceTest, ItNeverHasRealTimeBesideAnOrdinaryReceiverOrWhereItCannotSeeOne) {
+  for (const std::optional<double> work : {std::optional(0.02), std::optional<double>()}) {
+    as_a_shard([&] {
+      kernel_work_ = work;
+      run_for(12s, true, 600us);
+      EXPECT_EQ(in_real_time_, 0ms);
+    });
+  }
+}
+
+TEST_F(PrecedenceTest, ItStepsBackAtTheFirstSignOfAReceiverAndReturnsWhenThatIsIdle) {
   as_a_shard([&] {
-    for (const Duration sleep : {200us, 600us}) {
-      tenths_waiting_ = 10;
-      run_for(12s, true, sleep);
-      EXPECT_LT(in_real_time_, 100ms);
-      tenths_waiting_ = 0;
-      run_for(6s, true, 600us);
-      run_for(1s, true, sleep);
-      EXPECT_EQ(in_real_time_, 1s - 1000 * sleep);
-    }
+    run_for(1s, true, 200us);
+    ASSERT_TRUE(precedence_.is_held());
+    precedence_.note_kernel_work(0.06);
+    static_cast<void>(precedence_.review(now_));
+    EXPECT_EQ(priority_of(pthread_self()), 0);
+    run_for(1s, true, 200us);
+    EXPECT_TRUE(precedence_.is_held());
   });
 }
 
-TEST_F(PrecedenceTest, BunchedArrivalsCostItNothingUntilTheKernelsThreadsCouldBeTheCause) {
+TEST_F(PrecedenceTest, TheKernelsOddJobsCostItNothing) {
   as_a_shard([&] {
-    tenths_waiting_ = 10;
-    precedence_.note_kernel_work(0.001);
-    run_for(10ms, true, 200us);
+    kernel_work_ = 0.002;
     run_for(1s, true, 200us);
-    EXPECT_EQ(in_real_time_, 800ms);
     precedence_.note_kernel_work(0.02);
     run_for(1s, true, 200us);
-    EXPECT_LE(in_real_time_, 1ms);
-    precedence_.note_kernel_work(0);
-    run_for(1s, true, 200us);
-    EXPECT_GT(in_real_time_, 780ms);
-  });
-}
-
-TEST_F(PrecedenceTest, IfSomeDatagramsWaitItStepsBackWhileItSleepsTooLittle) {
-  as_a_shard([&] {
-    tenths_waiting_ = 6;
-    run_for(10ms, true, 300us);
-    run_for(1s, true, 300us);
-    EXPECT_EQ(in_real_time_, 700ms);
-    run_for(1s, true);
-    EXPECT_LE(in_real_time_, 12ms);
+    EXPECT_EQ(in_real_time_, 800ms);
   });
 }
 
