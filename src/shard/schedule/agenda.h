@@ -15,9 +15,11 @@ struct Appointment {
   SeatToken seat;
   bool leads = false;
   bool presses = false;  ///< Its next frame waits for the record that it is about to write.
+  bool is_owed = false;  ///< Its last frame was put off.
 
   bool operator<(const Appointment& other) const {
-    return std::tuple{when, !presses, seat} < std::tuple{other.when, !other.presses, other.seat};
+    return std::tuple{when, !presses, !is_owed, seat} <
+           std::tuple{other.when, !other.presses, !other.is_owed, other.seat};
   }
 };
 
