@@ -112,7 +112,7 @@ TEST(Reserve, ThreadsThatRunInRealTimeAreBookedFurtherWithLightMatchesOnly) {
   };
   EXPECT_NEAR(demand_after_a_loss({.match_cost = 0.004, .standby_cost = 0.0005}, 900), kBusyLimitInRealTime,
               0.03);
-  EXPECT_LT(demand_after_a_loss({}, 300), kDemandMax);
+  EXPECT_LT(demand_after_a_loss({}, 300), kBusyLimitInRealTime - 0.05);
 }
 
 TEST(Reserve, AMeshThatIsFilledAtOnceKeepsRoomForHeavyMatchesToGetDearer) {
@@ -130,7 +130,7 @@ TEST(Reserve, AMeshThatIsFilledAtOnceKeepsRoomForHeavyMatchesToGetDearer) {
   const std::size_t at_first = world.shards().matches().size();
   world.shards().match_cost *= 1.25;
   world.run_for(2s);
-  EXPECT_LT(world.demand_after_losing("london"), kDemandMax);
+  EXPECT_LT(world.demand_after_losing("london"), kBusyLimitInRealTime + 0.03);
 
   FullHouse steady(house);
   steady.shards().meddle = world.shards().meddle;

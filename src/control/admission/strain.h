@@ -23,7 +23,7 @@ class Strain {
 
  private:
   struct Lane {
-    double use = 0;
+    double room = 1;  ///< Until it is pressed.
     double stalls = 0;
     Instant link_short_since = kLongAgo;
     Instant link_short_at = kLongAgo;
