@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "lab/bots/bot_sockets.h"
+#include "lab/wire/bursts.h"
 #include "net/xdp/bpf_object.h"
 #include "net/xdp/interface.h"
 #include "net/xdp/receive_ring.h"
@@ -41,8 +42,8 @@ class BotsEnd {
 
   /// One that sends through the kernel, from addresses in the /16 `prefix`.
   std::unique_ptr<BotSockets> open_socket(const Address& prefix, bool crowded);
-  /// One that sends by AF_XDP, through a queue of its own on that interface. There may be up to 64.
-  std::unique_ptr<BotSockets> open_queue(const std::string& interface, const net::Mac& to,
+  /// One that sends in `bursts` on that interface, or else by AF_XDP. There may be up to 64.
+  std::unique_ptr<BotSockets> open_queue(Bursts& bursts, const std::string& interface, const net::Mac& to,
                                          const Address& prefix);
   /// One that writes to a queue of its own on that tap device.
   std::unique_ptr<BotSockets> open_tap(const std::string& interface, const net::Mac& to,

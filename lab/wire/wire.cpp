@@ -35,10 +35,11 @@ void Wire::lay(const Kind& kind, const std::string& ip) {
 Wire::Wire(const Kind& kind, const Address& relay)
     : kind_(kind),
       relays_end_(net::Interface::find(laid(kind.relays_end), relay)),
-      program_({kind.bots_end}) {}
+      program_({kind.bots_end}),
+      bursts_(kind.bots_end) {}
 
 std::unique_ptr<BotSockets> Wire::open_socket() {
-  return program_.open_queue(kind_.bots_end, relays_end_.mac,
+  return program_.open_queue(bursts_, kind_.bots_end, relays_end_.mac,
                              Address::from_v4({kind_.network[0], kind_.network[1], 0, 0}, 0));
 }
 

@@ -1,4 +1,4 @@
-// A veth pair from a machine's bots to a relay beside them. The relay uses AF_XDP on its end and the bots do
+// A veth pair from a machine's bots to a relay beside them. The relay uses XDP on its end and the bots do
 // on theirs, so neither pays for the kernel's UDP stack, which is most of what they cost on loopback.
 #pragma once
 
@@ -32,6 +32,7 @@ class Wire {
   Kind kind_;
   net::Interface relays_end_;
   BotsEnd program_;
+  Bursts bursts_;
 };
 
 }  // namespace tw::lab
