@@ -47,7 +47,7 @@ void Bot::open(Instant now) {
   tw_client_understand(client_.get(), nullptr, game_.dialect, game_.dialect);
   if (kind_.predicts_world && tw_client_use_world(client_.get(), &game_, &error) == 0)
     throw std::runtime_error(std::string("a bot cannot predict the world: ") + error.message);
-  tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);
+  if (network_.wants_cargo()) tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);
   tw_match_info info{};
   tw_client_info(client_.get(), &info);
   player_ = info.player;
@@ -83,9 +83,11 @@ void Bot::act(Instant now) {
   }
   if (now >= restart_at_) restart(now);
 
-  tw_client_stats stats{};
-  tw_client_get_stats(client_.get(), &stats);
-  authority_ = stats.via_relay == stats.authority ? static_cast<RelayId>(stats.authority) : kNoRelay;
+  if (tap_) {
+    tw_client_stats stats{};
+    tw_client_get_stats(client_.get(), &stats);
+    authority_ = stats.via_relay == stats.authority ? static_cast<RelayId>(stats.authority) : kNoRelay;
+  }
   const std::int64_t local = local_ns(now);
   tw_client_update(client_.get(), local);
   poll(now, {});
@@ -100,7 +102,7 @@ void Bot::act(Instant now) {
 
 void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
   if (stopped()) return;
-  tap_->came_down(datagram);
+  if (tap_) tap_->came_down(datagram);
   tw_client_receive(client_.get(), local_ns(arrived), datagram.data(),
                     static_cast<std::uint32_t>(datagram.size()));
   poll(arrived, arrived - sent);
@@ -127,7 +129,7 @@ void Bot::prefetch(std::uint32_t stage) const {
   tw_client_prefetch(client_.get(), stage);
   if (stage != 1) return;
   session_.diary.prefetch();
-  tap_->prefetch();
+  if (tap_) tap_->prefetch();
   if (!session_.traffic.empty()) prefetch_object(session_.traffic.back());
   if (!session_.leads.empty()) prefetch_object(session_.leads.back());
 }
@@ -227,7 +229,7 @@ void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
   traffic_at(now_).up_bytes += static_cast<std::uint32_t>(datagram.size());
   Address address{.port = to.port};
   std::ranges::copy(to.ip, address.ip.begin());
-  const std::optional<UplinkTap::Run> inputs = tap_->goes_up(datagram);
+  const std::optional<UplinkTap::Run> inputs = tap_ ? tap_->goes_up(datagram) : std::nullopt;
   network_.send(via, address, datagram, inputs ? std::optional(Cargo{authority_, *inputs}) : std::nullopt);
 }
 

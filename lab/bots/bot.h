@@ -26,6 +26,8 @@ class Bot {
     virtual void send(std::size_t via, const Address& to, ByteView datagram, std::optional<Cargo> cargo) = 0;
     /// The bot has restarted: what it sends from now on comes from a new address.
     virtual void move() = 0;
+    /// If not, no datagram comes with its Cargo.
+    [[nodiscard]] virtual bool wants_cargo() const = 0;
   };
 
   /// How much of its end a tick seldom touches: nearly all of a game's memory for it, and what follows.
@@ -97,7 +99,7 @@ class Bot {
   Instant leave_at_ = kNever;
   Instant deaf_at_ = kNever;
   Instant command_at_ = kNever;
-  std::optional<UplinkTap> tap_;  ///< Of the present client.
+  std::optional<UplinkTap> tap_;  ///< Of the present client, if the network wants cargo.
   RelayId authority_ = kNoRelay;  ///< As in Cargo.
   bool waited_long_ = false;
   bool joined_ = false;

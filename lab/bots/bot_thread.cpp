@@ -97,6 +97,8 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     inbox.clear();
   }
 
+  [[nodiscard]] bool wants_cargo() const override { return thread.setting_.notes_deliveries; }
+
   /// Like a game's loop, a bot reads a steady stream of frames just before it stamps a tick, with the times
   /// at which they came. Anything else it reads at once.
   Duration patience_for(RelayNumber relay, Instant sent) {

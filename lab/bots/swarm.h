@@ -28,6 +28,8 @@ class Swarm {
     /// Whether a crowd of bots runs in the idle class. Real-time shards do not need that, and it lets any
     /// other thread starve them.
     bool gives_way = true;
+    /// Whether diaries say when each input was handed to a relay, for which bots decrypt what they send.
+    bool notes_deliveries = true;
   };
 
   struct Join {
