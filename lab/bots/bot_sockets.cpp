@@ -33,6 +33,7 @@ class OwnSockets final : public BotSockets {
   }
 
   std::span<const Datagram> receive() override {
+    if (sockets_.empty()) return {};
     received_.clear();
     std::array<epoll_event, kBatch> ready{};
     const int count = epoll_wait(epoll_.get(), ready.data(), kBatch, 0);

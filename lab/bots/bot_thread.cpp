@@ -138,7 +138,8 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   /// Each stage fetches the pointers that the next follows.
   void prefetch(std::uint32_t stage) const {
     if (stage == 0) return prefetch_bytes(this, sizeof *this - Bot::kColdBytes);
-    if (stage == 2) inbox.prefetch();
+    if (stage == 1) inbox.prefetch_list();
+    if (stage == 2) inbox.prefetch_parcels();
     bot.prefetch(stage - 1);
   }
 
@@ -231,13 +232,19 @@ void BotThread::turn() {
 
 void BotThread::visit_due(Instant until) {
   constexpr std::uint32_t kStages = 1 + TW_PREFETCH_STAGES;
-  due_.clear();
+  rung_.clear();
   alarms_.release(until, [&](Instant at, HostNumber host, ByteView /*none*/) {
-    Player* player = hosts_[host].player;
-    if (player == nullptr || player->alarm != at) return;
+    if (Player* player = hosts_[host].player) {
+      prefetch_object(player->alarm);
+      rung_.emplace_back(player, at);
+    }
+  });
+  due_.clear();
+  for (const auto& [player, at] : rung_) {
+    if (player->alarm != at) continue;
     player->acting_at = std::max(player->acting_at, std::exchange(player->alarm, kNever));
     due_.push_back(player);
-  });
+  }
   for (std::size_t front = 0; front < due_.size() + kStages; ++front) {
     for (std::uint32_t stage = 0; stage < kStages; ++stage) {
       if (front - stage < due_.size()) due_[front - stage]->prefetch(stage);
@@ -293,6 +300,9 @@ void BotThread::take_in() {
       more = batch.size() >= BotSockets::kBatch;
       for (const BotSockets::Datagram& datagram : batch) {
         if (const Player* player = hosts_[datagram.to].player) player->prefetch_door();
+      }
+      for (const BotSockets::Datagram& datagram : batch) {
+        if (const Player* player = hosts_[datagram.to].player) player->inbox.prefetch_list();
       }
       for (const BotSockets::Datagram& datagram : batch) admit(datagram);
     }

@@ -76,6 +76,7 @@ class BotThread {
   DelayLine<Up> up_;
   DelayLine<HostNumber> alarms_;
   Inbox::Spares spares_;
+  std::vector<std::pair<Player*, Instant>> rung_;  ///< Alarms, some of which have been replaced.
   std::vector<Player*> due_;
   std::vector<std::pair<Player*, history::Delivered>> deliveries_;
   std::size_t parties_joined_ = 0;

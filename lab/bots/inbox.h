@@ -37,6 +37,7 @@ class Inbox {
     copy_bytes(bytes, parcel.bytes.data());
     waiting_.insert(first_after(arrives), {arrives, read_by, bytes.size(), std::move(spares.back())});
     spares.pop_back();
+    if (std::ssize(spares) >= kSparesAhead) prefetch_bytes(spares.end()[-kSparesAhead].get(), kUsualBytes);
     return true;
   }
 
@@ -49,6 +50,7 @@ class Inbox {
       spares.push_back(std::move(next->parcel));
     }
     waiting_.erase(waiting_.begin(), end);
+    if (waiting_.size() <= 1) waiting_.shrink_to_fit();  // Or one stall would leave it on the heap for good.
   }
 
   [[nodiscard]] Instant read_by() const {
@@ -59,13 +61,18 @@ class Inbox {
 
   void clear() { waiting_.clear(); }
 
-  void prefetch() const {
+  void prefetch_list() const { prefetch_bytes(waiting_.data(), (waiting_.size() + 1) * sizeof(Waiting)); }
+
+  void prefetch_parcels() const {
     for (const Waiting& waiting : std::span(waiting_).first(std::min<std::size_t>(waiting_.size(), 2))) {
       prefetch_bytes(waiting.parcel.get(), sizeof(Instant) + waiting.size);
     }
   }
 
  private:
+  static constexpr std::ptrdiff_t kSparesAhead = 4;
+  static constexpr std::size_t kUsualBytes = 3 * kCacheLineBytes;
+
   struct Waiting {
     Instant arrives;
     Instant read_by;
