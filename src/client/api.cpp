@@ -8,9 +8,9 @@ using namespace tw;
 using namespace tw::client;
 
 struct tw_client {
+  GameClock clock{};  ///< Every call reads it, so it lies beside what else they read.
   TransportOwner transport;
   Client client;
-  GameClock clock{};
 };
 
 struct tw_ping {
@@ -22,7 +22,7 @@ struct tw_ping {
 tw_client* tw_client_open(const tw_client_options* options, tw_error* error) {
   std::optional<Opening> opening = prepare(options, Purpose::kPlay, error);
   if (!opening) return nullptr;
-  return new tw_client{std::move(opening->owner),
+  return new tw_client{{}, std::move(opening->owner),
                        Client(std::move(opening->ticket), opening->transport, opening->seed, *options)};
 }
 
@@ -62,6 +62,7 @@ int64_t tw_client_next_call_ns(const tw_client* client) {
 }
 
 void tw_client_prefetch(const tw_client* client, uint32_t stage) {
+  if (stage == 0) prefetch_between(client, &client->client);
   client->client.prefetch(stage);
 }
 

@@ -27,7 +27,7 @@ class Link {
   [[nodiscard]] std::uint8_t tag() const { return hello_.tag; }
   [[nodiscard]] std::uint32_t via() const { return via_; }
   [[nodiscard]] const Address& address() const { return address_; }
-  [[nodiscard]] bool is_open() const { return sealer_.has_value(); }
+  [[nodiscard]] bool is_open() const { return open_; }
   /// It is open, but a question has gone unanswered.
   [[nodiscard]] bool is_doubted() const { return is_open() && greetings_ > 0; }
   /// Open or not, it has been greeted in vain for seconds.
@@ -70,13 +70,13 @@ class Link {
 
   /// How many datagrams a new one shows to be missing; -1 if it was one of those.
   [[nodiscard]] std::int64_t lost_before(const DownHeader& header) const {
-    return opener_ ? std::max<std::int64_t>(header.number - static_cast<std::int64_t>(opener_->end()), -1)
+    return open_ ? std::max<std::int64_t>(header.number - static_cast<std::int64_t>(opener_->end()), -1)
                    : 0;
   }
 
   void prefetch() const {
     prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_);
-    if (sealer_ && opener_) {
+    if (open_) {
       for (const ByteView part : sealer_->hot_parts()) prefetch_elements(part);
       for (const ByteView part : opener_->hot_parts()) prefetch_elements(part);
     }
@@ -91,6 +91,7 @@ class Link {
   Address address_;
   std::uint32_t via_;
   std::uint32_t handle_ = 0;
+  bool open_ = false;  ///< It has both keys. Their own flags lie past them, on lines that nothing else needs.
   Instant sent_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   Instant asked_at_ = kNever;  ///< The oldest question since anything came down.

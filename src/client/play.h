@@ -92,6 +92,7 @@ class Play {
   }
   void prefetch_buffers() const {
     events_.prefetch();
+    prefetch_bytes(held_.delta.data(), held_.delta.size() + 1);
     views_.prefetch_labels();
     clock_.prefetch_samples();
     inputs_.prefetch_entries();
