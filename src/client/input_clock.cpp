@@ -1,5 +1,6 @@
 #include "client/input_clock.h"
 
+#include <numeric>
 #include <span>
 #include <utility>
 
@@ -27,18 +28,22 @@ constexpr unsigned kHeadsForGuess = 30;
 constexpr Duration kHarmlessError = 200ms;
 constexpr int kHeadsPerPeriodOfRise = 4;
 
-/// What would be at `rank` if they were sorted. It halves the range of values, with no branch on the data:
-/// std::nth_element mispredicts so often that it takes four times as long.
+/// What would be at `rank` if they were sorted, which is between `least` and `most`. It halves that range
+/// until just `rank` values are below it. std::nth_element mispredicts so often that it is far slower.
 template <std::size_t N>
-std::int32_t at_rank(const std::array<std::int32_t, N>& values, std::size_t rank) {
-  std::int64_t found = INT32_MIN;
-  for (std::int64_t step = std::int64_t{1} << 31; step > 0; step /= 2) {
-    const auto limit = static_cast<std::int32_t>(found + step);
+std::int32_t at_rank(const std::array<std::int32_t, N>& values, std::size_t rank, std::int32_t least,
+                     std::int32_t most) {
+  for (std::uint32_t below_least = 0; below_least < rank && least < most;) {
+    const std::int32_t middle = std::midpoint(most, least);
     std::uint32_t below = 0;
-    for (const std::int32_t value : values) below += value < limit ? 1 : 0;
-    found += below <= rank ? step : 0;
+    for (const std::int32_t value : values) below += value < middle ? 1 : 0;
+    const bool is_above = below <= rank;
+    least = is_above ? middle : least;
+    below_least = is_above ? below : below_least;
+    most = is_above ? most : middle - 1;
   }
-  return static_cast<std::int32_t>(found);
+  for (const std::int32_t value : values) most = std::min(most, value < least ? INT32_MAX : value);
+  return most;
 }
 
 }  // namespace
@@ -107,10 +112,17 @@ void InputClock::summarise() {
   std::ranges::transform(kept, offsets_ns.begin(), [this](Instant sample) {
     return static_cast<std::int32_t>(std::clamp<Duration>(sample - origin_, -2s, 2s).count());
   });
-  const Duration median{at_rank(offsets_ns, kept.size() / 2)};
+  std::int32_t least = INT32_MAX;
+  std::int32_t most = INT32_MIN;
+  for (const std::int32_t offset : std::span(offsets_ns).first(kept.size())) {
+    least = std::min(least, offset);
+    most = std::max(most, offset);
+  }
+  const std::int32_t median_ns = at_rank(offsets_ns, kept.size() / 2, least, most);
+  const Duration median{median_ns};
   origin_ += median;
   if (kept.size() < kSamplesForJitter) return;
-  jitter_ = median - Duration{at_rank(offsets_ns, kept.size() / 20)};
+  jitter_ = median - Duration{at_rank(offsets_ns, kept.size() / 20, least, median_ns)};
   // Where delays differ by over a tick, the slowest datagrams are overtaken and their leads never reported.
   jitter_ += std::max(jitter_ - rate_.period() / 2, Duration{});
 }
