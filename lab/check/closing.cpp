@@ -48,24 +48,22 @@ struct Balance {
 
   explicit Balance(const Diary& diary) {
     Tick newest;
-    diary.read([&](Instant /*at*/, const Entry& entry) {
-      std::visit(
-          Overloaded{[&](const Joined& /*joined*/) { joined = true; },
-                     [&](const Submitted& input) { open_inputs.insert(input.seq); },
-                     [&](const Judged& input) { open_inputs.erase(input.seq); },
-                     [&](const Commanded& /*command*/) { ++open_commands; },
-                     [&](const CommandJudged& /*command*/) { --open_commands; },
-                     [&](const MissedEvents& /*gap*/) {
-                       if (!is_in_gap()) gaps.emplace_back(newest, kNoEnd);
-                     },
-                     [&](const Announced& event) {
-                       if (is_in_gap()) gaps.back().second = event.tick;
-                       newest = event.tick;
-                       events.insert(content_of(event));
-                     },
-                     [&](const down::Closed& closed) { saved = closed.why == down::Closed::Why::kSaved; },
-                     [](const auto& /*other*/) {}},
-          entry);
+    diary.read_by_kind([&](Instant /*at*/, const auto& entry) {
+      Overloaded{[&](const Joined& /*joined*/) { joined = true; },
+                 [&](const Submitted& input) { open_inputs.insert(input.seq); },
+                 [&](const Judged& input) { open_inputs.erase(input.seq); },
+                 [&](const Commanded& /*command*/) { ++open_commands; },
+                 [&](const CommandJudged& /*command*/) { --open_commands; },
+                 [&](const MissedEvents& /*gap*/) {
+                   if (!is_in_gap()) gaps.emplace_back(newest, kNoEnd);
+                 },
+                 [&](const Announced& event) {
+                   if (is_in_gap()) gaps.back().second = event.tick;
+                   newest = event.tick;
+                   events.insert(content_of(event));
+                 },
+                 [&](const down::Closed& closed) { saved = closed.why == down::Closed::Why::kSaved; },
+                 [](const auto& /*other*/) {}}(entry);
     });
   }
 

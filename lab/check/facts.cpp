@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "lab/check/commands.h"
+#include "lab/check/replay.h"
 
 namespace tw::check {
 namespace {
@@ -29,9 +30,7 @@ class DiaryReader {
 
   void read(const Diary& diary) {
     const std::size_t first_frame = facts_.provisional.size();
-    diary.read([this](Instant at, const Entry& entry) {
-      std::visit([&](const auto& kind) { this->take(at, kind); }, entry);
-    });
+    diary.read_by_kind([this](Instant at, const auto& entry) { this->take(at, entry); });
     for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) frame.untimed = stay_.untimed;
     commands_.finish();
     facts_.stays.push_back(stay_);
@@ -187,9 +186,15 @@ class DiaryReader {
   Tick events_through_;
 };
 
-void keep_distinct(std::vector<Sight>& sights) {
+/// Those before `news` are distinct and sorted already. One diary's are nearly always in order.
+void keep_distinct(std::vector<Sight>& sights, std::ptrdiff_t news) {
   const auto identity = [](const Sight& s) { return std::tuple(s.tick, s.audience, s.view, s.epoch); };
-  std::ranges::sort(sights, {}, [&](const Sight& s) { return std::pair(identity(s), s.at); });
+  const auto before = [&](const Sight& a, const Sight& b) {
+    return a.tick != b.tick ? a.tick < b.tick : std::pair(identity(a), a.at) < std::pair(identity(b), b.at);
+  };
+  const auto middle = sights.begin() + news;
+  if (!std::is_sorted(middle, sights.end(), before)) std::sort(middle, sights.end(), before);
+  std::inplace_merge(sights.begin(), middle, sights.end(), before);
   const auto same = [&](const Sight& a, const Sight& b) { return identity(a) == identity(b); };
   sights.erase(std::unique(sights.begin(), sights.end(), same), sights.end());
 }
@@ -280,7 +285,11 @@ Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& note
   std::vector<std::pair<Tick, Tick>> events_known;
   for (const Diary& diary : history.diaries) {
     DiaryReader reader(facts, notebook, diary.player());
+    const std::ptrdiff_t confirmed = std::ssize(facts.confirmed);
+    const std::ptrdiff_t provisional = std::ssize(facts.provisional);
     reader.read(diary);
+    keep_distinct(facts.confirmed, confirmed);
+    keep_distinct(facts.provisional, provisional);
     events_known.push_back(reader.events_known());
   }
   for (const ResultAnswer& answer : history.answers) {
@@ -288,8 +297,7 @@ Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& note
     facts.saved.push_back({answer.asked, answer.reason, answer.final_tick, answer.outcome, true});
   }
   std::ranges::stable_sort(facts.saved, {}, &SavedClaim::at);
-  keep_distinct(facts.confirmed);
-  keep_distinct(facts.provisional);
+  facts.landed = landed_inputs(facts);
   compare_confirmed(facts, notebook);
   doubt_unheard_events(facts, std::move(events_known));
   doubt_open_inputs(facts);

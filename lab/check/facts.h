@@ -52,6 +52,13 @@ struct InputFact {
   }
 };
 
+/// An acknowledged input, at the tick where it belongs.
+struct Landed {
+  Tick tick;
+  const InputFact* fact = nullptr;
+  tw_input input{};
+};
+
 /// A relay was handed a run of a client's inputs.
 struct Delivery {
   Instant at;
@@ -112,6 +119,7 @@ struct Facts {
   std::vector<std::vector<InputFact>> inputs{};      ///< By player, then by seq.
   std::vector<std::vector<CommandFact>> commands{};  ///< By player, then by number.
   std::vector<std::vector<Delivery>> deliveries{};   ///< By player, if the match changed hands.
+  std::vector<Landed> landed{};                      ///< As landed_inputs() gives them.
   std::vector<Sight> confirmed{};                    ///< Distinct, by tick.
   std::vector<Sight> provisional{};                  ///< Distinct, by tick.
   std::map<EventNumber, history::Announced> events{};

@@ -10,12 +10,14 @@ constexpr Duration kSecondMin = 970ms;
 
 Timetable::Timetable(const Facts& facts) : tick_rate_(facts.tick_rate()) {
   for (const std::vector<InputFact>& inputs : facts.inputs) {
+    auto next = origins_.begin();
     for (const InputFact& fact : inputs) {
       // Only if one epoch spans the input's whole life is it known whose clock judged it.
       const Epoch epoch = fact.submitted_after.epoch;
       if (!fact.judged_with || fact.judged_with->epoch != epoch || fact.verdict->fate != Fate::kApplied)
         continue;
-      Instant& origin = origins_.try_emplace({epoch, fact.arrival()}, kLongAgo).first->second;
+      next = origins_.try_emplace(next, {epoch, fact.arrival()}, kLongAgo);
+      Instant& origin = next++->second;
       origin = std::max(origin, fact.submitted_at - least_length_of(fact.arrival()));
     }
   }

@@ -166,15 +166,25 @@ class Diary {
 
   /// Calls `visit(Instant, const Entry&)` for each entry. False if the diary is damaged.
   bool read(auto&& visit) const {
+    return read_by_kind([&](Instant at, const auto& entry) { visit(at, static_cast<const Entry&>(entry)); });
+  }
+
+  /// The same, but with each entry as its own type, which is quicker.
+  bool read_by_kind(auto&& visit) const {
     std::uint64_t at_us = 0;
-    Entry entry;
     for (std::size_t page = 0; page <= full_pages_.size(); ++page) {
       Reader reader(page < full_pages_.size() ? full_pages_[page] : page_);
       while (!reader.empty()) {
-        at_us += reader.read<std::int64_t>();
-        reader(entry);
-        reader.require(at_us < std::uint64_t{1} << 50);
-        if (reader.ok()) visit(Instant{std::chrono::microseconds{at_us}}, std::as_const(entry));
+        const std::size_t kind = read_head(reader, at_us);
+        const auto take = [&](auto entry) {
+          read_body(reader, entry);
+          if (reader.ok()) visit(Instant{std::chrono::microseconds{at_us}}, std::as_const(entry));
+          return true;
+        };
+        [&]<std::size_t... Is>(std::index_sequence<Is...>) {
+          reader.require(((Is == kind && take(std::variant_alternative_t<Is, Entry>{})) || ...));
+        }
+        (std::make_index_sequence<std::variant_size_v<Entry>>{});
       }
       if (!reader.ok()) return false;
     }
@@ -195,6 +205,14 @@ class Diary {
   }
 
  private:
+  /// Moves the time on, and returns the entry's kind.
+  [[gnu::flatten]] static std::size_t read_head(Reader& reader, std::uint64_t& at_us) {
+    at_us += reader.read<std::int64_t>();
+    reader.require(at_us < std::uint64_t{1} << 50);
+    return reader.read<std::uint8_t>();
+  }
+  [[gnu::flatten]] static void read_body(Reader& reader, auto& entry) { reader(entry); }
+
   /// The calling thread's.
   static Encoder& encoder();
   void append(ByteView entry);

@@ -10,7 +10,7 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) :
   std::size_t unconfirmed = 0;
   Tick head;
   Epoch epoch;
-  session.diary.read([&](Instant at, const history::Entry& entry) {
+  session.diary.read_by_kind([&](Instant at, const auto& entry) {
     const auto on_submit = [&](const history::Submitted& submitted) {
       if (inputs.empty()) first_seq = submitted.seq;
       inputs.push_back({at, submitted.input.stamp});
@@ -36,10 +36,12 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) :
       if (frame.head > head) heads.push_back(at);
       head = std::max(head, frame.head);
     };
-    std::visit(Overloaded{on_submit, on_verdict, on_confirmed, on_frame,
-                          [&](const history::Joined& /*joined*/) { in_match.from = at; },
-                          [](const auto& /*other*/) {}},
-               entry);
+    Overloaded{on_submit,
+               on_verdict,
+               on_confirmed,
+               on_frame,
+               [&](const history::Joined& /*joined*/) { in_match.from = at; },
+               [](const auto& /*other*/) {}}(entry);
   });
   std::erase_if(inputs, [&](const Input& input) {
     return (final_tick && input.stamp > *final_tick) || (session.cut_short && input.judged > session.ended);
