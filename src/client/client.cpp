@@ -122,6 +122,7 @@ void Client::prefetch(std::uint32_t stage) const {
     if (const Path* primary = paths_.primary()) primary->prefetch();
     play_.prefetch_buffers();
   } else {
+    if (const Path* primary = paths_.primary()) primary->link.prefetch_keys();
     play_.prefetch_views();
   }
 }

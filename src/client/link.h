@@ -76,6 +76,9 @@ class Link {
 
   void prefetch() const {
     prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_);
+  }
+  /// Once its fields have come.
+  void prefetch_keys() const {
     if (open_) {
       for (const ByteView part : sealer_->hot_parts()) prefetch_elements(part);
       for (const ByteView part : opener_->hot_parts()) prefetch_elements(part);

@@ -130,6 +130,7 @@ class Play {
     Tick tick;
     Bytes delta;
   } held_;
+  Epoch authority_epoch_;
   InputSeq next_lead_;  ///< Leads of earlier inputs have been taken.
   MatchEvents match_events_;
   Instant frame_at_ = kLongAgo;
@@ -150,7 +151,6 @@ class Play {
   Bytes predicted_;
   OpenInputs inputs_;
   std::optional<LoneFinal> lone_final_;
-  Epoch authority_epoch_;
 };
 
 }  // namespace tw::client
