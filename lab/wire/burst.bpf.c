@@ -10,12 +10,12 @@
 #include "net/xdp/divert.h"
 
 /// The last entry gets the written frame itself, which has too little room for a relay's answer.
-#define TW_COPIES(order)                         \
-  struct {                                       \
-    __uint(type, BPF_MAP_TYPE_DEVMAP);           \
-    __uint(max_entries, (1 << (order)) + 1);     \
-    __uint(key_size, sizeof(__u32));             \
-    __uint(value_size, 2 * sizeof(__u32));       \
+#define TW_COPIES(order)                     \
+  struct {                                   \
+    __uint(type, BPF_MAP_TYPE_DEVMAP);       \
+    __uint(max_entries, (1 << (order)) + 1); \
+    __uint(key_size, sizeof(__u32));         \
+    __uint(value_size, 2 * sizeof(__u32));   \
   } copies_##order SEC(".maps")
 
 TW_COPIES(0);

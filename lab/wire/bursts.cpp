@@ -32,7 +32,8 @@ Bursts::Bursts(const std::string& interface)
   const auto program = [this](const char* name) {
     return bpf_program__fd(bpf_object__find_program_by_name(programs_.get(), name));
   };
-  const bpf_devmap_val entry{.ifindex = if_nametoindex(interface.c_str()), .bpf_prog = {.fd = program("fill")}};
+  const bpf_devmap_val entry{.ifindex = if_nametoindex(interface.c_str()),
+                             .bpf_prog = {.fd = program("fill")}};
   for (std::uint32_t order = 0; order < TW_BURST_ORDERS; ++order) {
     const int map =
         bpf_object__find_map_fd_by_name(programs_.get(), ("copies_" + std::to_string(order)).c_str());
@@ -68,7 +69,8 @@ void Bursts::Outbox::flush(const std::function<void(ByteView)>& send_otherwise) 
   shared_.next = 0;
   // The programs run inside the write, on this core.
   for (std::size_t sent = 0; sent < ends_.size() && shared_.next == start_of(sent);) {
-    const tw_bell bell{number_, static_cast<std::uint32_t>(std::countr_zero(std::bit_floor(ends_.size() - sent)))};
+    const tw_bell bell{number_,
+                       static_cast<std::uint32_t>(std::countr_zero(std::bit_floor(ends_.size() - sent)))};
     sent += std::size_t{1} << bell.order;
     shared_.end = start_of(sent);
     if (write(tap_, &bell, sizeof bell) < 0) break;

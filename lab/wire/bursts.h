@@ -28,7 +28,9 @@ class Bursts {
     void flush(const std::function<void(ByteView)>& send_otherwise);
 
    private:
-    [[nodiscard]] std::uint64_t start_of(std::size_t packet) const { return packet == 0 ? 0 : ends_[packet - 1]; }
+    [[nodiscard]] std::uint64_t start_of(std::size_t packet) const {
+      return packet == 0 ? 0 : ends_[packet - 1];
+    }
 
     int tap_;
     std::uint32_t number_;

@@ -22,7 +22,8 @@ struct tw_ping {
 tw_client* tw_client_open(const tw_client_options* options, tw_error* error) {
   std::optional<Opening> opening = prepare(options, Purpose::kPlay, error);
   if (!opening) return nullptr;
-  return new tw_client{{}, std::move(opening->owner),
+  return new tw_client{{},
+                       std::move(opening->owner),
                        Client(std::move(opening->ticket), opening->transport, opening->seed, *options)};
 }
 

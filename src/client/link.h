@@ -70,13 +70,10 @@ class Link {
 
   /// How many datagrams a new one shows to be missing; -1 if it was one of those.
   [[nodiscard]] std::int64_t lost_before(const DownHeader& header) const {
-    return open_ ? std::max<std::int64_t>(header.number - static_cast<std::int64_t>(opener_->end()), -1)
-                   : 0;
+    return open_ ? std::max<std::int64_t>(header.number - static_cast<std::int64_t>(opener_->end()), -1) : 0;
   }
 
-  void prefetch() const {
-    prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_);
-  }
+  void prefetch() const { prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_); }
   /// Once its fields have come.
   void prefetch_keys() const {
     if (open_) {

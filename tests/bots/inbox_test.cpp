@@ -5,7 +5,7 @@
 namespace tw::lab {
 namespace {
 
-class InboxTest : public testing::Test {
+class InboxTest : public ::testing::Test {
  protected:
   bool add(std::string_view text, Duration arrives, Duration read_by) {
     return inbox_.add(spares_, Instant{}, Instant{arrives}, Instant{read_by}, bytes_of(text));
