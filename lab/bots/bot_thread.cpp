@@ -121,7 +121,7 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
 
   /// A bot whose turn comes late acts as of when it was due, as far as its link's delay hides that: what it
   /// sends can still arrive when it would have. Its waits count from then, so no figure gains by it.
-  void visit(Instant present, const auto& halfway) {
+  void visit(Instant present) {
     if (present - acting_at >= kLapseMin) bot.note_lapse({acting_at, present});
     const Instant now = acting_at = std::clamp(acting_at, present - least_delay, present);
     write_delivery();
@@ -129,7 +129,6 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
       bot.count_down(sent, std::exchange(uncounted_bytes, 0));
       bot.receive(sent, arrived, bytes);
     });
-    halfway();
     if (bot.next_act() <= now) bot.act(now);
   }
 
@@ -247,20 +246,13 @@ void BotThread::visit_due(Instant until) {
     due_.push_back(player);
   }
   for (std::size_t front = 0; front < due_.size() + kStages; ++front) {
-    // A core can wait for only so many lines and pages at once, so it asks for half at a time.
-    const auto fetch = [&](std::uint32_t first_stage) {
-      for (std::uint32_t stage = first_stage; stage < kStages; stage += 2) {
-        if (front - stage < due_.size()) due_[front - stage]->prefetch(stage);
-      }
-    };
-    fetch(0);
-    if (front < kStages) {
-      fetch(1);
-      continue;
+    for (std::uint32_t stage = 0; stage < kStages; ++stage) {
+      if (front - stage < due_.size()) due_[front - stage]->prefetch(stage);
     }
+    if (front < kStages) continue;
     // Its party outlives the visit to any bot that is still due, since only those that run have alarms.
     Player& player = *due_[front - kStages];
-    player.visit(net::now(), [&] { fetch(1); });
+    player.visit(net::now());
     attend(player, player.acting_at);
   }
 }
