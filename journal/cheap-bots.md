@@ -150,3 +150,39 @@ What is left, as shares of the profile with the tap:
 | The kernel | 21%, and 16% in task switches | The relays shared these cores |
 
 The largest entries all wait for memory. Reaching 4 needs a smaller client: fewer lines of views for each visit.
+
+## On wires
+
+The aim was again 4 µs, and it is **missed**: bots now cost about 0.7 of what they did, which would make the launch's 7.8 µs about 5.5.
+
+Each run is one fleet machine with 141 matches of `region.toml`'s players on two cores of a busy Zen 5, which is a sixth over the launch's load for a core. Two ran at once, with the bots' threads of both on the same five cores.
+Figures are µs a bot tick over five steady seconds, one pair each. The same program took 5.5 or 7.6 from one minute to the next, and under 4% between a pair is noise.
+
+| Change, by itself | Without | With |
+|---|---|---|
+| Bursts of frames in place of AF_XDP | 8.16 | 6.37 |
+| A fleet's bots note no deliveries | 5.70 | 5.49 |
+| Alarms and inboxes are fetched ahead, and an inbox comes back from the heap | 5.91 | 5.81 |
+| A client's clock and a link's state lie on lines that are fetched anyway | 7.17 | 7.22 |
+| The clock's median in fewer passes, and deltas applied without calls | 7.72 | 7.60 |
+| A link's keys are fetched a stage later, and one more field moved | 6.42 | 5.80 |
+| Not kept: a visit's prefetches in two halves | 6.16 | 6.43 |
+| Not kept: [a queue of prefetches](tried/a-queue-of-prefetches.patch), eight lines at each call of the library (two pairs) | 6.65, 6.85 | 6.52, 6.67 |
+| Not kept: eight bots read, and then the eight act, for the instruction cache (two pairs) | 5.63, 5.00 | 5.73, 5.00 |
+
+Only the first is surely beyond the noise. The client's small changes stay because each took a stall of 1 to 2% out of the profile.
+
+**Bursts.** The kernel was 36% of the bots' time: AF_XDP on a veth makes a socket buffer, copies it to a page and polls the far end, all for each packet. A tap device would still poll for each.
+But XDP can *broadcast* a frame to every entry of a device map, and each entry can run a program on its copy. So a bot thread leaves up to 31 packets in shared memory and writes 16 bytes to a tap, and each copy becomes the next packet.
+The relay's own program gets whole frames in a batch, as from a card, and the bots still pay for it. The kernel is now 24%, and a third of that is getting and freeing the copies' pages. A relay on sockets takes no frames, so AF_XDP stays for it.
+
+The first version had bursts of 16 and 32, and the fleet ran well with it. The test of every count showed that those lay in the veth's ring until the next write (F1620). The kernel sends in sixteens and wakes the far end with the last lot,
+which then held only the written frame, and that is dropped. The table's first row has that flaw. It should not matter to the cost, since the same polls were only made later.
+
+**Deliveries.** Bots decrypted what they sent, to note when each input reached a relay. A fleet's checker takes the whole match for a trouble, and so had judged none by it (`checked.deliveries` was 0). Trials on one machine still note them.
+
+**The wrong guess** was that memory could be hidden. Prefetch instructions hold 17% of the samples, and in a small program spreading them out took a visit from about 1,700 ns to 1,040. In the bots the stalls only moved to wherever the
+prefetches had gone, most to a few of them, which looks like the walk for each new page. A visit touches about 14 pages, and there are only 1.03 visits a tick. What is left is a long tail, in which nothing else has over 6%.
+
+**The checker** cost about 2 µs a bot tick, a quarter as much as the bots. It now reads diaries without building a variant, merges each diary's views instead of sorting all, and sorts the inputs once for its three replays.
+The game's steps are the same, and rose from 10.1% of its profile to 14.3%: so it costs about 0.7 of what it did.

@@ -10,12 +10,12 @@
 #include "net/xdp/divert.h"
 
 /// The last entry gets the written frame itself, which has too little room for a relay's answer.
-#define TW_COPIES(order)                     \
-  struct {                                   \
-    __uint(type, BPF_MAP_TYPE_DEVMAP);       \
-    __uint(max_entries, (1 << (order)) + 1); \
-    __uint(key_size, sizeof(__u32));         \
-    __uint(value_size, 2 * sizeof(__u32));   \
+#define TW_COPIES(order)                   \
+  struct {                                 \
+    __uint(type, BPF_MAP_TYPE_DEVMAP);     \
+    __uint(max_entries, 2 << (order));     \
+    __uint(key_size, sizeof(__u32));       \
+    __uint(value_size, 2 * sizeof(__u32)); \
   } copies_##order SEC(".maps")
 
 TW_COPIES(0);
@@ -23,7 +23,6 @@ TW_COPIES(1);
 TW_COPIES(2);
 TW_COPIES(3);
 TW_COPIES(4);
-TW_COPIES(5);
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
@@ -46,10 +45,8 @@ int copy(struct xdp_md* packet) {
       return (int)bpf_redirect_map(&copies_2, 0, BPF_F_BROADCAST);
     case 3:
       return (int)bpf_redirect_map(&copies_3, 0, BPF_F_BROADCAST);
-    case 4:
-      return (int)bpf_redirect_map(&copies_4, 0, BPF_F_BROADCAST);
     default:
-      return (int)bpf_redirect_map(&copies_5, 0, BPF_F_BROADCAST);
+      return (int)bpf_redirect_map(&copies_4, 0, BPF_F_BROADCAST);
   }
 }
 

@@ -3,12 +3,13 @@
 
 #include <linux/types.h>
 
-/// A burst has 1, 2, 4 and so on up to 32 packets.
-#define TW_BURST_ORDERS 6
+/// A burst has 1, 3, 7, 15 or 31 packets, and then a frame that is dropped. The kernel sends frames in
+/// sixteens, and wakes the far end only if something is left of the last lot.
+#define TW_BURST_ORDERS 5
 #define TW_OUTBOX_BYTES 16384
 #define TW_OUTBOX_PACKET_BYTES_MAX 1280
 
-/// What is written to the tap device, to have `1 << order` packets sent from an outbox.
+/// What is written to the tap device, to have `(2 << order) - 1` packets sent from an outbox.
 struct tw_bell {
   __u32 outbox;
   __u32 order;

@@ -18,7 +18,7 @@ TW_EMBED_BPF(burst_object)
 namespace tw::lab {
 namespace {
 
-constexpr std::size_t kBurstMax = std::size_t{1} << (TW_BURST_ORDERS - 1);
+constexpr std::size_t kBurstMax = (std::size_t{1} << TW_BURST_ORDERS) - 1;
 constexpr std::size_t kSizeBytes = sizeof(std::uint64_t);
 constexpr const char* kWhat = "cannot send bursts down a wire";
 
@@ -37,7 +37,7 @@ Bursts::Bursts(const std::string& interface)
   for (std::uint32_t order = 0; order < TW_BURST_ORDERS; ++order) {
     const int map =
         bpf_object__find_map_fd_by_name(programs_.get(), ("copies_" + std::to_string(order)).c_str());
-    for (std::uint32_t place = 0; place <= 1U << order; ++place)
+    for (std::uint32_t place = 0; place < 2U << order; ++place)
       net::checked(bpf_map_update_elem(map, &place, &entry, BPF_ANY), kWhat);
   }
 
@@ -69,9 +69,9 @@ void Bursts::Outbox::flush(const std::function<void(ByteView)>& send_otherwise) 
   shared_.next = 0;
   // The programs run inside the write, on this core.
   for (std::size_t sent = 0; sent < ends_.size() && shared_.next == start_of(sent);) {
-    const tw_bell bell{number_,
-                       static_cast<std::uint32_t>(std::countr_zero(std::bit_floor(ends_.size() - sent)))};
-    sent += std::size_t{1} << bell.order;
+    const tw_bell bell{
+        number_, static_cast<std::uint32_t>(std::countr_zero(std::bit_floor(ends_.size() - sent + 1)) - 1)};
+    sent += (std::size_t{2} << bell.order) - 1;
     shared_.end = start_of(sent);
     if (write(tap_, &bell, sizeof bell) < 0) break;
   }
