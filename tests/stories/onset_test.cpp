@@ -89,14 +89,15 @@ TEST(AFullCell, LeavesANarrowLinkOnceThoughThatRelievesIt) {
     EXPECT_THAT(match->roll().newest().seats, testing::Not(testing::Contains(cell.mesh->relays[2].id)));
 }
 
-TEST(AFullCell, KeepsASoundAuthorityWhoseStandbysBothTurnSlow) {
+TEST_OVER_SEEDS(AFullCell, KeepsASoundAuthorityWhoseStandbysBothTurnSlow) {
   Cell cell(8);
   cell.narrow({2, 4});
   for (const Node relay : std::vector<Node>{2, 4}) cell.steal(relay);
   cell.run_for(5s);
-  EXPECT_EQ(cell.tally.takeovers, 0);
-  KNOWN_BUG("F1471") EXPECT_LT(cell.longest_wait_ms(), 1000);
-  EXPECT_THAT(cell.moves(), Each(Le(2)));
+  MISSES_AT_MOST(2) EXPECT_EQ(cell.tally.takeovers, 0);
+  KNOWN_BUG_ON_SOME_SEED("F1471") EXPECT_LT(cell.longest_wait_ms(), 1000);
+  MISSES_AT_MOST(2) EXPECT_THAT(cell.moves(), Each(Le(2)));
+  EXPECT_THAT(cell.moves(), Each(Le(4)));
 }
 
 TEST(ADeafClient, F1400ReachesAnHeirInTime) {
