@@ -56,6 +56,16 @@ No run had a violation. The last two rows missed with 0.5 and 0.7% taken by the 
 
 These were not measured one by one on real relays: runs of one build differ by more than any of them.
 
+On [simulated time](simulated-house.md), with 48 matches a core at weight 4, a kill, and then 3 s of dearer work. Frames on time in that spell, for seeds 1 to 4:
+
+| Work costs | Before | After |
+|---|---|---|
+| 2.2 times | 92.4, 80.2, 99.1, 98.8 | 98.0, 97.3, 99.8, 99.9 |
+| 2.5 times | 73.1, 67.5, 84.1, 72.8 | 74.6, 81.5, 91.9, 99.0 |
+
+CI holds seed 2 of the first row to 95%. **With 66 a core and weight 6 the new build was worse** in all four pairs: 99.8, 99.6, 97.6 and 89.0%, against 99.95, 99.7, 99.0 and 97.3, at 1.6 and 1.75 times.
+Its busiest survivor was mostly 9 to 12 points busier there, probably because a higher limit spills fewer matches from the most wanted site. So a half-full mesh is less even than it was.
+
 ## Tried and not kept
 
 | Try | Result |

@@ -66,6 +66,8 @@ The prototype had 41% late in the first second, but at 89% busy and with dear ta
 **F1540, not traced.** In seed 5 the slow machine kept a seat for 19.7 s, where the aim is a tenth of its seats after 20. Stalls here last 2 to 30 ms, and the verdict counts only those of 20, which may be why it is slow in all.
 The slow machine's link is not narrowed, which is the case that real fleets found hardest.
 
+Since [the limit was raised](keeping-time-on-a-full-core.md), seeds 1 to 8 of the small house admit 84 a core, with survivors 67% busy, 99.19 to 99.70% on time after the kill, and whole in 660 to 705 ms.
+
 ## In CI
 
 `tests/house` takes 37 CPU-seconds: two seeds of the small house, and one of the small cell with a spell of 25 s. Three of each took 117 on a crowded machine. The bounds are set outside the ranges above.

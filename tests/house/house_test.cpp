@@ -43,6 +43,20 @@ TEST(SimulatedHouse, ShowsASpellThatNoThreadCouldKeepUpWith) {
   EXPECT_GT(figures.spell.value().busiest, 3 * figures.calm.busiest);
 }
 
+// So few are asked for that admission's limit has no say in where they go.
+TEST(SimulatedHouse, ASpellThatFillsItsThreadsCostsFewFrames) {
+  Plan plan = Plan::full_house();
+  plan.seed = sim::shifted(2);
+  plan.asked = 48;
+  plan.weight = 4;
+  plan.spell_s = 3;
+  plan.spell_cost = 2.2;
+  const Figures figures = play(plan);
+  EXPECT_THAT(figures.failures, IsEmpty());
+  EXPECT_GE(figures.spell.value().busy, 0.8);
+  EXPECT_GE(figures.spell.value().on_time, 0.95);
+}
+
 class SimulatedSeed : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SimulatedSeed, AFullHouseOutlivesItsBusiestRelayAndASpell) {
