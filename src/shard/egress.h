@@ -71,7 +71,10 @@ class Egress final : public Downlink {
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
   [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {
-    return path.direct() || !trunks.figures(first_hop(path, match)).stalled;
+    if (path.direct()) return true;
+    // Inputs that come by such a trunk are stale, and so is their choice of it.
+    const TrunkFigures trunk = trunks.figures(first_hop(path, match));
+    return !trunk.stalled && trunk.queueing < kRewindWindow;
   }
   [[nodiscard]] Duration trunk_round_trip(const Path& path, const MatchId& match) const override {
     return path.direct() ? Duration{} : trunks.figures(first_hop(path, match)).round_trip;
