@@ -81,3 +81,14 @@ On wires every term held three times, though the slow machine's own players wait
 With a clock slewed by 8.3%, a real match is back at 60.0 ticks a second, and `mesh check` names the relay. The cost to an idle control plane, four medians of eight ten times a second, was not measured.
 
 The new stories ran on 21 seeds. Two missed once each, and were not traced (F1472): beside a narrow link two players still had only 32 and 40 frames a second, and a match whose players were deaf moved again after 52 s.
+
+## A link that is only narrow
+
+The guess was right. In a full simulated cell the symptom lasted 2 s, until the matches had fled. They came home after 8 s, filled the link, and fled again: three or four moves each.
+
+Nothing passive can tell a link that is narrow for good from one that dipped, once it has been relieved. Remembering the first flood and convicting at the second still moves a match three times.
+So the flight itself is evidence: a relay that is suspect by its own probes, and that two or more matches have just left for its line, is ailing at once. A threshold of four missed relays with two matches, on 4 seeds of 8.
+
+**Cost.** A dip of a second now takes a relay out for a minute, and not for 7 s. That is harmless only while the others have room, so a quarantine ends with its symptoms if most neighbours are pressed.
+
+On eight seeds every match moved once, and the machine kept no seat. One real run agreed, with a first wait of 723 ms.
