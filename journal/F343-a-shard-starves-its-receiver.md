@@ -97,3 +97,5 @@ In 19 full houses that were not void, `ksoftirqd` never took the traced survivor
 
 **Left.** A receiver that goes from idle to busy at once is noticed within 50 to 200 ms, and has only the rests until then. A host that takes the receiving core still delays stamps (F1512).
 The runs with polling threads at nice 0 were not repeated: the rule there is the first table's "never in real time".
+
+One light trial on AF_XDP checked the switch, with 80 matches and a kill. All four shards left real time 49 ms after the polling threads were lowered, stayed out for the 6 s that this lasted, and were back 1.0 s after those were raised. It had no violation.
