@@ -153,7 +153,7 @@ The largest entries all wait for memory. Reaching 4 needs a smaller client: fewe
 
 ## On wires
 
-The aim was again 4 µs, and it is **missed**: bots now cost about 0.7 of what they did, which would make the launch's 7.8 µs about 5.5.
+The aim was again 4 µs, and it is **missed**: all the changes together took 8.86 and 9.47 µs to 6.25 and 6.77, which would make the launch's 7.8 µs about 5.5.
 
 Each run is one fleet machine with 141 matches of `region.toml`'s players on two cores of a busy Zen 5, which is a sixth over the launch's load for a core. Two ran at once, with the bots' threads of both on the same five cores.
 Figures are µs a bot tick over five steady seconds, one pair each. The same program took 5.5 or 7.6 from one minute to the next, and under 4% between a pair is noise.

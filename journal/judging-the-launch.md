@@ -41,3 +41,37 @@ One run each, on three shared cores, so they try the lab and not the product. No
 I first timed regrouping by the relays' `matches_lacking_a_seat`, read each second. It never showed: matches were whole again in 0.6 to 0.7 s. It now goes by the feed, and so leaves out a match that ends or moves first.
 
 Two thirds of a summary were the players' distributions. They now store each value as a step from the last. Summaries of the second run were 12 to 20 kB. None has been measured at the launch's load.
+
+## The bill
+
+The launch may go on only if 120,000 matches need under 60% of 2,048 cores. **By these figures they need about 64%, so it does not yet fit.** 60% would be about 110,000 matches, if the fixed 356 cores stay.
+
+The old bill was worked out from runs on 256 machines. Each line is scaled here by what 5ecb847c costs beside 5e179ca9, both built without [training](trained-build.md).
+The rehearsal had three machines on wires, with one thread for each relay and entry relay, 240 matches of `region.toml`'s players and an away share of 0.2, on five cores of a busy host.
+
+| µs for a match's tick | Old | New | New over old, at one speed |
+|---|---|---|---|
+| Relays, with their games | 83.6 | 98.1 | 0.96 |
+| Entry relays | 27.7 | 36.6 | 1.08 |
+| Bots, in threads that are not crowded | 122.3 | 115.8 | 0.78 |
+| The checker | 21.9 | 17.1 | 0.64 |
+| Trunk packets a second, for each match | 36.4 | 32.2 | 0.88 |
+| Their kB | 23.7 | 19.1 | 0.81 |
+
+That is **one pair, run in turn**. The host was slower for the second: the lab's stall meter, its main thread and its backbone's packets, none of which had changed, took 1.19 to 1.24 times as long. The last column divides times by 1.22.
+Seven more runs, four of them in pairs at once, overfilled the cores and kept only 52 to 96% of their matches live, so they are left out. They broke no promise.
+Two pairs of single machines, crowded as at the launch and run at once, gave 0.71 both times for bots, and 0.95 and 0.89 for relays with no standbys.
+
+| Cores | Old | By | New |
+|---|---|---|---|
+| Relays | 590 | 0.94 | 555 |
+| Entry relays | 50 | 1.08 | 54 |
+| Bots | 560 | 0.71 | 398 |
+| The checker, taken as 0.23 of the bots, as in a profile | 130 | 0.7, by [its profile](cheap-bots.md#on-wires) | 91 |
+| Tunnels and the kernel: the rest, taken to go by packets | 240 | 0.88 | 212 |
+| | 1,570 (77%) | | 1,310 (64%) |
+
+I would not trust it within four points. A match at the launch sent 75 packets a second, many of them beats to peers that three machines do not have, so its last line may fall by more or less.
+The trained build may take off 30 cores. Only `region.toml` can settle it.
+
+Entry relays cost a third as much as relays here, and a twelfth in the old bill. Each had only 16 matches, so most of that may be the cost of waking. If it is not, the bill is about 150 cores more.
