@@ -17,6 +17,6 @@ function(tidewater_profile target)
   else()
     # What did not run, such as a takeover, or has been edited since, is compiled as it would be with no profile.
     target_compile_options(${target} PRIVATE
-      -fprofile-use -fprofile-partial-training -Wno-missing-profile -Wno-coverage-mismatch)
+      -fprofile-use -fprofile-partial-training -fprofile-correction -Wno-missing-profile -Wno-coverage-mismatch)
   endif()
 endfunction()
