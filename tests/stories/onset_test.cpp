@@ -13,7 +13,9 @@ using testing::Le;
 class Cell : public Story {
  public:
   explicit Cell(std::size_t sites) : Story(layout_of(sites)) {
-    for (Node relay = 0; relay < 2 * sites; relay += 2) network.share_line(relay + 1, relay);
+    for (const auto& machine : machines) {
+      if (machine->node() % 2 == 1) network.share_line(machine->node(), machine->node() - 1);
+    }
     for (std::size_t match = 0; match < 12 * sites; ++match, run_for(7ms)) {
       const Place place = layout.sites[match % sites].place;
       const Entrant wired{place, {.delay = 3ms, .jitter = 2ms}};
