@@ -79,3 +79,11 @@ It is done when a seat that lacks nothing has given all, or when every other mem
 **Left.** Pieces are lost if every seat that has them dies before a disk or another seat has taken them. That is K7's limit.
 
 **Tests.** `RecordedMatches.F263*` was expected to fail, and holds. `Fetching.*` are new. I first wrote the case of no giver as a story, but the simulator's links passed 7 MB before the next seat could be killed, and on narrowed ones the order of events hung on the seed.
+
+## F1571: a member's "that is all" was believed for good
+
+A seat that had taken all of another's few pieces never asked that one again. If the other then got the rest from the only seat that had them, and that seat died, the first gave up with 1,055 of 3,000 records.
+The match counted as whole while one seat had the recording, and newer seats were told that there was no more.
+
+Such an answer now holds only while the members stay the same. A change of seats costs a seat that still lacks pieces one more round. Asking in rounds for ever would also have done, but would keep a draining giver from leaving.
+`Fetching.AsksAgainOfASeatThatGainedMoreFromOneThatHasGone` failed before.

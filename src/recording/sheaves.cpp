@@ -10,6 +10,7 @@ void Sheaves::follow(const Snapshot& snapshot, Instant now) {
   if (!group_.condition.lacks_pieces) return;
   through_ = snapshot.index;
   exhausted_.clear();
+  members_ = group_.log().seating().members();
   source_is_partial_ = false;
   begin(group_.last_authority().id, snapshot.sheaf.more_from, now);
 }
@@ -72,6 +73,8 @@ void Sheaves::review_source(Instant now) {
     return;
   }
   std::vector<SeatId> others = group_.log().seating().members();
+  // One that has gone may since have given more to the rest.
+  if (std::exchange(members_, others) != others) exhausted_.clear();
   if (const auto last = std::ranges::find(others, source_); last != others.end())
     std::ranges::rotate(others, last + 1);
   std::erase_if(others,

@@ -48,6 +48,7 @@ class Sheaves {
   SeatId source_;
   bool source_is_partial_ = false;
   std::vector<SeatId> exhausted_;  ///< They gave all that they had, but lacked some themselves.
+  std::vector<SeatId> members_;    ///< While they did.
   Position from_ = 0;
   std::uint32_t number_ = 0;
   BlobReceiver parts_;

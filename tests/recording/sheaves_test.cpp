@@ -47,6 +47,7 @@ class Fetching : public testing::Test {
     std::map<RelayId, PeerHealth> peers;
     int room = 0;
     bool is_dead = false;
+    std::optional<RelayId> is_deaf_to;
     Group group;
     std::vector<Cut> cuts;
     Tape tape{recorded_id(1), {}, group.log(), false, [this](Cut cut) { cuts.push_back(std::move(cut)); }};
@@ -81,7 +82,7 @@ class Fetching : public testing::Test {
       }
       for (const Letter& letter : std::exchange(post, {})) {
         Member& to = seats[static_cast<std::size_t>(letter.to)];
-        if (++letters % 11 != 0 && !to.is_dead)
+        if (++letters % 11 != 0 && !to.is_dead && letter.from != to.is_deaf_to)
           to.sheaves.receive(letter.from, *decode<seat::Message>(letter.bytes), now);
       }
     }
@@ -122,6 +123,20 @@ TEST_F(Fetching, AwaitsASilentMemberButNotOneThatHasLostItsSeat) {
   run_for(15s);
   EXPECT_FALSE(lacks(1) || lacks(2));
   EXPECT_LT(seats[1].reached(), kEnd);
+}
+
+TEST_F(Fetching, AsksAgainOfASeatThatGainedMoreFromOneThatHasGone) {
+  seats[0].is_dead = true;
+  run_for(10s);  // Each of the others has given all that it had.
+  seats[0].is_dead = false;
+  seats[1].is_deaf_to = seat_id(0).relay;
+  run_for(10s);
+  ASSERT_EQ(seats[2].reached(), kEnd);
+  seats[0].is_dead = true;
+  seat_only({1, 2});
+  run_for(15s);
+  EXPECT_FALSE(lacks(1));
+  EXPECT_EQ(seats[1].reached(), kEnd);
 }
 
 }  // namespace
