@@ -33,9 +33,21 @@ A bare program: one real-time thread hands work to 32 processes on its core, fou
 | **Fetching on waking.** Each slot keeps a footprint, and the child asks for those of all its jobs at once. The rooms that a call is shown lie in one neighbourhood, with their fences as before. Watched globals are compared by a hash, since an unwritten page is shared and warm and its copy is not | The child's time, over the thread's: Skyline Brawl 0.94, Crates 0.99. Watching globals fell from 2.4 µs a tick to 0.2 |
 
 Both sides still check every parcel. A job is checked just before it runs, as it was in the inbox, which a game could write to as well. The notice in the mailbox is one word that the two sides exchange, so each notice takes exactly one way.
-States, the mailbox, the stack and the copies of globals stay at random addresses. The mailbox is now 16.5 MiB of addresses, of which only the touched pages take memory.
+States, the mailbox, the stack and the copies of globals stay at random addresses. The mailbox is now a file of up to 16.5 MiB, of which only the touched pages take memory.
 
 A chain's children cannot be timed one by one from outside. Each is charged its own jobs, and a moving mean of what the rest of a chain takes for each child.
+
+## F1570: the mailbox's size met limits that 0.7.0 did not
+
+The relay mapped the whole file for each child. Under `ulimit -v` of 2 GB it then started 102 children, where the day's first build started all 200 that were asked for. Under `ulimit -f` of 10 MB it started none.
+
+| Option | |
+|---|---|
+| Size the file by the game's state | Dropped on paper: a job's size also follows its ticks and views |
+| Grow the file | Dropped on paper: the relay would keep a fourth descriptor for each child, and admit a quarter fewer |
+| **Make the file as large as the limit allows, and grow only the relay's mapping** | Kept. It begins at 512 KiB, and `mremap` needs no descriptor. Each job states its largest answer, so the relay knows the room before it rings |
+
+All 200 now start, in 355 MB of addresses against that build's 334, and a match plays under the 10 MB. A job costs one more comparison. One that cannot fit under the limit loses its child, and no match is blamed.
 
 ## What failed, or was left
 

@@ -7,6 +7,8 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <bit>
+
 #include "net/core_times.h"
 
 namespace tw {
@@ -20,18 +22,31 @@ bool is_own_doing(int status) {
   return WIFEXITED(status) || std::ranges::count(kFaults, WTERMSIG(status)) != 0;
 }
 
+constexpr std::size_t kParcelsAt = offsetof(mailbox::Shared, bytes);
+
+/// A limit on the size of files applies to one in memory too.
+std::size_t largest_mailbox() {
+  rlimit limit{RLIM_INFINITY};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  return std::min<std::size_t>(sizeof(mailbox::Shared), limit.rlim_cur);
+}
+
 }  // namespace
 
 ChildProcess::ChildProcess(Spawner& spawner, spawning::Tenancy tenancy)
-    : spawner_(spawner), tenancy_(tenancy), bell_(eventfd(0, EFD_CLOEXEC)) {
+    : spawner_(spawner),
+      tenancy_(tenancy),
+      mapped_bytes_(2 * mailbox::kTurnBytes),
+      file_bytes_(largest_mailbox()),
+      bell_(eventfd(0, EFD_CLOEXEC)) {
   net::Descriptor memory(memfd_create("tw-mailbox", MFD_CLOEXEC));
   Pipe notices(O_NONBLOCK);
   Pipe lifeline;
-  void* const mapped =
-      std::min({bell_.get(), notices.reading.get(), lifeline.reading.get()}) >= 0 &&
-              ftruncate(memory.get(), sizeof *shared_) == 0
-          ? mmap(nullptr, sizeof *shared_, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0)
-          : MAP_FAILED;
+  void* const mapped = std::min({bell_.get(), notices.reading.get(), lifeline.reading.get()}) >= 0 &&
+                               file_bytes_ >= mapped_bytes_ &&
+                               ftruncate(memory.get(), static_cast<off_t>(file_bytes_)) == 0
+                           ? mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0)
+                           : MAP_FAILED;
   if (mapped == MAP_FAILED) {
     end_ = End::kKilled;
     return;
@@ -45,19 +60,34 @@ ChildProcess::ChildProcess(Spawner& spawner, spawning::Tenancy tenancy)
 
 ChildProcess::~ChildProcess() {
   if (!end_) adopt({});  // Dying takes a while.
-  if (shared_ != nullptr) munmap(shared_, sizeof *shared_);
+  if (shared_ != nullptr) munmap(shared_, mapped_bytes_);
 }
 
 bool ChildProcess::can_post() const {
-  return turn_ == Turn::kOurs && answers_.empty() && posted_ < mailbox::kTurnBytes;
+  return !end_ && turn_ == Turn::kOurs && answers_.empty() && posted_ < mailbox::kTurnBytes;
+}
+
+/// With room for a turn of answers after it, and for a last one that tells of damage.
+void ChildProcess::post(std::size_t parcel_bytes, const auto& write) {
+  const std::size_t needed = std::min(
+      sizeof *shared_, kParcelsAt + posted_ + parcel_bytes + mailbox::kTurnBytes +
+                           mailbox::parcel_bytes(answer_bytes_max_ + kCauseBytesMax) + mailbox::kHeadBytes);
+  if (needed > mapped_bytes_) {
+    const std::size_t bytes = std::min(std::bit_ceil(needed), file_bytes_);
+    void* const moved = needed <= bytes ? mremap(shared_, mapped_bytes_, bytes, MREMAP_MAYMOVE) : MAP_FAILED;
+    if (moved == MAP_FAILED) return void(end_ = End::kKilled);
+    shared_ = static_cast<mailbox::Shared*>(moved);
+    mapped_bytes_ = bytes;
+  }
+  write(&shared_->bytes[posted_]);
+  posted_ += parcel_bytes;
 }
 
 void ChildProcess::send(const mailbox::Label& label, ByteView content) {
-  if (can_post() && waiting_.empty()) {
-    posted_ += packer_.pack(label, content, &shared_->bytes[posted_]);
-  } else {
-    packer_.pack(label, content, waiting_.emplace_back(mailbox::parcel_bytes(content.size())).data());
-  }
+  answer_bytes_max_ = std::max(answer_bytes_max_, label.answer_bytes);
+  const std::size_t bytes = mailbox::parcel_bytes(content.size());
+  const auto pack = [&](std::uint8_t* parcel) { packer_.pack(label, content, parcel); };
+  can_post() && waiting_.empty() ? post(bytes, pack) : pack(waiting_.emplace_back(bytes).data());
 }
 
 void ChildProcess::start(const Schedule& schedule) {
@@ -85,6 +115,7 @@ bool ChildProcess::exchange(Duration patience, const Schedule& schedule) {
     far_ends_.reset();
   adopt(schedule);
   if (!is_running()) ring(true);
+  if (end_) return true;
   pollfd news{notices_.get(), POLLIN};
   const timespec timeout{.tv_nsec = patience.count()};
   if (ppoll(&news, 1, &timeout, nullptr) <= 0) return false;
@@ -124,10 +155,9 @@ void ChildProcess::adopt(const Schedule& schedule) {
 
 void ChildProcess::ring(bool awaits) {
   answers_ = {};  // If any are left, the next will not pass for the one after those that were taken.
-  for (; can_post() && !waiting_.empty(); waiting_.pop_front()) {
-    copy_bytes(waiting_.front(), &shared_->bytes[posted_]);
-    posted_ += waiting_.front().size();
-  }
+  for (; can_post() && !waiting_.empty(); waiting_.pop_front())
+    post(waiting_.front().size(), [this](std::uint8_t* parcel) { copy_bytes(waiting_.front(), parcel); });
+  if (end_) return;
   if (turn_ == Turn::kOurs) answers_at_ = posted_;
   is_awaited_ = awaits;
   shared_->notice.store(awaits ? Notice{} : Notice{Notice::Kind::kVacant}, std::memory_order_relaxed);
@@ -147,7 +177,7 @@ void ChildProcess::hear(const Notice& notice) {
     if (clock_getcpuclockid(process_, &cpu_clock_) != 0) return void(end_ = End::kKilled);
     timer_.emplace(process_, cpu_clock_, true);
     turn_ = Turn::kOurs;
-  } else if (has_answers && has_started() && notice.value <= mailbox::kTurnBytesMax) {
+  } else if (has_answers && has_started() && kParcelsAt + answers_at_ + notice.value <= mapped_bytes_) {
     answers_ = ByteView(shared_->bytes).subspan(answers_at_, notice.value);
     turn_ = notice.kind == Notice::Kind::kAll ? Turn::kOurs : Turn::kOursToAskForMore;
   } else {

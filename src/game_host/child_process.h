@@ -84,6 +84,7 @@ class ChildProcess {
 
   void adopt(const Schedule& schedule);
   [[nodiscard]] bool can_post() const;
+  void post(std::size_t parcel_bytes, const auto& write);
   void ring(bool awaits);
   void hear(const mailbox::Notice& notice);
 
@@ -91,6 +92,10 @@ class ChildProcess {
   spawning::Tenancy tenancy_;
   std::optional<FarEnds> far_ends_;
   mailbox::Shared* shared_ = nullptr;
+  /// Of that, as much as its jobs have needed. A relay may have thousands, and a limit on its addresses.
+  std::size_t mapped_bytes_ = 0;
+  std::size_t file_bytes_ = 0;
+  std::uint32_t answer_bytes_max_ = 0;  ///< Of any job so far.
   net::Descriptor bell_;
   net::Descriptor notices_;
   net::Descriptor lifeline_;

@@ -4,19 +4,28 @@
 #include <fstream>
 
 #include "game/mailbox.h"
+#include "tests/base/scratch.h"
 #include "tests/game/hosted.h"
 
 namespace tw {
 namespace {
 
-void scribble_on_mailboxes(std::size_t from = 0, std::size_t bytes = mailbox::kTurnBytes) {
+std::vector<ByteSpan> mapped_mailboxes() {
+  std::vector<ByteSpan> found;
   std::ifstream maps("/proc/self/maps");
   std::uintptr_t start = 0;
-  for (std::string rest; std::getline(maps >> std::hex >> start, rest);) {
+  std::uintptr_t end = 0;
+  for (std::string rest; std::getline((maps >> std::hex >> start).ignore() >> end, rest);) {
     if (rest.find("tw-mailbox") == std::string::npos) continue;
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    std::fill_n(reinterpret_cast<mailbox::Shared*>(start)->bytes.begin() + from, bytes, 0x01);
+    found.emplace_back(reinterpret_cast<std::uint8_t*>(start), end - start);
   }
+  return found;
+}
+
+void scribble_on_mailboxes(std::size_t from = 0, std::size_t bytes = mailbox::kTurnBytes) {
+  for (const ByteSpan mapped : mapped_mailboxes())
+    std::ranges::fill(mapped.subspan(offsetof(mailbox::Shared, bytes) + from, bytes), 0x01);
 }
 
 class Mailbox : public testing::Test {
@@ -34,8 +43,10 @@ class Mailbox : public testing::Test {
     Bytes answers;
   };
 
-  void open(const char* size, std::size_t count) {
+  void open(const char* size, std::size_t count, rlim_t file_bytes_max = RLIM_INFINITY) {
     game_ = load_build(VANDAL_MODULE, size).game;
+    std::optional<FileSizeLimit> limit;
+    if (file_bytes_max != RLIM_INFINITY) limit.emplace(file_bytes_max);
     askers_.resize(count);
     for (Asker& asker : askers_) {
       asker.slot = host_.open(*game_, 0);
@@ -93,6 +104,36 @@ TEST_F(Mailbox, JobsThatFillItManyTimesAreAnsweredInOrder) {
   for (std::size_t index = 0; index < askers_.size(); ++index)
     EXPECT_TRUE(askers_[index].answers == answers_of(index)) << index;
   EXPECT_EQ(host_.counters().started, 1U);
+}
+
+TEST_F(Mailbox, TakesFewOfTheRelaysAddressesForASmallGame) {
+  const auto mapped_bytes = [] {
+    std::size_t bytes = 0;
+    for (const ByteSpan mapped : mapped_mailboxes()) bytes += mapped.size();
+    return bytes;
+  };
+  const std::size_t before = mapped_bytes();
+  open("1000", 1);
+  queue();
+  await();
+  EXPECT_EQ(askers_[0].answers, answers_of(0));
+  EXPECT_GT(mapped_bytes(), before);
+  EXPECT_LE(mapped_bytes(), before + 2 * mailbox::kTurnBytes);
+}
+
+TEST_F(Mailbox, GrowsAsFarAsALimitOnFilesAllows) {
+  ASSERT_NO_FATAL_FAILURE(open("1000000 marks", 3, 3'000'000));
+  queue();
+  await();
+  for (std::size_t index = 0; index < askers_.size(); ++index)
+    EXPECT_TRUE(askers_[index].answers == answers_of(index)) << index;
+}
+
+TEST_F(Mailbox, AJobBeyondThatLimitIsLostAndNobodyIsBlamed) {
+  ASSERT_NO_FATAL_FAILURE(open("1000000 marks", 1, 1'500'000));
+  queue();
+  await();
+  EXPECT_EQ(askers_[0].fate, GameHost::Fate::kLost);
 }
 
 }  // namespace
