@@ -77,6 +77,21 @@ An input says how long it waited, and the authority adds that to its lead. Clien
 
 **So the aim is missed:** about three quarters of the packets here, and 0.72 of the bytes. With one match to a pair, an append, its answer and a frame each need a datagram of their own in every tick.
 
+`scenarios/entries.toml` at 50 matches kills a relay and then a site. Its takeovers' gaps were 130 ms at the median and 223 at most, and 0.7.0's 132 and 221. It sent 291 datagrams a match, and 0.7.0 340.
+
+## CPU
+
+Finding an alias by its hash missed the cache three times, for 4.1% of an entry relay's samples. Each slot now remembers the one that followed it, which is tried first and fetched ahead: 2.0%.
+Fetching a datagram's aliases before reading them took the authority's part from 2.0% to 1.1%. Whole ticks through entry relays took 389 µs against 0.7.0's 432, but other changes share that, and such runs differ by a tenth.
+
+## Stories that were drawn again
+
+Two failed, and are now judged over seeds. With and without the waits, `F632IsNotPassedAround...` failed on 8 and 8 of 48 seeds, and `KeepsASoundAuthority...` on 4 and 2 of 16.
+In the second, two slow standbys take up to 12 matches from a sound authority (**F1600**, not traced).
+
+Two more failed on one build and passed on the next, and are unchanged. `OneThatAProbeForBytesMeets...` also fails without the waits, on other seeds. `F621NorDo...` failed on 1 of 49 seeds with them, and on none of 151 without.
+Its links are sized by its own traffic, so saving bytes narrows them, and results that lose a piece go again only after a second.
+
 ## What is left
 
 - Put matches with the same nearest standby on the same beat. That would save datagrams at any round trip, but makes beats less even.
