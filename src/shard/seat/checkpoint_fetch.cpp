@@ -17,9 +17,9 @@ constexpr Duration kRepeatAfter = 60ms;
 
 }  // namespace
 
-std::optional<checkpoint::Ask> CheckpointFetch::ask(LogIndex held, bool first_heir, Duration round_trip,
+std::optional<checkpoint::Ask> CheckpointFetch::ask(LogIndex held, bool hurries, Duration round_trip,
                                                     Instant now) {
-  const bool due = now - since_ >= (first_heir ? kFirstHeirWait : kOtherWait);
+  const bool due = now - since_ >= (hurries ? kFirstHeirWait : kOtherWait);
   if (!due || is_whole() || now < active_at_ + round_trip + kRepeatAfter) return std::nullopt;
   active_at_ = now;
   first_asked_ = std::min(first_asked_, now);

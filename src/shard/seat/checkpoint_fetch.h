@@ -14,7 +14,8 @@ class CheckpointFetch {
   explicit CheckpointFetch(Instant since) : since_(since) {}
 
   /// What to send to the authority now, if anything. It is good until the next call.
-  [[nodiscard]] std::optional<checkpoint::Ask> ask(LogIndex held, bool first_heir, Duration round_trip,
+  /// A first heir `hurries`, and so does a standby that needs only this checkpoint to replay again.
+  [[nodiscard]] std::optional<checkpoint::Ask> ask(LogIndex held, bool hurries, Duration round_trip,
                                                    Instant now);
   /// The state has grown so old that the standby must replay after all.
   [[nodiscard]] bool is_overdue(bool first_heir, Instant now) const;
