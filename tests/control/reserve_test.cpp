@@ -115,6 +115,21 @@ TEST(Reserve, ThreadsThatRunInRealTimeAreBookedFurtherWithLightMatchesOnly) {
   EXPECT_LT(demand_after_a_loss({}, 300), kBusyLimitInRealTime - 0.05);
 }
 
+TEST(Reserve, AGameIsNotHeavyForTickingOften) {
+  FullHouse world({.match_cost = 0.014, .standby_cost = 0.0015});
+  tw_game table = brawl::table();
+  table.tick_rate = 128;
+  const auto game = std::make_shared<const Game>(table, GameVersion{2});
+  for (const Relay& relay : world.mesh().relays) {
+    world.machine(relay.id).games = {game};
+    world.reload(relay.id);
+  }
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.real_time = true; };
+  world.run_for(1s);
+  world.fill(300);
+  EXPECT_NEAR(world.demand_after_losing("london"), kBusyLimitInRealTime, 0.04);
+}
+
 TEST(Reserve, AMeshThatIsFilledAtOnceKeepsRoomForHeavyMatchesToGetDearer) {
   // On a fast machine such a match may cost no more than a light one does on a slow machine.
   const House house{.match_cost = 0.005, .standby_cost = 0.0007, .ramp = 0s};

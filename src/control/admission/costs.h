@@ -13,6 +13,9 @@ struct Cost {
   double leading = 0;
   double standing_by = 0;  ///< Without the replay that a busy relay can give up.
   double replay = 0;       ///< That part, at the most that it has been. Nil for a game whose steps are cheap.
+  /// In a mean, the part of `leading` that comes of ticking over 60 times a second. More ticks are more
+  /// packets, and do not make a game heavy.
+  double haste = 0;
 
   [[nodiscard]] SeatCosts published() const;
 };
