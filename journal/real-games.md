@@ -44,12 +44,38 @@ I first let the rest of the batch follow at once, in jobs of the old size. Their
 | Now | Why |
 |---|---|
 | The least of the last four periods decides | Replay waits behind frames anyway, and a first heir may be that far behind |
-| The bounds are 85 and 75% | Threads are booked further than they were |
+| A second standby that may replay again asks for its checkpoint at once | It used to wait out its 2 s |
 | One cut never goes past the second standbys | It rests on a guess of what replay takes |
 | A standby that has skipped nothing yet resumes as soon as it may | After a death the second standby becomes first heir while it waits for its first checkpoint. It used to take that all the same |
 | A second standby is booked for a third of a first heir's checkpoints | It takes a quarter as many |
 
-## What was not
+**A game is heavy by what one tick costs,** counted at no more than 60 ticks a second. Without that, one run of Breach below admitted 0.48 of what a busy core does, and with it 0.56 to 0.58.
+
+## The full house
+
+Four relays on a core each of a quiet machine were asked for 75 matches a core, and the busiest was killed. Two houses ran at once, on the machine's halves. No run had a violation, and the host took under 1%.
+The new build had most of this release's other speed work, but no trained build. It booked light games to 88%, and heavy ones to 70% at first and 82% later. Its standbys gave up replay at 85 and 75% busy. Each entry is one run, and the bold ones missed 99.9% on time.
+
+| Matches a paid core; on time; `checked` | 0.7.0 | New |
+|---|---|---|
+| Breach, AF_XDP | 21.9, 99.95, 15%; 22.9, 99.96, 9%; 27.3, 99.97, 0% | **36.5, 99.86**, 99%; 36.4, 99.92, 100%; **42.9, 99.89**, 92% |
+| The same, judged by its cost a second | | 40.7, 99.99, 100%, while the machine was a seventh faster than in the third |
+| Breach, sockets | 19.2, 99.99, 87% | 31.7, 100.00, 100% |
+| Crates, AF_XDP | **23.1, 99.76**, 0%; 26.0, 99.93, 0%; 28.1, 99.90, 0% | **34.0, 99.27**, 0%; **35.5, 98.96**, 3%; **38.9, 99.30**, 0% |
+| The same, booked to 62 and 74% | | **28.7, 99.70**, 91%; **35.0, 99.49**, 15% |
+| The same, booked to 78 and 88% | | **40.2, 98.89**, 0%; **44.5, 99.20**, 0% |
+| The same as the first, with no death | **27.2, 99.87**, 27% | **39.6, 99.34**, 80% |
+| Crates, sockets | 25.5, 99.91, 0% | **34.4, 99.81**, 0%; **39.8, 99.62**, 0% |
+
+A busy core did 1.25 times as many matches of Breach, and 1.13 to 1.18 times as many of Crates. The gap at p99 was 127 to 235 ms for Breach, against 133 to 219. For Crates it was 224 to 322, against 186 to 275, and regrouping took 1.0 to 1.3 s, against 0.85 to 1.05.
+
+**Breach reached 1.6 times, and held in two runs of four. Crates reached 1.4 times, and held in none, so its goal of 1.75 is missed.**
+
+- F1580: Crates is late even with no death, and even when booked to 62%. I did not find why. Its threads ran fuller, since they kept more replay, so the bounds are back at 80 and 65%. A job that ends just at the beat and overruns is the other suspect.
+- F1581: in one run Breach's standbys made only 1.7 steps a tick, and 8% of its results went unchecked. Perhaps its steps, timed by the wall clock on a full core, passed for 9 µs.
+- The limits that followed (84% for light games, 65 and 75% for heavy ones, and those bounds) have not been run on a quiet machine.
+
+## What was not kept
 
 | Idea | Measured | Why not |
 |---|---|---|
