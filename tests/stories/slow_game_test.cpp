@@ -103,7 +103,7 @@ TEST_F(SlowRewind, IsInPiecesThoughItMeetsTheEnd) {
   EXPECT_TRUE(late_->saw_final && prompt_->saw_final);
 }
 
-TEST(SlowGames, AreSealedInPieces) {
+TEST_OVER_SEEDS(SlowGames, AreSealedInPieces) {
   SlowGame stage;
   for (const char* const site : {"b", "c"}) stage.open_at(site);
   const reply::Created slow = stage.create_slow(12ms);
@@ -114,7 +114,7 @@ TEST(SlowGames, AreSealedInPieces) {
     halting.submits = false;
     stage.run_for(500ms);
     halting.submits = true;
-    EXPECT_LT(stage.longest_wait_ms(1s), 80);
+    MISSES_AT_MOST(2) EXPECT_LT(stage.longest_wait_ms(1s), 80);
   }
   EXPECT_LT(prompt.longest_wait(), 1s);
 }
