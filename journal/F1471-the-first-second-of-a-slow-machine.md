@@ -58,3 +58,18 @@ A third of what those links carry is the control plane's, which takes the slow r
 
 A route that grows by 100 ms has its trunk rest for 12 ms, until it is believed in 30 to 60 s. Fewer pulses then cross, so a longer route is believed after a time, and no longer after a count of echoes.
 A queue of under 8 ms changes nothing.
+
+## On real relays
+
+`gray-machine`, on four cores of a shared machine. Each figure is one run, and every other term held.
+
+| Case | First wait, ms (limit 999) |
+|---|---|
+| Network, before | **1,769** |
+| Network, all but the closed trunk | **1,116** |
+| Network, now | 679, and 778 on another seed |
+| Only a narrow link, all but the closed trunk | 723 |
+| Wires | 567 |
+
+Two slow among eight did not set up on so few cores. On wires the slow machine's own players waited up to 9.9 s, where earlier runs had 7.5. Whether the rests or the closed trunk cause that is not known (F1610).
+`narrow-links` with a dip, at half its size, held once. Once its busiest relay later sent 1.214 times its steady traffic, where 1.2 is allowed (F1611). No relay was ailing in the run that held, and the other's logs were not kept.
