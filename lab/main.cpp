@@ -66,10 +66,10 @@ void add_relay(CLI::App& command, std::filesystem::path& relay) {
 void add_trial(CLI::App& app, int& status) {
   CLI::App* command = app.add_subcommand("trial", "Play a scenario on a real mesh, and check the promises");
   const auto io = std::make_shared<std::string>("sockets");
-  command->add_option("--io", *io, "xdp gives each relay a network namespace and a veth, and needs root")
-      ->check(CLI::IsMember({"sockets", "xdp"}));
-  const auto medium = std::make_shared<std::string>("veth");
-  command->add_option("--medium", *medium, "With --io xdp: card delivers players' packets as bare frames")
+  command->add_option("--io", *io, "xdp and raw need root, and a medium, which is veth unless given")
+      ->check(CLI::IsMember({"sockets", "raw", "xdp"}));
+  const auto medium = std::make_shared<std::string>();
+  command->add_option("--medium", *medium, "Gives each relay a network namespace. card needs --io xdp")
       ->check(CLI::IsMember({"veth", "card"}));
   const auto relay = std::make_shared<std::filesystem::path>();
   add_relay(*command, *relay);
@@ -80,10 +80,11 @@ void add_trial(CLI::App& app, int& status) {
     std::optional<VethNetwork> network;
     std::vector<unsigned> threads;
     for (const RelayPlan& plan : scenario.relays) threads.push_back(plan.threads);
-    if (*io == "xdp") network.emplace(threads, *medium == "card" ? kCard : kVeth);
+    if (*io != "sockets" || !medium->empty()) network.emplace(threads, *medium == "card" ? kCard : kVeth);
     if (network && *medium == "card") network->stop_polling_for_players();
     Venue venue = network ? network->venue() : Venue{};
     venue.other_relay = *relay;
+    if (network) venue.io = Venue::io_named(*io);
     const api::Json report = run_trial(scenario, {.out = arguments->out, .venue = venue});
     status = report.at("violations").empty() ? 0 : kPromiseBroken;
   });
@@ -312,6 +313,9 @@ void add_compare(CLI::App& app, int& status) {
   command->option_defaults()->always_capture_default();
   command->add_option("--medium", options->medium, "veth and card need root")
       ->check(CLI::IsMember(bench::BenchOptions{}.media));
+  command->add_option("--io", options->io, "On a veth, the old build's and the new one's")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"sockets", "raw", "xdp"}));
   add_game(*command, options->game);
   command->add_option("--matches", options->matches, "On each relay")->check(CLI::Range(1, 2000));
   command->add_option("--rounds", options->rounds, "Runs of both builds")->check(CLI::Range(1, 99));

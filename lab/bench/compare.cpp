@@ -28,7 +28,8 @@ api::Json run_build(const CompareOptions& options, std::size_t build, std::size_
     const bool apart = lab::core_count() >= 4 * kServers;
     const std::size_t first = apart ? place * kServers : 0;
     const Stage stage(medium_named(options.medium),
-                      {(apart ? 2 : 1) * kServers, {{first}, {first + 1}, {first + 2}}});
+                      {(apart ? 2 : 1) * kServers, {{first}, {first + 1}, {first + 2}}},
+                      lab::Venue::io_named(options.io[build]));
     const MeshLoad load{options.matches * kServers, false, options.game, options.relays[build], on_ready};
     const MeshMeasurement run = run_tidewater(stage, load, std::chrono::seconds(options.seconds), out);
     const double live = run.report.at("matches").at("mean_live");
@@ -100,11 +101,14 @@ api::Json sum_up(const api::Json& rounds) {
 }
 
 bool run_compare(const CompareOptions& options, std::ostream& log) {
+  if (options.medium != "veth" && options.io != CompareOptions{}.io)
+    throw std::runtime_error("--io needs --medium veth");
   api::Json rounds = api::Json::array();
   const auto save = [&] {
     const api::Json results{{"old", options.relays[0].string()},
                             {"new", options.relays[1].string()},
                             {"medium", options.medium},
+                            {"io", options.io},
                             {"mean", sum_up(rounds)},
                             {"rounds", rounds}};
     lab::write_whole_file(options.json, api::to_text(results, 2) + "\n");

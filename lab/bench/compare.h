@@ -14,6 +14,7 @@ struct CompareOptions {
   std::array<std::filesystem::path, 2> relays;  ///< The old build's `tidewater`, and the new one's.
   std::filesystem::path json;
   std::string medium = "loopback";
+  std::array<std::string, 2> io{"xdp", "xdp"};  ///< By build. Loopback has only sockets.
   GameChoice game;
   std::size_t matches = 30;  ///< On each relay.
   std::size_t rounds = 4;

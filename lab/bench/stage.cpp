@@ -9,13 +9,14 @@ Medium medium_named(std::string_view name) {
   return name == "card" ? Medium::kCard : Medium::kVeth;
 }
 
-Stage::Stage(Medium medium, const Seating& seating) : cores_(Cores::split(seating.cores)) {
+Stage::Stage(Medium medium, const Seating& seating, lab::Venue::Io io) : cores_(Cores::split(seating.cores)) {
   venue_.hosts.resize(seating.servers.size());
   if (medium != Medium::kLoopback) {
     using enum lab::VethNetwork::Delivery;
     std::vector<unsigned> queues;
     for (const auto& threads : seating.servers) queues.push_back(static_cast<unsigned>(threads.size()));
     venue_ = network_.emplace(queues, medium == Medium::kCard ? kCard : kVeth).venue();
+    venue_.io = io;
     for (const pid_t thread : network_->players_receive_threads()) pin(thread, cores_.players);
   }
   for (std::size_t server = 0; server < seating.servers.size(); ++server) {

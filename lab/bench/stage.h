@@ -24,7 +24,7 @@ struct Seating {
 /// the players' cores, and in their namespace.
 class Stage {
  public:
-  Stage(Medium medium, const Seating& seating);
+  Stage(Medium medium, const Seating& seating, lab::Venue::Io io = lab::Venue::Io::kXdp);
   Stage(const Stage&) = delete;
   Stage& operator=(const Stage&) = delete;
   ~Stage();

@@ -108,7 +108,8 @@ void LocalMesh::find_addresses(RelayNumber number) {
   entry.trunk_address = {venue_.lab_ip.ip, ports_.udp(ports)};
   entry.api = {host.ip.ip, ports_.tcp()};
   entry.api_plain_http = !is_loopback(entry.api);
-  entry.xdp_interface = host.xdp_interface;
+  if (venue_.io != Venue::Io::kSockets) entry.xdp_interface = host.xdp_interface;
+  entry.proves_xdp = venue_.io == Venue::Io::kRawSends;
 }
 
 void LocalMesh::prepare(const Scenario& scenario, const std::vector<RelayNumber>& own) {
@@ -154,6 +155,8 @@ void LocalMesh::kill_all() {
 std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
   const RelayEntry& entry = file_.relays[number];
   std::vector<std::string> words{venue_.relay_program(), "relay", "--name", entry.name};
+  if (venue_.io != Venue::Io::kXdp)
+    words.insert(words.begin(), {"/usr/bin/setpriv", "--inh-caps=-all", "--bounding-set=-all,+net_raw"});
   const auto add = [&](const std::string& option, const std::string& value) {
     words.insert(words.end(), {option, value});
   };
@@ -174,7 +177,7 @@ std::vector<std::string> LocalMesh::command_of(RelayNumber number) const {
   if (entry.api_plain_http) words.emplace_back("--api-plain-http");
   for (const int cpu : entry.cpus) add("--cpus", std::to_string(cpu));
   if (!entry.xdp_interface.empty()) {
-    add("--io", "xdp");
+    add("--io", entry.proves_xdp ? "auto" : "xdp");
     add("--interface", entry.xdp_interface);
   }
   return words;

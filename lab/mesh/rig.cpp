@@ -39,7 +39,10 @@ void Rig::await_readiness() {
   for (RelayNumber relay = 0; relay < latest.size(); ++relay) {
     if (mesh.is_running(relay)) started.push_back(relay);
   }
-  const auto lags = [&](RelayNumber relay) { return !latest[relay].ready || latest[relay].peers_down > 0; };
+  const auto lags = [&](RelayNumber relay) {
+    const bool unproved = latest[relay].uses_sockets && mesh.file().relays[relay].proves_xdp;
+    return !latest[relay].ready || latest[relay].peers_down > 0 || unproved;
+  };
   const Instant deadline = net::now() + kStartMax;
   while (std::ranges::any_of(started, lags) && net::now() < deadline) {
     net::sleep_until(net::now() + 20ms);
@@ -54,7 +57,7 @@ void Rig::await_readiness() {
   // On a backbone that is bad enough, some peer is always in doubt. That is for the trial to show.
   for (const RelayNumber relay : started) {
     if (latest[relay].uses_sockets && !mesh.file().relays[relay].xdp_interface.empty()) {
-      throw std::runtime_error("AF_XDP was refused; see " + mesh.log_of(relay).string());
+      throw std::runtime_error("a relay could only use sockets; see " + mesh.log_of(relay).string());
     }
     if (latest[relay].ready) continue;
     throw std::runtime_error(fmt::format("{} was not ready after {} s; see {}",

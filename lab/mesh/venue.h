@@ -22,6 +22,13 @@ struct Venue {
     std::vector<pid_t> receive_threads;
   };
 
+  /// How relays use their hosts' interfaces. But for AF_XDP they have only CAP_NET_RAW, as in a container.
+  enum class Io : std::uint8_t { kXdp, kRawSends, kSockets };
+  /// Of "xdp", "raw" and "sockets".
+  static Io io_named(std::string_view name) {
+    return name == "xdp" ? Io::kXdp : name == "raw" ? Io::kRawSends : Io::kSockets;
+  }
+
   /// The ends of a veth pair. What bots send into the near one reaches a host as a card would deliver it.
   struct Card {
     std::string near;
@@ -40,6 +47,7 @@ struct Venue {
   /// Another release's `tidewater`, with its games in ../lib. Empty for the one among `programs`.
   std::filesystem::path other_relay{};
   std::optional<Card> card{};
+  Io io = Io::kXdp;
 
   [[nodiscard]] Host host(std::size_t relay) const { return hosts.empty() ? Host{} : hosts.at(relay); }
   [[nodiscard]] std::filesystem::path programs_folder() const {

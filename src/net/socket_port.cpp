@@ -35,11 +35,7 @@ Descriptor open_socket(const Address& address, const SocketOptions& options) {
   checked(set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1), what);
   if (options.shares_port) checked(set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1), what);
   if (options.coalesce) checked(set_option(fd, IPPROTO_UDP, UDP_GRO, 1), what);
-  for (const auto& [forced, capped] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
-    if (set_option(fd, SOL_SOCKET, forced, options.buffer_bytes) < 0) {
-      checked(set_option(fd, SOL_SOCKET, capped, options.buffer_bytes), what);
-    }
-  }
+  for (const int buffer : {SO_RCVBUF, SO_SNDBUF}) ask_for_buffer(fd.get(), buffer, options.buffer_bytes);
   checked(bind(fd.get(), &local.any, local.size()), what);
   return fd;
 }
@@ -104,6 +100,12 @@ class SocketPort final : public Port {
 
 std::unique_ptr<Port> open_socket_port(const Address& bind, const SocketOptions& options) {
   return std::make_unique<SocketPort>(bind, options);
+}
+
+void ask_for_buffer(int socket, int buffer, int bytes) {
+  const int forced = buffer == SO_RCVBUF ? SO_RCVBUFFORCE : SO_SNDBUFFORCE;
+  if (setsockopt(socket, SOL_SOCKET, forced, &bytes, sizeof bytes) < 0)
+    checked(setsockopt(socket, SOL_SOCKET, buffer, &bytes, sizeof bytes), "cannot size a socket's buffer");
 }
 
 int granted_buffer_bytes(const Port& port) {

@@ -30,6 +30,9 @@ struct SocketOptions {
 /// Throws std::system_error, naming the address, if it cannot bind.
 std::unique_ptr<Port> open_socket_port(const Address& bind, const SocketOptions& options = {});
 
+/// Sets SO_RCVBUF or SO_SNDBUF, beyond the kernel's cap if the process may. Throws std::system_error.
+void ask_for_buffer(int socket, int buffer, int bytes);
+
 /// The receive buffer that the kernel granted to a port from open_socket_port().
 int granted_buffer_bytes(const Port& port);
 

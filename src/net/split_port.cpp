@@ -1,10 +1,9 @@
 #include "net/split_port.h"
 
-#include <array>
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
+#include "net/draft.h"
 #include "net/in_turn.h"
 #include "net/socket_port.h"
 
@@ -20,10 +19,8 @@ class SplitPort final : public Port {
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
-    TW_CHECK(size <= buffer_.size());
     pass_on();
-    draft_ = {to, std::span(buffer_).first(size), not_after};
-    return draft_.bytes;
+    return draft_.begin(to, size, not_after);
   }
 
   Batch receive() override {
@@ -69,21 +66,14 @@ class SplitPort final : public Port {
   }
 
  private:
-  /// A datagram's port is known only once it has been written.
-  struct Draft {
-    Address to;
-    ByteSpan bytes;
-    Instant not_after;
-  };
-
   [[nodiscard]] Port& port_for(ByteView bytes) const {
     return !bytes.empty() && bytes[0] == inner_kind_ ? *inner_ : *outer_;
   }
 
   void pass_on() {
-    const ByteView bytes = std::exchange(draft_.bytes, {});
-    if (!bytes.empty())
-      std::ranges::copy(bytes, port_for(bytes).datagram(draft_.to, bytes.size(), draft_.not_after).begin());
+    draft_.pass_on([this](std::uint8_t kind, const Address& to, std::size_t size, Instant not_after) {
+      return port_for({&kind, 1}).datagram(to, size, not_after);
+    });
   }
 
   Batch read(Port& port, std::vector<Datagram>& kept) {
@@ -103,7 +93,6 @@ class SplitPort final : public Port {
   std::unique_ptr<Port> inner_;
   std::uint8_t inner_kind_;
   Draft draft_;
-  std::array<std::uint8_t, kPayloadBytesMax> buffer_{};
   std::vector<Datagram> from_outer_;
   std::vector<Datagram> from_inner_;
   InTurn in_turn_{2 * kSocketBatchMax};

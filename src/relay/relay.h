@@ -34,8 +34,8 @@ class RelayProcess {
   };
 
   struct Io {
-    std::string back_end;                   ///< "sockets", "xdp-copy" or "xdp-zero-copy".
-    std::string refusal;                    ///< Why it is on sockets, if it was asked for AF_XDP.
+    std::string back_end;                   ///< "sockets", "raw-sends", or an XdpPorts::mode.
+    std::string refusal;                    ///< Why it lacks AF_XDP, if that needs mending.
     std::vector<net::PortCounters> shards;  ///< Up to a second old.
   };
 

@@ -130,10 +130,10 @@ bool driver_sends_xdp_frames(unsigned interface_index) try {
   return false;
 }
 
-RouteWatcher::RouteWatcher(Interface interface, const Address& bind, Diverter& diverter)
+RouteWatcher::RouteWatcher(Interface interface, const Address& bind, Review review)
     : interface_(std::move(interface)),
       bind_(bind),
-      diverter_(diverter),
+      review_(std::move(review)),
       announcements_(open_netlink(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE |
                                                      RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
                                                      RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR)) {
@@ -172,12 +172,12 @@ void RouteWatcher::refresh() {
   Routing routing;
   try {
     const Interface now = Interface::find(interface_.name, bind_);
-    diverter_.set_addresses(now.addresses);
     routing = {.hops = read_next_hops(interface_.index),
                .mac = now.mac,
                .ipv4 = only_address(now, true),
                .ipv6 = only_address(now, false),
                .sends_xdp_frames = driver_sends_xdp_frames(interface_.index)};
+    if (!review_(now)) routing = {};
   } catch (const std::runtime_error&) {
     routing = {};  // The interface or its address is gone, so all sending is left to the kernel.
   }

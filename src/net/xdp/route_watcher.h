@@ -1,12 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
 
 #include "net/doorbell.h"
-#include "net/xdp/diverter.h"
 #include "net/xdp/next_hops.h"
 
 struct mnl_socket;
@@ -38,8 +38,11 @@ struct Routing {
 /// A thread that reads an interface's addresses and routes again whenever the kernel announces a change.
 class RouteWatcher {
  public:
-  /// It keeps `diverter`'s addresses up to date too. Throws std::system_error.
-  RouteWatcher(Interface interface, const Address& bind, Diverter& diverter);
+  /// Is shown the interface at each reading, and says whether packets may go round the kernel.
+  using Review = std::function<bool(const Interface&)>;
+
+  /// Throws std::system_error.
+  RouteWatcher(Interface interface, const Address& bind, Review review);
   ~RouteWatcher();
 
   /// Brings a copy up to date if that takes no waiting. Start `version` at 0.
@@ -52,7 +55,7 @@ class RouteWatcher {
 
   const Interface interface_;  ///< As it was at first.
   Address bind_;
-  Diverter& diverter_;
+  Review review_;
   std::shared_ptr<mnl_socket> announcements_;
   std::mutex mutex_;
   Routing routing_;

@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
-#include "base/check.h"
 #include "net/clock.h"
 #include "net/in_turn.h"
 #include "net/socket_port.h"
+#include "net/xdp/addresser.h"
 #include "net/xdp/diverter.h"
 #include "net/xdp/frame_exchange.h"
 #include "net/xdp/packet.h"
 #include "net/xdp/receive_ring.h"
-#include "net/xdp/route_watcher.h"
 #include "net/xdp/send_queue.h"
 
 namespace tw::net {
@@ -22,7 +21,10 @@ struct Attachment {
   Attachment(const std::string& name, const Address& first, unsigned shards)
       : interface(Interface::find(name, first)),
         diverter(first.port, shards),
-        routes(interface, first, diverter) {}
+        routes(interface, first, [this](const Interface& now) {
+          diverter.set_addresses(now.addresses);
+          return true;
+        }) {}
 
   const Interface interface;
   Diverter diverter;
@@ -85,7 +87,7 @@ class XdpPort final : public Port, private FastPath {
     }
     // A driver that does not copy has no cheaper way, and nor has the kernel above the driver.
     may_exchange_ = queue_ && attachment_->in_driver && !zero_copy();
-    attachment_->routes.update(routing_, routing_version_);
+    addresser_.follow_routes();
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
@@ -95,14 +97,9 @@ class XdpPort final : public Port, private FastPath {
   FastPath* fast_path() override { return options_.answer_kind != 0 ? this : nullptr; }
 
   ByteSpan fast_datagram(const Address& to, std::size_t size, Instant not_after) {
-    TW_CHECK(size <= kPayloadBytesMax);
-    const NextHops::Hop hop = queue_ && queue_->moves() ? routing_.hops.find(to) : NextHops::Hop{};
-    const LocalAddresses::Ip* const source = hop.mac != nullptr ? source_for(to, hop) : nullptr;
-    const std::size_t headers = headers_bytes(to);
-    const ByteSpan packet = source != nullptr ? room_for(headers + size, not_after) : ByteSpan{};
-    if (packet.empty()) return kernel_->datagram(to, size, not_after);
-    write_headers({routing_.mac, *hop.mac, {*source, bind_.port}, to}, packet);
-    return packet.subspan(headers);
+    const auto room = [&](std::size_t bytes) { return room_for(bytes, not_after); };
+    const auto payload = queue_ && queue_->moves() ? addresser_.begin(to, size, room) : std::nullopt;
+    return payload ? *payload : kernel_->datagram(to, size, not_after);
   }
 
   void flush() override {
@@ -112,7 +109,7 @@ class XdpPort final : public Port, private FastPath {
   }
 
   Lingering flush_by(Instant latest) override {
-    exchanging_ = trusted_ && may_exchange_ && routing_.sends_xdp_frames;
+    exchanging_ = trusted_ && may_exchange_ && addresser_.routing().sends_xdp_frames;
     const Lingering group = frame_exchange_.close_group(latest);
     frame_exchange_.settle(now());
     flush_the_rest();
@@ -196,16 +193,6 @@ class XdpPort final : public Port, private FastPath {
     return __atomic_load_n(&attachment_->diverter.frame_exchange(shard_).overflowed, __ATOMIC_RELAXED);
   }
 
-  /// The one that the kernel would use, if that is known.
-  [[nodiscard]] const LocalAddresses::Ip* source_for(const Address& to, const NextHops::Hop& hop) const {
-    if (!wildcard_) return &bind_.ip;
-    if (to.local != 0) return &(*locals_)[to.local];
-    if (bind_.is_v4() && !to.is_v4()) return nullptr;
-    if (hop.source != nullptr) return &hop.source->ip;
-    const std::optional<Address>& only = to.is_v4() ? routing_.ipv4 : routing_.ipv6;
-    return only ? &only->ip : nullptr;
-  }
-
   ByteSpan room_for(std::size_t size, Instant not_after) {
     const ByteSpan berth =
         exchanging_ && not_after != kNever ? frame_exchange_.add(size, not_after) : ByteSpan{};
@@ -216,7 +203,7 @@ class XdpPort final : public Port, private FastPath {
     if (queue_) queue_->flush();
     kernel_->flush();
     if (frame_exchange_.has_taken_back()) frame_exchange_.sent_the_rest(now());
-    attachment_->routes.update(routing_, routing_version_);
+    addresser_.follow_routes();
   }
 
   Batch receive_from_socket() {
@@ -263,8 +250,7 @@ class XdpPort final : public Port, private FastPath {
   bool may_exchange_ = false;
   bool exchanging_ = false;  ///< Only for a caller whose last flush could wait.
   mutable Descriptor either_;
-  Routing routing_;
-  std::uint64_t routing_version_ = 0;
+  Addresser addresser_{bind_, *locals_, attachment_->routes};
 
   InTurn in_turn_{ReceiveRing::kBatch + kSocketBatchMax};
   std::vector<Datagram> datagrams_;  ///< The ring's.
