@@ -34,17 +34,20 @@ players = [{ name = "wired", link = { delay_ms = 3, jitter_ms = 2 } }]
     return report;
   }
 
-  /// Once play is under way, London's interface drops what it sends to `prefix` round the IP stack.
-  void break_in_play(const std::string& prefix) {
+  /// Once play is under way, every host drops what it sends to `prefix` round the IP stack.
+  void expect_play_despite_dropping(const std::string& prefix) {
     options.on_timing = [this, prefix](bool starting) {
-      const VethNetwork::Host& london = network->hosts()[0];
       if (!starting) return;
-      london.space.run(fmt::format(R"(nft '
+      for (const VethNetwork::Host& host : network->hosts()) {
+        host.space.run(fmt::format(R"(nft '
         add table ip t; add chain ip t c {{ type filter hook output priority 0; }}; add rule ip t c mark set 1
         add table netdev t; add chain netdev t c {{ type filter hook egress device {} priority 0; }}
         add rule netdev t c ip daddr {} ip protocol udp mark 0 drop')",
-                                   london.interface, prefix));
+                                   host.interface, prefix));
+      }
     };
+    EXPECT_GT(play("")["players"]["wired"]["frames_per_s"], 20);
+    EXPECT_THAT(log_of("london-1"), testing::HasSubstr("xdp_failed"));
   }
 
   std::string log_of(const std::string& relay) const {
@@ -66,16 +69,12 @@ TEST_F(RawSendsTrial, AKillKeepsThePromises) {
   }
 }
 
-TEST_F(RawSendsTrial, ABrokenPathIsLeft) {
-  break_in_play("0.0.0.0/0");
-  play("");
-  EXPECT_THAT(log_of("london-1"), testing::HasSubstr("xdp_failed"));
+TEST_F(RawSendsTrial, PlayGoesOnBySocketsWhenEveryRelaysPathBreaks) {
+  expect_play_despite_dropping("0.0.0.0/0");
 }
 
-TEST_F(RawSendsTrial, SoIsOneThatOnlyPlayersMiss) {
-  break_in_play("10.78.0.0/16");
-  play("");
-  EXPECT_THAT(log_of("london-1"), testing::HasSubstr("xdp_failed"));
+TEST_F(RawSendsTrial, AndWhenOnlyPlayersMissIt) {
+  expect_play_despite_dropping("10.78.0.0/16");
 }
 
 }  // namespace
