@@ -76,7 +76,7 @@ void Sheaves::review_source(Instant now) {
   // One that has gone may since have given more to the rest.
   if (std::exchange(members_, others) != others) exhausted_.clear();
   if (const auto last = std::ranges::find(others, source_); last != others.end())
-    std::ranges::rotate(others, last + 1);
+    std::rotate(others.begin(), last + 1, others.end());
   std::erase_if(others,
                 [&](SeatId seat) { return seat == group_.self() || Seating::is_in(exhausted_, seat); });
   if (others.empty()) group_.condition.lacks_pieces = false;

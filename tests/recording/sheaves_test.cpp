@@ -139,5 +139,28 @@ TEST_F(Fetching, AsksAgainOfASeatThatGainedMoreFromOneThatHasGone) {
   EXPECT_EQ(seats[1].reached(), kEnd);
 }
 
+TEST_F(Fetching, BeginsAgainWithANewSourceWhosePiecesAreCutElsewhere) {
+  // Seat 2 has a piece of its own, which spans the end of the snapshot's sheaf.
+  const Position had = seats[1].reached();
+  Member& other = seats[2];
+  other.cuts.clear();
+  other.group.condition.lacks_pieces = false;
+  Bytes pieces;
+  Writer{pieces}(Label{recorded_id(1), {had - 1, had + 1}}, Bytes(10));
+  other.tape.inherit(pieces);
+  seats[0].is_dead = true;
+  run_for(10s);
+  EXPECT_FALSE(lacks(1));
+  EXPECT_EQ(seats[1].reached(), had + 1);
+}
+
+TEST_F(Fetching, IsNotToldThatThereIsNoMoreByASeatThatIsBehind) {
+  seats[0].is_dead = true;
+  seats[2].group.condition.lacks_pieces = false;
+  seats[1].sheaves.follow({.index = kLast + 1, .sheaf = {.more_from = 1}}, now);
+  run_for(10s);
+  EXPECT_TRUE(lacks(1));
+}
+
 }  // namespace
 }  // namespace tw::recording
