@@ -19,7 +19,7 @@ on four cores of a busy machine, with the bots. Figures are microseconds for a m
 
 So a leader's tick costs 0.85 to 0.90 of what it did, and the mesh's 0.90 to 0.98. Standbys gain nothing, and at this light load they are a third of the total.
 By `perf`, at 45 matches, a player's datagram costs about 4.7 µs by UDP, 2.6 by AF_PACKET and 1.4 to 1.6 by AF_XDP. A tenth of the UDP figure is a BPF hook of that machine's own.
-`compare --io sockets,raw` on the same four cores had no room for its matches, so none of its rounds counted.
+`compare --io sockets,raw` on the same four cores had no room for 15 matches a relay. With 8, where fixed costs rule, its one round of three that counted gave 0.97.
 
 The plan was to reuse `SendQueue`, and it is the faster by about 8 µs a tick. It was not kept:
 
@@ -72,7 +72,7 @@ Samples of a leading thread with raw sends, unpinned, at 70 matches:
 |---|---|---|
 | `sendmmsg` | 33% | A third of it allocates buffers, which the lab's other core has just freed |
 | `recvmmsg` | 19% | Stamps and control messages are under a tenth of it, and the rewind needs the stamps |
-| `sched_setaffinity` | 4% | `ProcessHost::Core` pins and frees the thread for each batch (F1552). `cpus` avoids it. Staying pinned through a sleep would keep a thread from waking on a free core |
+| `sched_setaffinity` | 4% | `ProcessHost::Core` pins and frees the thread about once a beat (F1552). `cpus` avoids it. Staying pinned through a sleep would keep a thread from waking on a free core |
 | Waking and awaiting children | 3% | |
 | The rest | 1% | |
 
