@@ -9,7 +9,7 @@ Real relays on three cores of a busy machine, by a model that wrote none of the 
 | F1570 | Limits on addresses or on the size of files kept children from starting | [Mended](the-way-to-the-child.md) |
 | F1571 | A seat gave up fetching though another had gained the pieces | [Mended](F263-pieces-waited-while-seats-changed.md) |
 | F1572 | clang 14 could not compile `sheaves.cpp` | Mended |
-| F1573 | Most results of Crates are `doubtful`, and so not `checked`, once the authority has changed in the faults below: 14 of 15, and 8 of 10 before | Open. It has the documented form, but whether each doubt is needed was not traced |
+| F1573 | Most results of Crates are `doubtful`, and so not `checked`, once the authority has changed in the faults below: 14 of 15, and 9 of 11 before | Open. It has the documented form, but whether each doubt is needed was not traced |
 
 ## The way to a process
 
@@ -50,4 +50,4 @@ The faults of `scenarios/failover.toml`, with one thread a relay. The lab called
 | Crates, 30 matches | 9 and 9 of 39 | 3 of 39 |
 | Crates, 8 matches, two seeds | 1 of 9 and 4 of 10 | 4 of 9 and 6 of 10 |
 
-In the last row every unchecked result was `doubtful` (F1573), and every match that kept its authority was `checked`. The faults hit the busiest relay, so they met 15 matches now and 10 before.
+In the last row every unchecked result was `doubtful` (F1573), and every match that kept its authority was `checked`. The faults hit the busiest relay, so they met 15 matches now and 11 before.
