@@ -79,6 +79,20 @@ TEST(Overload, ASpikeDoesNotLeaveABusyShardSlowed) {
   story.conclude();
 }
 
+TEST(Overload, F1590NorOneThatIsNearlyFull) {
+  Story story;
+  const Player& player = *story.play(pinned(2)).players[0];
+  add_reading(story, 0.89, 5s, 10us);
+  add_reading(story, 0.12, 1s, 10us);
+  story.run_for(700ms);
+  EXPECT_EQ(slowed_matches(story), 1U);
+  story.run_for(1500ms);
+  EXPECT_GE(story.during(1s, player).frames, story.layout.rules.tick_rate - 3);
+  EXPECT_EQ(slowed_matches(story), 0U);
+  EXPECT_GT(story.loads().at(0).busy, 0.9);
+  story.conclude();
+}
+
 /// Matches at "a" that take all of its shard's time when a datagram takes 40 us to read.
 std::size_t fill(Story& story) {
   constexpr std::size_t kMatches = 16;
