@@ -58,6 +58,11 @@ void KernelReceivers::list_threads() {
   }
 }
 
+bool KernelReceivers::are_hidden() {
+  list_threads();
+  return threads_.empty();
+}
+
 std::optional<double> KernelReceivers::take_work(std::span<const int> cpus, Instant now) {
   if (calls_++ % kCallsPerListing == 0) list_threads();
   Duration work{};

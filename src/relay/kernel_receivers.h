@@ -20,6 +20,8 @@ class KernelReceivers {
   /// In cores, since the last call, by those that may run on any of `cpus`. Nothing if that is not known, as
   /// in a container, which hides the kernel's threads.
   [[nodiscard]] std::optional<double> take_work(std::span<const int> cpus, Instant now);
+  /// Then their work will never be known.
+  [[nodiscard]] bool are_hidden();
 
  private:
   struct Thread {

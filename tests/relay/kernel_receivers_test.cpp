@@ -26,6 +26,7 @@ class KernelReceiversTest : public testing::Test {
     write("2/task/2/children", self_);
     write(self_ + "/comm", name);
     KernelReceivers receivers(proc_);
+    EXPECT_EQ(KernelReceivers(proc_).are_hidden(), parent != "kthreadd");
     EXPECT_EQ(receivers.take_work(cpus, Instant{1s}), std::nullopt);
     const Duration enough = net::thread_cpu_time() + 10ms;
     while (net::thread_cpu_time() < enough) continue;
