@@ -49,6 +49,24 @@ TEST(Entries, HoldNoSeatAndTheMatchStaysPut) {
   EXPECT_TRUE(story.run_until([&] { return match.players[0]->experience().closed == TW_CLOSE_SAVED; }, 5s));
 }
 
+TEST(Entries, F1612TakeOverFromANamedRelayThatDoesNotLead) {
+  constexpr Node kNamed = 0;
+  Story story(with_entries());
+  MatchPlan plan = entering(4);
+  plan.entries = {"a1", "a"};
+  plan.pin = "b";
+  const Fixture& match = story.play(plan);
+  ASSERT_THAT(match.roll().newest().seats, testing::Contains(story.mesh->relays[kNamed].id));
+  std::size_t detoured = 0;
+  story.network.on_send = [&, tap = story.network.on_send](const Datagram& datagram) {
+    detoured += node_of(datagram.from) >= story.machines.size() && node_of(datagram.to) == kNamed ? 1 : 0;
+    tap(datagram);
+  };
+  for (const auto& player : match.players) story.expect_smooth_play(*player);
+  EXPECT_EQ(story.tally.handoffs, 0);
+  EXPECT_EQ(detoured, 0);
+}
+
 TEST(Entries, BringTheFinalStateThoughAllRestartAsTheMatchEnds) {
   for (const Duration down_for : {100ms, 1000ms}) {
     SCOPED_TRACE(to_ms(down_for));
