@@ -77,6 +77,8 @@ TEST(Vitals, AQuarantineEndsWithItsSymptomsIfTheOthersNeedTheRoom) {
   patient.others.pressed = 3;
   EXPECT_EQ(patient.until(false, 1), 1h);
   EXPECT_LT(patient.until(false, 0), 10s);
+  patient.until(true, 1);
+  EXPECT_GT(patient.until(false, 0), 1min) << "a narrow link would be filled and fled for ever";
 }
 
 /// The sites with a relay that calls itself ailing.
@@ -87,6 +89,24 @@ std::set<std::string> ailing_sites(World& world) {
       sites.insert(world.site_of(relay.id));
   }
   return sites;
+}
+
+/// Their reserves keep full relays far from being pressed.
+TEST(Vitals, F1613AShortAilmentEndsSoonInAMeshThatRefusesMatches) {
+  World world;
+  for (std::size_t created = 1; created > 0;) {
+    created = 0;
+    for (const Relay& relay : world.mesh().relays)
+      created += created_in(world.surge(world.site_of(relay.id), 20));
+    world.run_for(2s);
+  }
+  const RelayId london = world.relay_at("london");
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    if (relay == london) load.longest_wait = 40ms;
+  };
+  ASSERT_TRUE(world.run_until([&] { return ailing_sites(world).contains("london"); }, 10s));
+  world.shards().meddle = nullptr;
+  EXPECT_TRUE(world.run_until([&] { return ailing_sites(world).empty(); }, 25s));
 }
 
 TEST(Vitals, F1530ALargeSitesBadLineIsNotBlamedOnTheSmallSites) {

@@ -113,7 +113,8 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
   if (symptoms_.ailment != Ailment::kNone) {
     const bool one_too_many = others.ailing_first > 0 && !is_in_the_third(others.ailing_first);
     if (one_too_many) quarantine_ /= 2;
-    const bool is_needed = 2 * others.pressed > others.size - others.ailing;
+    // Only once, or a link that stays narrow would be filled and fled by turns.
+    const bool is_needed = quarantine_ == kQuarantineMin && 2 * others.pressed > others.size - others.ailing;
     if (one_too_many || ((now >= retried_at_ || is_needed) && evidence_ == Duration{})) {
       symptoms_.ailment = Ailment::kNone;
       retried_at_ = now;
