@@ -85,5 +85,5 @@ Without waves the median start fell from 1.8 to 0.6 s, and no more were admitted
 On the mock mesh, with no waves for a known game, a link was booked to 99%, and survivors to 79% where 77 is allowed. [Shorter waves](tried/shorter-waves-for-a-known-game.patch), of 200, 300 or 400 ms for 500, still overbooked the neighbours of a large site.
 Room would have to be granted by its owner, and not read from beacons.
 
-**F1590, not mended.** Once a shard on AF_XDP slows its matches, they can stay slowed for seconds with 40% of frames late, where at 97 to 99% busy the scheduler alone had 7 to 10% late. Frames are cheap there, so slowing saves little.
+**F1590, [since mended](F1590-thinning-outlives-its-cause.md).** Once a shard on AF_XDP slows its matches, they can stay slowed for seconds with 40% of frames late, where at 97 to 99% busy the scheduler alone had 7 to 10% late. Frames are cheap there, so slowing saves little.
 It was seen only at limits of 88% and more.
