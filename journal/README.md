@@ -63,6 +63,9 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [secret-rotation.md](secret-rotation.md) | Changing the mesh secret while matches run |
 | [spectators.md](spectators.md) | Serving spectators from the log, at no cost to players |
 | [whole-world.md](whole-world.md) | A client that predicts the whole world |
+| [events-for-older-clients.md](events-for-older-clients.md) | Why older clients' events could not be dropped |
+| [fewer-trunk-packets.md](fewer-trunk-packets.md) | Aliases for forwarded datagrams, and waiting for the last datagram in time |
+| [one-blob.md](one-blob.md) | One way to send something large between relays |
 
 ## The mesh and its data
 
@@ -120,6 +123,13 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [engines-with-a-heap.md](engines-with-a-heap.md) | How a game with a heap, or a large state, is held |
 | [once-for-a-match.md](once-for-a-match.md) | Doing a tick's work once for a match |
 | [where-a-paid-core-goes.md](where-a-paid-core-goes.md) | From a busy core to a paid one |
+| [one-row-for-each-player.md](one-row-for-each-player.md) | A player's hot state in one row, and the cipher in batches |
+| [cold-memory-in-a-tick.md](cold-memory-in-a-tick.md) | What a tick waits for, in the log and the ledger |
+| [the-way-to-the-child.md](the-way-to-the-child.md) | What a call to a game's process costs |
+| [real-games.md](real-games.md) | What Box2D and a 128 Hz shooter pay beside their own steps |
+| [keeping-time-on-a-full-core.md](keeping-time-on-a-full-core.md) | How full a core can be, and still keep time |
+| [trained-build.md](trained-build.md) | Compiling a tick by a profile of itself |
+| [raw-sends.md](raw-sends.md) | Sending with only `CAP_NET_RAW` |
 
 ## Checking and measuring
 
@@ -157,3 +167,5 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [figures-of-0.3.0.md](figures-of-0.3.0.md) | What release 0.3.0 measured, beside 0.2.1 and the baseline |
 | [holding-the-launch.md](holding-the-launch.md) | A region and the launch, on real machines |
 | [F422-guests.md](F422-guests.md) | Why one full region drained the others |
+| [judging-the-launch.md](judging-the-launch.md) | The launch's terms, and its bill |
+| [one-region.md](one-region.md) | One region on real machines, by those terms |
