@@ -83,6 +83,27 @@ TEST_F(RawSends, OneThatIsLateOrRefusedCostsNoOtherItsTurn) {
   EXPECT_EQ(port.counters().unsent, 1U);
 }
 
+/// The kernel unbinds a packet socket then, though the interface keeps its index and the routes fit again.
+TEST_F(RawSends, AnInterfaceThatLeftTheNamespaceAndCameBackIsUsedAgain) {
+  net::Port& port = open_trusted();
+  const auto elsewhere = lab::NetworkNamespace::make();
+  const auto move_to = [&](const lab::NetworkNamespace& space) {
+    return fmt::format("ip link set {} netns /proc/{}/fd/{}", host().interface, getpid(), space.descriptor());
+  };
+  host().space.run(move_to(elsewhere));
+  elsewhere.run(move_to(host().space));
+  host().space.run(fmt::format(
+      "ip link set {0} up; ip address add 10.91.1.2/24 dev {0}; ip route add default via 10.91.1.1",
+      host().interface));
+  const std::uint64_t before = port.fast_path()->diverted();
+  for (const Instant give_up = net::now() + kPatience; port.fast_path()->diverted() == before;) {
+    ASSERT_LT(net::now(), give_up);
+    send_now(port, player->address(), pattern(9));
+    net::sleep_until(net::now() + 5ms);
+  }
+  send_until(true, port, *net::open_socket_port(VethNetwork::lab_ipv4()));
+}
+
 /// Peers and most players would not notice: only those who came by port 443.
 TEST_F(RawSends, APortThatTheHostRedirectsIsAnsweredThroughTheKernel) {
   net::Port& port = open_trusted();

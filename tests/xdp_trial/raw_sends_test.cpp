@@ -36,6 +36,11 @@ players = [{ name = "wired", link = { delay_ms = 3, jitter_ms = 2 } }]
 
   /// Once play is under way, every host drops what it sends to `prefix` round the IP stack.
   void expect_play_despite_dropping(const std::string& prefix) {
+    try {
+      network->players().run("nft list tables");
+    } catch (const std::runtime_error&) {
+      GTEST_SKIP() << "it needs nftables";
+    }
     options.on_timing = [this, prefix](bool starting) {
       if (!starting) return;
       for (const VethNetwork::Host& host : network->hosts()) {

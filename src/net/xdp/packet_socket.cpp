@@ -9,12 +9,16 @@ namespace tw::net {
 PacketSocket::PacketSocket(const Interface& interface)
     : socket_(checked(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                       "cannot open a packet socket, which needs CAP_NET_RAW")),
+      interface_index_(static_cast<int>(interface.index)),
       buffer_(kBatch * (kIpv6HeadersBytes + kPayloadBytesMax)) {
   ask_for_buffer(socket_.get(), SO_SNDBUF, SocketOptions{}.buffer_bytes);
+  checked(attach(), "cannot send packets by " + interface.name);
+}
+
+int PacketSocket::attach() {
   // With no protocol it is handed no packet, and the kernel reads that of each one sent from its header.
-  const sockaddr_ll link{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(interface.index)};
-  checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link), sizeof link),
-          "cannot send packets by " + interface.name);
+  const sockaddr_ll link{.sll_family = AF_PACKET, .sll_ifindex = interface_index_};
+  return bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link), sizeof link);
 }
 
 ByteSpan PacketSocket::add(std::size_t size, Instant not_after) {
@@ -36,6 +40,8 @@ void PacketSocket::flush() {
     while (end < count_ && deadlines_[end] >= leaving) ++end;
     const int sent =
         end > first ? sendmmsg(socket_.get(), &messages_[first], static_cast<unsigned>(end - first), 0) : 0;
+    // The kernel unbinds a socket whose interface leaves the namespace, even if it comes back.
+    if (sent < 0 && errno == ENXIO) attach();
     const auto done = static_cast<std::size_t>(std::max(sent, 1));
     (sent > 0 ? counters_.sent : end > first ? counters_.unsent : counters_.expired) += done;
     first += done;

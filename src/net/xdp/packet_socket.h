@@ -27,7 +27,11 @@ class PacketSocket {
  private:
   static constexpr std::size_t kBatch = 64;
 
+  /// Returns as bind(2) does.
+  int attach();
+
   Descriptor socket_;
+  int interface_index_;
   Bytes buffer_;
   std::size_t used_bytes_ = 0;
   std::size_t count_ = 0;
