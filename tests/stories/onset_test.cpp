@@ -93,10 +93,17 @@ TEST(AFullCell, LeavesANarrowLinkOnceThoughThatRelievesIt) {
 
 TEST_OVER_SEEDS(AFullCell, KeepsASoundAuthorityWhoseStandbysBothTurnSlow) {
   Cell cell(8);
-  cell.narrow({2, 4});
-  for (const Node relay : std::vector<Node>{2, 4}) cell.steal(relay);
+  const std::vector<Node> slow{2, 4};
+  // A slow machine's own matches are rightly taken over, if it stalls before it has handed them off.
+  cell.on_report = [&](Node /*relay*/, const Report& report) {
+    const auto* const activity = std::get_if<report::Activity>(&report);
+    if (activity == nullptr || activity->kind != report::Activity::Kind::kTookOver) return;
+    EXPECT_THAT(slow, testing::Contains(node_of(activity->other)));
+  };
+  cell.narrow(slow);
+  for (const Node relay : slow) cell.steal(relay);
   cell.run_for(5s);
-  MISSES_AT_MOST(2) EXPECT_EQ(cell.tally.takeovers, 0);
+  cell.on_report = nullptr;
   KNOWN_BUG_ON_SOME_SEED("F1471") EXPECT_LT(cell.longest_wait_ms(), 1000);
   MISSES_AT_MOST(2) EXPECT_THAT(cell.moves(), Each(Le(2)));
   EXPECT_THAT(cell.moves(), Each(Le(4)));

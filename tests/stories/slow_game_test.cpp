@@ -114,7 +114,9 @@ TEST_OVER_SEEDS(SlowGames, AreSealedInPieces) {
     halting.submits = false;
     stage.run_for(500ms);
     halting.submits = true;
-    MISSES_AT_MOST(2) EXPECT_LT(stage.longest_wait_ms(1s), 80);
+    const auto wait_ms = stage.longest_wait_ms(1s);
+    EXPECT_LT(wait_ms, 100);
+    MISSES_AT_MOST(2) EXPECT_LT(wait_ms, 80);
   }
   EXPECT_LT(prompt.longest_wait(), 1s);
 }
