@@ -57,7 +57,7 @@ A third of what those links carry is the control plane's, which takes the slow r
 ## Cost
 
 A route that grows by 100 ms has its trunk rest for 12 ms, until it is believed in 30 to 60 s. Fewer pulses then cross, so a longer route is believed after a time, and no longer after a count of echoes.
-A queue of under 8 ms changes nothing.
+A queue of under 96 ms [changes nothing](tried-again-log.md).
 
 ## On real relays
 

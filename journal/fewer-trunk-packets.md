@@ -87,7 +87,7 @@ Fetching a datagram's aliases before reading them took the authority's part from
 ## Stories that were drawn again
 
 Two failed, and are now judged over seeds. With and without the waits, `F632IsNotPassedAround...` failed on 8 and 8 of 48 seeds, and `KeepsASoundAuthority...` on 4 and 2 of 16.
-In the second, two slow standbys take up to 12 matches from a sound authority (**F1600**, not traced).
+In the second, up to 12 matches are taken over (F1600). They proved to be [a slow machine's own](tried-again-log.md).
 
 Two more failed on one build and passed on the next, and are unchanged. `OneThatAProbeForBytesMeets...` also fails without the waits, on other seeds. `F621NorDo...` failed on 1 of 49 seeds with them, and on none of 151 without.
 Its links are sized by its own traffic, so saving bytes narrows them, and results that lose a piece go again only after a second.
