@@ -27,14 +27,15 @@ TrunkCount sent_on_trunks(World& world, Node from, Duration span) {
   return count;
 }
 
-/// Ten players on Wi-Fi come in at site "b", for a match that is led at "a".
+/// Ten players come in at site "b", for a match that is led at "a".
 class ThroughAnEntry : public Story {
  public:
   static constexpr Node kEntry = 2;
 
-  explicit ThroughAnEntry(Duration trunk_jitter) : Story(mesh_with(trunk_jitter)) {
-    match = &play(
-        {.entrants = {10, Entrant{{8, -2}, {.delay = 4ms, .jitter = 12ms}}}, .pin = "a", .entries = {"b"}});
+  explicit ThroughAnEntry(Duration trunk_jitter, const lab::Link& access = {.delay = 4ms, .jitter = 12ms},
+                          const Habits& habits = {})
+      : Story(mesh_with(trunk_jitter)) {
+    match = &play({.entrants = {10, Entrant{{8, -2}, access, habits}}, .pin = "a", .entries = {"b"}});
     run_for(3s);
   }
 
@@ -79,6 +80,24 @@ TEST(SharedDatagrams, InputsThatWaitAreNoLaterHoweverTheTrunkJitters) {
     // Clients aim at one in twenty, with 2 ms to spare.
     EXPECT_LT((after.first - before.first) / (after.second - before.second), jitter < 5ms ? 0.005 : 0.05)
         << to_us(jitter);
+  }
+}
+
+TEST(SharedDatagrams, F1601APlayerNearTheWindowsEndKeepsItsMargin) {
+  for (const Duration late_by : {132ms, 137ms}) {
+    ThroughAnEntry story(200us, {.delay = 4ms, .jitter = 1ms}, {.late_by = late_by});
+    const auto lost = [&] {
+      std::uint32_t sum = 0;
+      for (const auto& player : story.match->players)
+        sum += player->experience().verdicts - player->experience().on_tick;
+      return sum;
+    };
+    const std::uint32_t before = lost();
+    // Too seldom for the soundings to show it, and too little to put an input past its window.
+    story.network.reorder(ThroughAnEntry::kEntry, 0, {.share = 0.03, .hold_max = 8ms}, true);
+    story.run_for(10s);
+    EXPECT_EQ(lost(), before) << to_ms(late_by);
+    EXPECT_GT(story.rewound().first, 10 * 600);
   }
 }
 

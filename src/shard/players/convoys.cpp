@@ -1,10 +1,34 @@
 #include "shard/players/convoys.h"
 
+#include "protocol/terms.h"
+
 namespace tw {
+namespace {
+
+/// A trunk with a longer queue may be what makes players late, and more datagrams would lengthen it.
+constexpr Duration kQueueToHurryMax = 20ms;
+
+/// Waiting uses up an input's margin. A trunk's hiccup then costs most players a rewind, but one whose inputs
+/// come near the end of their windows a tick. One that has fallen silent is soon further behind than that.
+bool has_player_at_the_edge(const Authority& authority, RelayId entry) {
+  const Ledger& ledger = authority.ledger();
+  const std::int64_t window = authority.clock().ticks_in(kRewindWindow);
+  for (PlayerIndex index = 0; index < ledger.players().size(); ++index) {
+    const std::int64_t behind = ledger.head() - ledger.players()[index].last_stamp;
+    if (behind >= window * 2 / 3 && behind <= window * 5 / 3 && authority.way_in(index) == entry) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 void Convoys::answer(Peer from, const between::Sounding& sounding, Instant arrival) {
   const LocalMatch* const local = matches_.find(sounding.match);
   if (local == nullptr || local->authority() == nullptr) return;
+  // After a few soundings without an answer, nothing waits.
+  if (has_player_at_the_edge(*local->authority(), from.relay) &&
+      context_.egress.trunks.figures(from).queueing < kQueueToHurryMax)
+    return;
   const MatchClock& ticks = local->authority()->clock();
   const std::uint32_t rate = Timetable::rate_for(ticks.tick_rate);
   const MatchClock grid{ticks.due(ticks.tick_at(arrival)) - 1s, rate};
