@@ -32,7 +32,8 @@ In the simulator, with 3% of a trunk's datagrams held for up to 8 ms, players 13
 
 ## F1602: five matches share a slow trunk less evenly than their story asks
 
-`ASlowTrunk.IsSharedByAllItsMatches` fails at 8 of 14 values of `SEED_SHIFT` without that mend, and at 9 with it. It passes at 0. The worst match gets about 4 frames a second where 5 are asked. It was not traced.
+`ASlowTrunk.IsSharedByAllItsMatches` fails at 8 of 14 values of `SEED_SHIFT` without that mend, and at 9 with it. It passes at 0. The worst match gets about 4 frames a second where 5 are asked.
+Release 0.7.0 fails at 1 of the 14, so this is new. The cause is not found. With no rest for a queue it fails at 7.
 
 ## What held
 
