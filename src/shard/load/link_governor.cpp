@@ -228,6 +228,11 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
       (context_.egress.congested &&
        (!limit_.was_full_lately() || limit_.is_tight() || limit_.is_met() || excess(frames) > 0));
   context_.egress.flooded = limit_.was_flooded_lately() && frames.exhausted;
+  using enum Exodus::Link;
+  context_.exodus.review(!limit_.was_flooded_lately() ? kNotFlooded
+                         : limit_.is_tight()          ? kFlooded
+                                                      : kDrained,
+                         frames.matches, elapsed);
   full_ = share(frames, limit_.limit(), limit_.was_full_lately()) > kFullFrom ||
           (allowed_datagrams() > 0 &&
            players_datagrams() + datagram_budget_.need() > kFullFrom * allowed_datagrams());
