@@ -17,6 +17,7 @@ The cause was the [rest for an eighth of the queue](F1471-the-first-second-of-a-
 | From 64 ms | 6.1 | 6 of 24 |
 | From 96 ms (kept) | 6.5 | 2 of 24 |
 
+On the final code it is 9 of 48, three of them at or under 3.5, so some of the loss remains ([F1602](tried-again-trunks.md)).
 The last three are within noise of each other. **Wrong guess:** that waiting frames, which are not yet charged to the rate, let too many in. The third and fourth rows tried that.
 **Cost:** a link that counts datagrams gets no help from these rests until its queue is 96 ms long. That was not measured by itself.
 
