@@ -141,6 +141,12 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [tried-on-real-relays-operators.md](tried-on-real-relays-operators.md) | The mends since 0.7.0, tried as an operator |
 | [tried-on-real-relays-players.md](tried-on-real-relays-players.md) | The same, as players and a backend |
 | [tried-on-real-relays-hosts.md](tried-on-real-relays-hosts.md) | The same, on slow and crowded hosts |
+| [tried-again-child.md](tried-again-child.md) | The way to the child, and fetched sheaves, tried by somebody else |
+| [tried-again-full-cores-and-rows.md](tried-again-full-cores-and-rows.md) | The same for the scheduler and the rows |
+| [tried-again-log.md](tried-again-log.md) | The same for the log, and the stories that changed |
+| [tried-again-trunks.md](tried-again-trunks.md) | The same for aliases, waits and the blob |
+| [tried-again-slow-machines.md](tried-again-slow-machines.md) | The same for slow machines |
+| [tried-again-raw-sends.md](tried-again-raw-sends.md) | The same for raw sends |
 | [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
 | [card.md](card.md) | Delivering players' packets as a network card would |
 | [fleet-one-command.md](fleet-one-command.md) | A fleet as one command on each machine, and one region on 20 real ones |
