@@ -1,7 +1,7 @@
 # Keeping time on a full core
 
 **Problem.** [Survivors ran at 63 to 75%](where-the-time-goes.md), and the aim was 85% with 99.9% of frames on time. **That was not reached.** The limit went from 74 to 84%, and on sockets from about 66.
-Two quiet runs held at that limit, with survivors at 60 to 69% on average. At 88% none held.
+Two quiet runs held at that limit, with survivors at 60 to 69% on average. At 88% none held. Later runs missed, and [the limit is now 76%](limits-that-hold.md).
 
 **Method.** A full house: four relays on a core each, over-asked, and the busiest dies. Two ran side by side on a 32-core virtual machine, one on sockets and one on AF_XDP.
 A throwaway build wrote down each turn's parts. *Busy* is the shard's own figure, from 2 to 11 s after the kill. Each row is one run, and other work made the tick cheaper from one group to the next, so compare *busy* and not matches.

@@ -71,7 +71,7 @@ A busy core did 1.25 times as many matches of Breach, and 1.13 to 1.18 times as 
 
 **Breach reached 1.6 times, and held in two runs of four. Crates reached 1.4 times, and held in none, so its goal of 1.75 is missed.**
 
-- F1580: Crates is late even with no death, and even when booked to 62%. I did not find why. Its threads ran fuller, since they kept more replay, so the bounds are back at 80 and 65%. A job that ends just at the beat and overruns is the other suspect.
+- F1580, [since explained](limits-that-hold.md): Crates is late even with no death, and even when booked to 62%. I did not find why. Its threads ran fuller, since they kept more replay, so the bounds are back at 80 and 65%. A job that ends just at the beat and overruns is the other suspect.
 - F1581: in one run Breach's standbys made only 1.7 steps a tick, and 8% of its results went unchecked. Perhaps its steps, timed by the wall clock on a full core, passed for 9 µs.
 - The limits that followed (84% for light games, 65 and 75% for heavy ones, and those bounds) have not been run on a quiet machine.
 
