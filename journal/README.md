@@ -130,6 +130,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [keeping-time-on-a-full-core.md](keeping-time-on-a-full-core.md) | How full a core can be, and still keep time |
 | [trained-build.md](trained-build.md) | Compiling a tick by a profile of itself |
 | [raw-sends.md](raw-sends.md) | Sending with only `CAP_NET_RAW` |
+| [limits-that-hold.md](limits-that-hold.md) | Why the limits came down again |
 
 ## Checking and measuring
 
