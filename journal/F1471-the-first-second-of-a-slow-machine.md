@@ -73,3 +73,5 @@ A queue of under 96 ms [changes nothing](tried-again-log.md).
 
 Two slow among eight did not set up on so few cores. On wires the slow machine's own players waited up to 9.9 s, where earlier runs had 7.5. Whether the rests or the closed trunk cause that is not known (F1610).
 `narrow-links` with a dip, at half its size, held once. Once its busiest relay later sent 1.214 times its steady traffic, where 1.2 is allowed (F1611). No relay was ailing in the run that held, and the other's logs were not kept.
+
+`Exodus`, and the excuses for a thread that stalls or lags, came back after a region moved thousands of matches without them: see [the second try](tried-again-slow-machines.md).

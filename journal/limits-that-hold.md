@@ -1,6 +1,6 @@
 # Limits that hold
 
-**Problem.** [The limits of 84%, and 75 and 65% for heavy games,](keeping-time-on-a-full-core.md) admitted more than kept 99.9% of frames on time. **They are now 76, 70 and 60%.** Crates on AF_XDP also needs shorter batches, which are not in yet.
+**Problem.** [The limits of 84%, and 75 and 65% for heavy games,](keeping-time-on-a-full-core.md) admitted more than kept 99.9% of frames on time. **They are now 76, 70 and 60%.** Crates on AF_XDP also needs shorter batches, which are in only in part.
 
 Each entry is one full house on a quiet machine, two side by side: matches a paid core, and % on time. Bold ones missed.
 
@@ -52,3 +52,10 @@ With it, `SimulatedHouse.ASpellThatFillsItsThreadsCostsFewFrames` had 91% on tim
 
 **F1582, not mended.** Nearly all of a light game's late frames fall within two seconds of the kill, in matches that are short of a seat and yield. Survivors were then 56 to 77% busy.
 So regrouping sets the limit, and AF_XDP's margin is thin at any limit from 72 to 78%. Letting those matches start later made it worse.
+
+## What landed
+
+Without the patch that test passes, so the patch was its cause. a7515b40 therefore shortens a heavy batch only while frames are lingering, which is the case that was traced. The simulator has no lingering, so no test covers it.
+
+**It did not make Crates hold,** and 76% holds less often than the runs above suggested. [The last runs](where-the-time-goes.md#after-the-first-speed-work) had Crates at 99.65 to 99.86%, where shortening every batch had 99.93 and more.
+So frames probably also wait behind long batches when none lingers yet. The whole patch is the better cure, once its cost in a slow spell is understood.

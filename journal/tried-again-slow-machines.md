@@ -68,3 +68,5 @@ So this pair does not show F1610 to be new. Two runs at once on these cores did 
 
 `narrow-links` with a dip and 80 matches missed on both builds, but compilers shared its cores and bots were up to 0.4 s late. Later traffic was 1.247 times the steady, against 1.15 before (F1611).
 No relay was ailing, so a quarantine is not the cause.
+
+After these fixes, one run of `gray-machine` on wires had the slow machine's own players wait 12,814 ms, against 7,163 before them. One run each cannot say whether the fixes did that.

@@ -1,4 +1,6 @@
-# Where the time goes, before the speed work
+# Where the time goes
+
+The first sections are from before the speed work. The last two are from after it.
 
 **This is four relays on one machine, and not the launch.** The last run at full size is in [the-launch-again.md](the-launch-again.md): 108,600 matches filled 1,456 of 2,048 cores, and eight machines whose hosts took their cores had 78% of the long waits.
 Nothing has since changed what a match costs, so a repeat would spend 400 core-hours to show that again. This table chooses what to speed up. It is to be made again on real machines, with a region and then the launch.
@@ -54,3 +56,49 @@ The reports have no 90th percentile. The longest resumption was 269 ms, so the t
 2. **On sockets, half of the busy time is the kernel's packets,** four fifths of that in sending. Only fewer datagrams or another way to send can touch it.
 3. **On AF_XDP, the relay's own code is 55% of the busy time,** and the lab's veth much of the rest. That is where a row for each player pays.
 4. **Disks and the game do not matter** for this game.
+
+## After the first speed work
+
+a7515b40's trained build and 0.7.0, in turn, three times each on a quiet 32-core EPYC virtual machine. Two houses ran side by side, but for `card`. No run was void or had a violation. Bold ones missed the service level, all for frames on time.
+
+| Matches a paid core | 0.7.0 | a7515b40 | Its median over 0.7.0's best | The goal | Gap at p99, ms |
+|---|---|---|---|---|---|
+| Sockets | 74, 80, 80 | 90, 84, **88** | 1.09 | 1.4 | 154 to 180 |
+| AF_XDP | **115**, 123, 126 | **150, 132**, 136 | 1.08 | 2 | 210 to 316 |
+| `card` | 138, **130**, 140 | **141**, 174, **162** | 1.16 | 2 | 235 to 256 |
+| Crates | **28, 29, 30** | **33, 34, 35** | 1.17 | 1.75 | 220 to 252 |
+| Breach | 27, 26, 27 | 38, 40, 38 | 1.40 | 1.5 | 147 to 215 |
+| `bench` on veth at 100, over ENet | 1.30, 1.36, 1.34 | 1.55, 1.33, 1.60 | | 2 | |
+
+**Every goal is missed.** A paid core is 2.8 times short of its limit on sockets, and 4.3 times on AF_XDP. `compare` at 60 matches a relay shows why. These are µs a tick, the means of three comparisons:
+
+| | Match threads | Games' processes | Kernel | Other threads | All | Each comparison's ratio |
+|---|---|---|---|---|---|---|
+| Loopback, 0.7.0 | 26.0 | 8.6 | 63.4 | 4.0 | 102.1 | |
+| Loopback, now | 23.9 | 8.4 | 63.1 | 4.4 | 99.9 | 0.98, 0.97, 0.98 |
+| veth, 0.7.0 | 29.1 | 8.7 | 29.5 | 4.3 | 71.6 | |
+| veth, now | 26.2 | 8.5 | 29.5 | 4.7 | 68.9 | 0.96, 0.98, 0.95 |
+
+The match threads' own time fell by a tenth, where the aim was four tenths. The single changes' gains, measured on a noisy machine, multiply to about a fifth, so some were noise or overlap. The mended losses had also added a little.
+The kernel's share did not move, and is now the largest part by either I/O. On sockets, no relay code could give 1.4 times: only another way to send can.
+
+**`launch-relay.toml`** collapses on AF_XDP with both builds, with bots 17 to 23 s late: 21 to 24% of frames on time, against 4 to 6%.
+Three of those six runs had violations of the window at a takeover: 1, 0 and 0 for 0.7.0, and 3, 3 and 0 now. One input had come 465 ms before its tick was due, and another 41 ms after. That looks like F1460, which had stopped showing.
+**Their records were not kept,** since I printed only the first lines from a machine that was then given back. So it is not known whether the relay or the checker is wrong.
+
+## A region, on 20 machines
+
+The largest run since is [one region](one-region.md), a thirteenth of the launch. Its relays took 57 cores for 7,346 matches, where 18 µs a tick would be 8. Times are seconds from each phase's start, by machine, and shares are of the machines' cores.
+
+| Phase | Half | 90% | Last | Computing | Kernel and sending | Disk | Stolen | Idle | The last one, by its meters |
+|---|---|---|---|---|---|---|---|---|---|
+| Ramp to full load | Never | | | 43 | 30 | 0.2 | 8 | 19 | Gray |
+| A surge starts | 3.5 | 5.4 | 5.4 | 45 | 31 | 0.2 | 9 | 15 | Full cores |
+| Play resumes after the pause | 0.50 | 0.53 | 0.55 | 46 | 31 | 0.2 | 7 | 15 | Full cores |
+| Play resumes after the site's death | 0.61 | 0.68 | 0.76 | 46 | 30 | 0.1 | 7 | 18 | Gray |
+| Its matches are whole | 1.6 | 2.0 | 16.5 | 52 | 32 | 0.2 | 3 | 13 | More work |
+| The site is back | 1.5 | 2.5 | 2.5 | 36 | 31 | 0.2 | 9 | 24 | Waiting for others |
+| All matches end and are saved | 2.7 | 3.2 | 3.2 | 42 | 25 | 0.2 | 6 | 28 | Waiting for others |
+
+A creation took 0.21 s at the median and 5.5 s at p99, and an ending 1.8 and 3.0. A wired player's verdict took 79 and 534 ms beyond the round trips.
+The machines were busy, and only regrouping had a long tail. So each needs less to do, and the lab's own 47 cores are part of that.
