@@ -172,6 +172,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [scale-runs.md](scale-runs.md) | Runs across machines with releases 0.1 and 0.2 |
 | [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
 | [figures-of-0.3.0.md](figures-of-0.3.0.md) | What release 0.3.0 measured, beside 0.2.1 and the baseline |
+| [figures-of-0.7.0.md](figures-of-0.7.0.md) | The full house of 0.7.0, beside 0.6.0 |
 | [holding-the-launch.md](holding-the-launch.md) | A region and the launch, on real machines |
 | [F422-guests.md](F422-guests.md) | Why one full region drained the others |
 | [judging-the-launch.md](judging-the-launch.md) | The launch's terms, and its bill |

@@ -1,3 +1,4 @@
+# Figures of 0.7.0
 
 ## The full house, as its manual gave it
 
