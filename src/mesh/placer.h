@@ -121,6 +121,7 @@ class Placer {
   [[nodiscard]] std::vector<const Relay*> leaders_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* leader_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* relief() const;
+  [[nodiscard]] std::optional<SiteIndex> home() const;
 
   [[nodiscard]] int lag_ms(SiteIndex site) const;
   [[nodiscard]] bool clearly_better(SiteIndex site) const;

@@ -4,8 +4,6 @@
 namespace tw::placer {
 namespace {
 
-/// A better site that went away this lately may be restarting. Waiting for it saves a handoff.
-constexpr Duration kPatience = 30s;
 /// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
 constexpr Duration kRespite = 5s;
 /// A relay that has come back takes the matches that it serves best before any others. It seems to have room
@@ -74,33 +72,26 @@ const Relay* Placer::relief() const {
   return nullptr;
 }
 
-const Relay* Placer::better_authority() const {
-  const MatchSpec& spec = placing_.spec;
-  const std::string& here = mesh_.sites[me_.site].name;
-  if (here == spec.pinned_site)
-    return view_.of(me_).load.is_ailing() && our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
-
-  for (std::size_t i = spec.pinned_site.empty() ? 1 : 0; i <= spec.sites.size(); ++i) {
-    const bool pinned = i == 0;
-    const std::string& name = pinned ? spec.pinned_site : spec.sites[i - 1].site;
-    if (name == here) break;
-    const std::optional<SiteIndex> site = mesh_.find_site(name);
-    if (!site || !clearly_better(*site)) continue;
-
-    const Move move = pinned ? Move::kPinned : Move::kBetterSite;
-    if (const Relay* const leader = leader_at(*site, move)) {
-      return our_turn(pinned ? 1 : share_for(*leader, Move::kBetterSite)) ? leader : nullptr;
-    }
-    const bool expected = std::ranges::any_of(leaders_at(*site, move), [&](const Relay* relay) {
-      const RelayCondition& condition = view_.of(*relay);
-      if (condition.well() &&
-          (condition.load.is_ailing() || std::ranges::count(placing_.avoid, relay->id) != 0))
-        return true;
-      return placing_.now < (condition.well() ? condition.steady_at : condition.since + kPatience);
-    });
-    if (expected) break;
+/// Its pin, or else the site that serves its players best. One that has left the mesh file does not count.
+std::optional<SiteIndex> Placer::home() const {
+  std::optional<SiteIndex> site = mesh_.find_site(placing_.spec.pinned_site);
+  for (const SiteLag& lag : placing_.spec.sites) {
+    if (!site) site = mesh_.find_site(lag.site);
   }
-  return relief();
+  return site;
+}
+
+/// A match that cannot be at home stays where it is. Any site on the way would be one more move, and after
+/// each fault nearby another would seem the best.
+const Relay* Placer::better_authority() const {
+  const std::optional<SiteIndex> site = home();
+  const bool pinned = site && mesh_.sites[*site].name == placing_.spec.pinned_site;
+  if (pinned && site == me_.site)
+    return view_.of(me_).load.is_ailing() && our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
+  const Move move = pinned ? Move::kPinned : Move::kBetterSite;
+  const Relay* const leader = site && clearly_better(*site) ? leader_at(*site, move) : nullptr;
+  if (leader == nullptr) return relief();
+  return our_turn(pinned ? 1 : share_for(*leader, move)) ? leader : nullptr;
 }
 
 }  // namespace tw::placer

@@ -256,13 +256,21 @@ TEST_F(Placement, AMatchWaitsForItsBestSiteRatherThanMoveTwice) {
   condition(kEast).up = false;
   condition(kEast).since = now;
   EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
-  now += 31s;
-  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kWest)));
+  now += 1h;
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
   condition(kEast).up = true;
+  condition(kEast).load.room = 0;
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
+  condition(kEast).load.room = 400;
   condition(kEast).steady_at = now + 1s;
   EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
   now += 1s;
   EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kEast)));
+}
+
+TEST_F(Placement, AMatchWhoseBestSiteHasLeftTheMeshGoesToTheNextBest) {
+  spec.sites = {{"gone", {3}}, {"west", {10}}, {"us", {20}}};
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kWest)));
 }
 
 TEST_F(Placement, AMatchGoesHomeFromAPressedRelayThoughTheMeshHasNoRoomForMore) {
