@@ -108,8 +108,11 @@ void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
   poll(arrived, arrived - sent);
 }
 
-void Bot::delivered(Instant now, const history::Delivered& delivery) {
-  if (!stopped()) session_.diary.write(now, delivery);
+void Bot::delivered(Interval during, const history::Delivered& delivery) {
+  if (stopped()) return;
+  if (during.length() > history::kDeliveryNotedWithin)
+    session_.diary.write(during.from, history::Delivering{});
+  session_.diary.write(during.until, delivery);
 }
 
 void Bot::note_lapse(Interval lapse) {

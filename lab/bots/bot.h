@@ -49,8 +49,8 @@ class Bot {
   void count_down(Instant now, std::size_t bytes) {
     traffic_at(now).down_bytes += static_cast<std::uint32_t>(bytes);
   }
-  /// A datagram of the current session has been handed to a relay.
-  void delivered(Instant now, const history::Delivered& delivery);
+  /// A datagram of the current session was handed to a relay, at some time in `during`.
+  void delivered(Interval during, const history::Delivered& delivery);
   void note_lapse(Interval lapse);
   /// Whether a wait of a second for a verdict has ended since the last call.
   bool take_long_wait() { return std::exchange(waited_long_, false); }

@@ -109,14 +109,14 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   }
 
   /// It goes in the diary at the bot's next visit.
-  void note_delivery(Instant at, const history::Delivered& what) {
+  void note_delivery(Interval during, const history::Delivered& what) {
     write_delivery();
-    delivered_at = at;
+    delivered = during;
     delivery = what;
   }
 
   void write_delivery() {
-    if (delivered_at != kNever) bot.delivered(std::exchange(delivered_at, kNever), delivery);
+    if (delivered) bot.delivered(*std::exchange(delivered, std::nullopt), delivery);
   }
 
   /// A bot whose turn comes late acts as of when it was due, as far as its link's delay hides that: what it
@@ -145,7 +145,7 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
 
   Instant alarm = kNever;
   Instant acting_at;  ///< Its last visit, or when the one that it is waiting for was due.
-  Instant delivered_at = kNever;
+  std::optional<Interval> delivered;
   history::Delivered delivery;
   std::uint32_t streak = 0;
   RelayNumber last_relay = 0;
@@ -329,20 +329,22 @@ void BotThread::admit(const BotSockets::Datagram& datagram) {
 }
 
 void BotThread::pass_up(Instant until) {
+  Instant unsent_at;
   up_.release(until, [&](Instant /*due*/, const Up& label, ByteView bytes) {
     if (deaf_[label.relay] ||
         !clears_line(setting_.weather.line_to(label.relay), up_, label, bytes, figures_))
       return;
+    if (deliveries_.size() % BotSockets::kBatch == 0) unsent_at = net::now();
     sockets_[label.socket]->send(label.from, label.to, bytes);
     Player* player = hosts_[label.from].player;
     if (!label.delivery || player == nullptr) return;
     prefetch_object(player->alarm);
-    deliveries_.emplace_back(player, *label.delivery);
+    deliveries_.emplace_back(player, unsent_at, *label.delivery);
   });
   for (const auto& socket : sockets_) socket->flush();
-  // Read after the kernel has them, so that a slow lab never blames a relay.
+  // Read after the kernel has them, so that a slow lab never calls an input timelier than it was.
   const Instant now = net::now();
-  for (const auto& [player, delivery] : deliveries_) player->note_delivery(now, delivery);
+  for (const auto& [player, from, delivery] : deliveries_) player->note_delivery({from, now}, delivery);
   deliveries_.clear();
 }
 

@@ -78,7 +78,7 @@ class BotThread {
   Inbox::Spares spares_;
   std::vector<std::pair<Player*, Instant>> rung_;  ///< Alarms, some of which have been replaced.
   std::vector<Player*> due_;
-  std::vector<std::pair<Player*, history::Delivered>> deliveries_;
+  std::vector<std::tuple<Player*, Instant, history::Delivered>> deliveries_;  ///< Sent no sooner than that.
   std::size_t parties_joined_ = 0;
   std::unordered_map<MatchId, std::unique_ptr<Party>> parties_;
   Mailbox<std::pair<MatchId, Swarm::Order>> orders_;

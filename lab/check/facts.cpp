@@ -59,11 +59,14 @@ class DiaryReader {
     first_submitted_ = std::min(first_submitted_, seq);
   }
 
+  void take(Instant at, const Delivering& /*delivering*/) { delivering_since_ = at; }
+
   void take(Instant at, const Delivered& delivered) {
     stay_.notes_deliveries = true;
+    const Instant earliest = std::min(std::exchange(delivering_since_, kNever), at - kDeliveryNotedWithin);
     if (!facts_.history.successions.empty()) {
       facts_.deliveries[player_].push_back(
-          {at, delivered.relay, delivered.first(), delivered.last, facts_.stays.size()});
+          {earliest, at, delivered.relay, delivered.first(), delivered.last, facts_.stays.size()});
     }
     if (!delivered.leads) return;
     const std::size_t end = std::min<std::size_t>(delivered.last.value + std::size_t{1}, inputs_.size());
@@ -177,6 +180,7 @@ class DiaryReader {
   std::array<Tick, kFramesPerEventBatchMax> confirmed_before_{};  ///< Each of the last frames.
   bool any_confirmed_ = false;
   Instant confirmed_at_ = kLongAgo;
+  Instant delivering_since_ = kNever;
   ViewHash newest_view_ = 0;
   std::size_t first_submitted_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;

@@ -61,7 +61,8 @@ struct Landed {
 
 /// A relay was handed a run of a client's inputs.
 struct Delivery {
-  Instant at;
+  Instant earliest;
+  Instant at;  ///< At the latest.
   RelayId relay{};
   InputSeq first;
   InputSeq last;

@@ -70,7 +70,7 @@ bool may_have_inherited_refusal(const Facts& facts, const history::Succession& s
   return input.may_be_far_ahead(facts.tick_rate()) &&
          std::ranges::any_of(facts.deliveries[player], [&](const Delivery& delivery) {
            return delivery.diary == input.diary && delivery.first <= seq && seq <= delivery.last &&
-                  delivery.at - kClockSlack < succession.log_ended_by &&
+                  delivery.earliest < succession.log_ended_by &&
                   (delivery.relay != succession.relay || !was_within_reach(facts, succession, input));
          });
 }
@@ -113,8 +113,10 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     notebook.broken(
         Promise::kWindow,
         "player {}'s seq {} reached the authority of epoch {} {} ms after tick {} was due, and lost "
-        "its tick, though the inherited log cannot have closed it",
-        player, seq, succession.epoch, to_ms(lateness - kClockSlack), stamp);
+        "its tick, though the inherited log cannot have closed it: it was called {}",
+        player, seq, succession.epoch, to_ms(lateness - kClockSlack), stamp,
+        fate == Fate::kTooFarAhead ? "too far ahead"
+                                   : fmt::format("{} ticks late", input.verdict->late_ticks));
   }
 }
 

@@ -35,8 +35,11 @@ struct Submitted {
   }
 };
 
-/// The network handed a relay a datagram with this client's input `last`, and those just before it. Leave it
-/// out when in doubt.
+/// A delivery is noted this soon after it, unless Delivering says otherwise.
+inline constexpr Duration kDeliveryNotedWithin = 5ms;
+
+/// By this time, the network had handed a relay a datagram with this client's input `last`, and those just
+/// before it. Leave it out when in doubt.
 struct Delivered {
   InputSeq last;
   RelayId relay = kNoRelay;
@@ -138,10 +141,15 @@ struct Untimed {
   void fields(auto& /*io*/) {}
 };
 
+/// The next Delivered was noted late. Its relay may have had the datagram from this time on.
+struct Delivering {
+  void fields(auto& /*io*/) {}
+};
+
 /// Stored by position: add new kinds at the end, and raise kFormatVersion if one changes.
 using Entry =
     std::variant<Joined, Submitted, Delivered, Judged, Provisional, Confirmed, Announced, MissedEvents,
-                 down::Closed, Stopped, Commanded, CommandJudged, CommandsResume, Untimed>;
+                 down::Closed, Stopped, Commanded, CommandJudged, CommandsResume, Untimed, Delivering>;
 
 /// Entries in the order written, packed into some 60 bytes a tick. A restarted bot starts a new diary.
 /// All diaries of a trial share one clock. Times are kept to the microsecond, and need not rise.

@@ -481,6 +481,30 @@ TEST_F(PassedOn, F1510ARefusalThatMayBeInheritedIsNotTakenAsRight) {
   EXPECT_EQ(check().unchecked.inherited_inputs, 1);
 }
 
+TEST_F(PassedOn, F1460ADeliveryThatWasNotedLateMayHaveComeBeforeTheLogEnded) {
+  std::ranges::for_each(lines_, keep_waiting);
+  lines_[0].emplace_back(due(101) - 1ms, Delivering{});
+  lines_[0].emplace_back(due(98) + 95ms, Delivered{{100}, kSuccessor, false, 5});
+  EXPECT_EQ(check().checked.window_losses, 0);
+  EXPECT_EQ(check().unchecked.inherited_inputs, 1);
+  lines_[0].end()[-2].first = due(101) + 1ms;
+  expect_broken(Promise::kWindow, "cannot have closed it: it was called too far ahead");
+}
+
+TEST_F(PassedOn, F1460NeitherALapseNorAnotherDeliverysLateNoteExcusesIt) {
+  std::ranges::for_each(lines_, keep_waiting);
+  match_.troubles.push_back({.from = due(0), .until = due(600), .lapse = true});
+  lines_[0].emplace_back(due(97), Delivering{});
+  lines_[0].emplace_back(due(98) + 95ms, Delivered{{95}, kSuccessor, false, 5});
+  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 1);
+}
+
+TEST_F(TakenOver, F1460ALateNoteNeitherExcusesALateVerdictNorMakesAnInputTimely) {
+  lines_[0].emplace_back(due(97), Delivering{});
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
+  EXPECT_EQ(losses_if_handed(kSuccessor, 150ms), 0);
+}
+
 TEST_F(TakenOver, F1317ARejoinedClientsInputIsJudgedByTheDropsOfASuccessorThatAlreadyServes) {
   std::erase_if(lines_[0], [](const Line& line) {
     return std::holds_alternative<Provisional>(line.second) && line.first < due(104);
