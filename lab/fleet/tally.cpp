@@ -4,13 +4,18 @@
 
 #include <fstream>
 
+#include "lab/fleet/columns.h"
 #include "lab/mesh/rig.h"
 
 #include "lab/check/counts_json.h"
 
 template <>
 struct nlohmann::adl_serializer<tw::Duration> {
-  static void to_json(json& out, tw::Duration duration) { out = duration.count(); }
+  /// Finer digits would not compress. Rounding up keeps a wait that is over a limit over it.
+  static void to_json(json& out, tw::Duration duration) {
+    using Tenths = std::chrono::duration<std::int64_t, std::ratio<1, 10'000>>;
+    out = tw::Duration{std::chrono::ceil<Tenths>(duration)}.count();
+  }
   static void from_json(const json& in, tw::Duration& duration) {
     duration = tw::Duration{in.get<std::int64_t>()};
   }
@@ -35,8 +40,7 @@ struct nlohmann::adl_serializer<std::optional<tw::Instant>> {
 
 template <>
 struct nlohmann::adl_serializer<tw::lab::Distribution> {
-  /// Rounded up to three digits, so that long waits do not make it long. Each value is given as the step from
-  /// the one before, which compresses far better.
+  /// Rounded up to three digits, so that long waits do not make it long.
   static void to_json(json& out, const tw::lab::Distribution& distribution) {
     std::map<std::int64_t, std::uint64_t> rounded;
     for (const auto& [tenths, count] : distribution.counts()) {
@@ -44,14 +48,10 @@ struct nlohmann::adl_serializer<tw::lab::Distribution> {
       while (tenths / step > 1000) step *= 10;
       rounded[(tenths + step - 1) / step * step] += count;
     }
-    out = json::array();
-    std::int64_t before = 0;
-    for (const auto& [tenths, count] : rounded)
-      out.push_back({tenths - std::exchange(before, tenths), count});
+    out = rounded;
   }
   static void from_json(const json& in, tw::lab::Distribution& distribution) {
-    double tenths = 0;
-    for (const json& pair : in) distribution.add((tenths += pair.at(0).get<double>()) / 10, pair.at(1));
+    for (const json& pair : in) distribution.add(pair.at(0).get<double>() / 10, pair.at(1));
   }
 };
 
@@ -100,7 +100,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, tota
 
 namespace {
 
-constexpr int kFormatVersion = 9;
+constexpr int kFormatVersion = 10;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
@@ -178,42 +178,44 @@ api::Json to_json(const Pulse& pulse) {
 
 namespace {
 
-std::string packed_for(const std::filesystem::path& path, std::string text) {
+std::string packed_for(const std::filesystem::path& path, const nlohmann::json& json) {
   constexpr int kLevel = 17;
-  if (path.extension() != ".zst") return text;
+  if (path.extension() != ".zst") return api::to_text(json) + "\n";
+  const std::string text = api::to_text(to_columns(json));
   std::string packed(ZSTD_compressBound(text.size()), 0);
   packed.resize(ZSTD_compress(packed.data(), packed.size(), text.data(), text.size(), kLevel));
   return packed;
 }
 
-std::string unpacked_from(const std::filesystem::path& path, std::string packed) {
+nlohmann::json unpacked_from(const std::filesystem::path& path, const std::string& packed) {
   constexpr std::uint64_t kTextBytesMax = 1U << 28;
-  if (path.extension() != ".zst") return packed;
+  if (path.extension() != ".zst") return nlohmann::json::parse(packed);
   const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   std::string text(size > kTextBytesMax ? 0 : size, 0);
   if (ZSTD_decompress(text.data(), text.size(), packed.data(), packed.size()) != text.size())
     throw std::runtime_error("it does not decompress");
-  return text;
+  return from_columns(nlohmann::json::parse(text));
 }
 
-std::string text_of(const Tally& tally) {
-  api::Json json = nlohmann::json(tally);
+nlohmann::json json_of(const Tally& tally) {
+  nlohmann::json json = tally;
   json["version"] = kFormatVersion;
-  json["violations"] = tally.violations;
-  json["pulses"] = nlohmann::json(tally.pulses);
-  json["unsaved"] = nlohmann::json(tally.unsaved);
-  json["relays"] = api::Json::array();
+  json["violations"] = nlohmann::json::array();
+  for (const api::Json& violation : tally.violations) json["violations"].emplace_back(violation);
+  json["pulses"] = tally.pulses;
+  json["unsaved"] = tally.unsaved;
+  json["relays"] = nlohmann::json::array();
   for (RelayNumber relay = 0; relay < tally.totals.relays.size(); ++relay) {
     const RelayFigures& figures = tally.totals.relays[relay];
     if (!figures.counters.empty()) json["relays"].emplace_back(nlohmann::json::array({relay, figures}));
   }
-  return api::to_text(json) + "\n";
+  return json;
 }
 
 }  // namespace
 
 void save_tally(const Tally& tally, const std::filesystem::path& path) {
-  write_whole_file(path, packed_for(path, text_of(tally)));
+  write_whole_file(path, packed_for(path, json_of(tally)));
 }
 
 Tally load_tally(const std::filesystem::path& path) {
@@ -221,8 +223,7 @@ Tally load_tally(const std::filesystem::path& path) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot read " + path.string());
   try {
-    const nlohmann::json json =
-        nlohmann::json::parse(unpacked_from(path, {std::istreambuf_iterator<char>(file), {}}));
+    const nlohmann::json json = unpacked_from(path, {std::istreambuf_iterator<char>(file), {}});
     if (json.at("version") != kFormatVersion) throw std::runtime_error("it has another version");
     auto tally = json.get<Tally>();
     tally.pulses = json.value("pulses", tally.pulses);

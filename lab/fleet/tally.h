@@ -87,7 +87,8 @@ api::Json to_json(const Stall& stall);
 api::Json to_json(const Unsaved& unsaved);
 api::Json to_json(const Pulse& pulse);
 
-/// As JSON, which is compressed if the name ends in .zst. Reading throws, with the path and the cause.
+/// As JSON, which is put in columns and compressed if the name ends in .zst. Reading throws, with the path
+/// and the cause.
 void save_tally(const Tally& tally, const std::filesystem::path& path);
 Tally load_tally(const std::filesystem::path& path);
 
