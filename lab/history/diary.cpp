@@ -1,6 +1,6 @@
 #include "lab/history/diary.h"
 
-#include <xxh_x86dispatch.h>  // The same hashes, with the widest vectors that the processor has.
+#include "state/quick_hash.h"
 
 namespace tw::history {
 namespace {
@@ -10,7 +10,7 @@ static_assert(int{TW_MATCH_GAME_EVENT} == static_cast<int>(MatchEvent::Kind::kGa
 static_assert(int{TW_END_GAME_FAULT} == static_cast<int>(EndReason::kGameFault));
 
 ViewHash hash_of(const void* bytes, std::size_t size) {
-  return XXH3_64bits(bytes, size);
+  return quick_hash({static_cast<const std::uint8_t*>(bytes), size});
 }
 
 Judged judged(const tw_verdict& verdict) {

@@ -1,8 +1,8 @@
 #include "game/mailbox.h"
 
-#include <xxh_x86dispatch.h>
-
 #include <cstring>
+
+#include "state/quick_hash.h"
 
 namespace tw::mailbox {
 namespace {
@@ -14,9 +14,8 @@ struct Head {
 static_assert(sizeof(Head) == kHeadBytes && kHeadBytes % 16 == 0);
 
 std::uint64_t checksum(const Parcel& parcel, std::uint64_t number) {
-  const Head covered{XXH3_64bits_dispatch(parcel.content.data(), parcel.content.size()) + number,
-                     parcel.label};
-  return XXH3_64bits_dispatch(&covered, sizeof covered);
+  const Head covered{quick_hash(parcel.content) + number, parcel.label};
+  return quick_hash({reinterpret_cast<const std::uint8_t*>(&covered), sizeof covered});
 }
 
 }  // namespace

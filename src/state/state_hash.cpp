@@ -4,38 +4,24 @@
 #include <emmintrin.h>
 #endif
 
-#ifdef TW_LINKS_XXHASH
-#include <xxh_x86dispatch.h>  // It has XXH3_64bits choose its instructions by the processor.
-#elif __has_include(<xxhash.h>)
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-#endif
-
 #include "base/prefetch.h"
+#include "state/quick_hash.h"
 
 namespace tw {
 namespace {
-
-std::uint64_t hash([[maybe_unused]] ByteView bytes) {
-#ifdef XXH_VERSION_NUMBER
-  return XXH3_64bits(bytes.data(), bytes.size());
-#else
-  return 0;
-#endif
-}
 
 /// Blocks that change places must change the sum. Recordings hold these hashes, so this is fixed for good.
 std::uint32_t hash_block(ByteView state, std::uint64_t number) {
   constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
   const ByteView rest = state.subspan(number * TW_BLOCK_BYTES);
   const ByteView bytes = rest.first(std::min<std::size_t>(rest.size(), TW_BLOCK_BYTES));
-  return static_cast<std::uint32_t>((hash(bytes) | 1) * (2 * number + 1) * kOdd >> 32);
+  return static_cast<std::uint32_t>((quick_hash(bytes) | 1) * (2 * number + 1) * kOdd >> 32);
 }
 
 }  // namespace
 
 bool can_hash_states() {
-  return hash({}) != 0;
+  return quick_hash({}) != 0;
 }
 
 std::uint64_t marked_among(ByteView marks) {
@@ -82,14 +68,15 @@ std::uint32_t StateHash::of(const GameTable& game, ByteView state) {
 }
 
 std::uint32_t StateHash::of_whole(const GameTable& game, ByteView state) {
-  if (!game.marks_writes()) return static_cast<std::uint32_t>(hash(state));
+  if (!game.marks_writes()) return static_cast<std::uint32_t>(quick_hash(state));
   std::uint32_t sum = 0;
   for (std::size_t block = 0; block < game.block_count(); ++block) sum += hash_block(state, block);
   return sum;
 }
 
 std::uint32_t hash_of_frame(std::uint32_t head_hash, ByteView head_view, ByteView confirmed_view) {
-  return static_cast<std::uint32_t>(head_hash + (hash(head_view) >> 32) + 2 * (hash(confirmed_view) >> 32));
+  return static_cast<std::uint32_t>(head_hash + (quick_hash(head_view) >> 32) +
+                                    2 * (quick_hash(confirmed_view) >> 32));
 }
 
 }  // namespace tw

@@ -1,9 +1,9 @@
 #include "game/child/watched_globals.h"
 
-#include <xxh_x86dispatch.h>
-
 #include <algorithm>
 #include <utility>
+
+#include "state/quick_hash.h"
 
 namespace tw::child {
 namespace {
@@ -27,7 +27,7 @@ __attribute__((no_sanitize("address", "thread"))) void poke(volatile std::uint64
 }
 
 std::uint64_t hash_page(const std::uint64_t* page) {
-  return XXH3_64bits_dispatch(page, kPageBytes);
+  return quick_hash({reinterpret_cast<const std::uint8_t*>(page), kPageBytes});
 }
 
 }  // namespace
