@@ -74,7 +74,7 @@ TEST_P(SimulatedSeed, AFullHouseOutlivesItsBusiestRelayAndASpell) {
   EXPECT_GT(kill.moves, 0);
   EXPECT_EQ(kill.sound_moves, 0);
   EXPECT_GE(kill.busy, 0.59);
-  EXPECT_LE(kill.busiest, 0.74);
+  EXPECT_LE(kill.busiest, 0.69);
   EXPECT_LE(kill.late_at_first, 0.05);
   EXPECT_GE(kill.on_time, 0.98);
   EXPECT_THAT(kill.first_wait, AllOf(Ge(50ms), Le(200ms)));

@@ -6,21 +6,39 @@
 namespace tw {
 namespace {
 
-TEST(EventFeed, F1261BringsABurstThoughOnlyTheFramesBetweenItsBatchesArrive) {
-  constexpr std::size_t kEventsThatFit = 6;
-  constexpr Duration kRoundTrip = 170ms;
-  Ledger ledger(1, 60);
-  const std::vector<tw_game_event> emitted(
-      TW_EVENTS_PER_TICK_MAX, {.audience = {TW_SCOPE_EVERYONE, 0}, .size = TW_EVENT_BYTES_MAX, .bytes = {}});
-  while (ledger.events().size() < 4 * kEventsThatFit) ledger.seal_next(emitted);
-  ASSERT_LE(ledger.events().size(), down::EventBatch::kUsualCount);
+constexpr std::size_t kEventsThatFit = 6;
+constexpr Duration kRoundTrip = 170ms;
 
-  const congestion::Tuning tuning;
-  congestion::Controller path(tuning);
+class ABurstOfEvents : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::vector<tw_game_event> emitted(
+        TW_EVENTS_PER_TICK_MAX,
+        {.audience = {TW_SCOPE_EVERYONE, 0}, .size = TW_EVENT_BYTES_MAX, .bytes = {}});
+    while (ledger.events().size() < 4 * kEventsThatFit) ledger.seal_next(emitted);
+    ASSERT_LE(ledger.events().size(), down::EventBatch::kUsualCount);
+    source.confirmed = ledger.next_event();
+    path.confirmed(path.sent(100, now - kRoundTrip), {}, now);
+  }
+
+  Ledger ledger{1, 60};
+  const congestion::Tuning tuning{};
+  congestion::Controller path{tuning};
   Instant now = Instant{} + 1h;
-  path.confirmed(path.sent(100, now - kRoundTrip), {}, now);
+  EventFeed::Source source{.ledger = ledger, .path = path, .tick_rate = 60};
+};
+
+TEST_F(ABurstOfEvents, BeginsWithASmallBatchIfFramesHaveLongGoneUnanswered) {
+  const auto first_batch_after = [&](Duration unanswered) {
+    source.unanswered_since = now - unanswered;
+    return EventFeed().for_frame(source, 50, now).value().events.size();
+  };
+  EXPECT_GT(first_batch_after(kRoundTrip), kEventsThatFit);
+  EXPECT_LE(first_batch_after(2s), kEventsThatFit);
+}
+
+TEST_F(ABurstOfEvents, F1261ComesThoughOnlyTheFramesBetweenItsBatchesArrive) {
   EventFeed feed;
-  EventFeed::Source source{.ledger = ledger, .confirmed = ledger.next_event(), .path = path, .tick_rate = 60};
   for (const Instant end = now + 4s; now < end; now += 17ms) {
     if (source.next >= source.confirmed) break;
     source.unanswered_since = std::min(source.unanswered_since, now);

@@ -56,6 +56,15 @@ class Cell : public Story {
     }
     return to_ms(longest);
   }
+  [[nodiscard]] bool has_seat(const Fixture& match, Node relay) const {
+    return std::ranges::count(match.roll().newest().seats, mesh->relays[relay].id) > 0;
+  }
+  [[nodiscard]] std::int64_t seated_at(Node relay) const {
+    return std::ranges::count_if(fixtures, [&](const auto& match) { return has_seat(*match, relay); });
+  }
+  [[nodiscard]] std::int64_t led_by(Node relay) const {
+    return std::ranges::count_if(fixtures, [&](const auto& match) { return match->authority() == relay; });
+  }
   [[nodiscard]] std::vector<std::size_t> moves() const {
     std::vector<std::size_t> counts;
     for (const auto& match : fixtures) counts.push_back(match->roll().authorities().size() - 1);
@@ -83,20 +92,29 @@ TEST(AFullCell, F1471PlaysOnWithinASecondOfAMachineTurningSlow) {
 
 TEST_OVER_SEEDS(AFullCell, LeavesANarrowLinkOnceThoughThatRelievesIt) {
   Cell cell(5);
+  const std::int64_t seats = cell.seated_at(2);
+  const std::int64_t led = cell.led_by(2);
   cell.narrow({2});
   cell.run_for(13s);
+  // The known bug is that a few come back. It does not excuse staying.
+  EXPECT_LT(cell.seated_at(2), 2 * seats / 3);
+  EXPECT_LT(cell.led_by(2), led / 2);
   EXPECT_LT(cell.longest_wait_ms(), 1000);
   EXPECT_THAT(cell.moves(), Each(Le(3)));
   KNOWN_BUG_ON_SOME_SEED("F1560") {
     EXPECT_THAT(cell.moves(), Each(Le(1)));
-    for (const auto& match : cell.fixtures)
-      EXPECT_THAT(match->roll().newest().seats, testing::Not(testing::Contains(cell.mesh->relays[2].id)));
+    EXPECT_EQ(cell.seated_at(2), 0);
   }
 }
 
 TEST_OVER_SEEDS(AFullCell, KeepsASoundAuthorityWhoseStandbysBothTurnSlow) {
   Cell cell(8);
   const std::vector<Node> slow{2, 4};
+  const auto stands_by_on_both = [&](const auto& match) {
+    return std::ranges::all_of(
+        slow, [&](Node relay) { return cell.has_seat(*match, relay) && match->authority() != relay; });
+  };
+  MISSES_AT_MOST(2) EXPECT_TRUE(std::ranges::any_of(cell.fixtures, stands_by_on_both));
   // A slow machine's own matches are rightly taken over, if it stalls before it has handed them off.
   cell.on_report = [&](Node /*relay*/, const Report& report) {
     const auto* const activity = std::get_if<report::Activity>(&report);

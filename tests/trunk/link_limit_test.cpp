@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "tests/base/known_bug.h"
+
 namespace tw {
 namespace {
 
@@ -144,7 +146,7 @@ TEST(LinkLimit, ALongerRouteThatWaversAboutAFullLinksQueueKeepsNoLimit) {
 
 /// TCP keeps any buffer filling and emptying, and takes whatever room the relay gives up.
 TEST(LinkLimit, F1302DoesNotGiveWayToAnotherSendersQueue) {
-  for (const Duration buffer : {20ms, 30ms, 60ms}) {
+  for (const Duration buffer : {20ms, 30ms, 60ms, 150ms}) {
     for (const Duration tooth : {100ms, 400ms, 1500ms}) {
       SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms every " << to_ms(tooth));
       Line line;
@@ -159,8 +161,13 @@ TEST(LinkLimit, F1302DoesNotGiveWayToAnotherSendersQueue) {
         return sum / static_cast<double>(span / 10ms);
       };
       share_in(6s);
-      EXPECT_GT(share_in(12s), 0.99);
-      EXPECT_EQ(line.limit.limit(), 0);
+      const double share = share_in(12s);
+      if (buffer <= 75ms) {
+        EXPECT_GT(share, 0.99);
+        EXPECT_EQ(line.limit.limit(), 0);
+      } else {
+        KNOWN_BUG("F1302") EXPECT_GT(share, 0.99);
+      }
       line.capacity = 0.5;
       share_in(3s);
       EXPECT_LT(share_in(6s), 0.6);

@@ -18,6 +18,17 @@ class RawSends : public Xdp {
     return *ports.back();
   }
 
+  /// Only checks, so that a mistake in a test's own rules fails that test instead of skipping it.
+  bool can_translate() {
+    try {
+      host().space.run(
+          "nft --check 'add table ip nat; add chain ip nat in { type nat hook prerouting priority -100; }'");
+      return true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
   std::vector<std::unique_ptr<net::Port>> ports;
 };
 
@@ -106,14 +117,10 @@ TEST_F(RawSends, AnInterfaceThatLeftTheNamespaceAndCameBackIsUsedAgain) {
 
 /// Peers and most players would not notice: only those who came by port 443.
 TEST_F(RawSends, APortThatTheHostRedirectsIsAnsweredThroughTheKernel) {
+  if (!can_translate()) GTEST_SKIP() << "it needs nftables, and a kernel with NAT";
   net::Port& port = open_trusted();
-  try {
-    host().space.run(
-        R"(nft 'add table ip nat; add chain ip nat in { type nat hook prerouting priority -100; };
-                             add rule ip nat in udp dport 443 redirect to 7004')");
-  } catch (const std::runtime_error&) {
-    GTEST_SKIP() << "it needs nftables";
-  }
+  host().space.run(R"(nft 'add table ip nat; add chain ip nat in { type nat hook prerouting priority -100; };
+                           add rule ip nat in udp dport 443 redirect to 7004')");
   const Address published{host().ipv4.ip, 443};
   const auto asker = net::open_socket_port(VethNetwork::lab_ipv4());
   send_now(*asker, published, pattern(9));
@@ -127,13 +134,10 @@ TEST_F(RawSends, APortThatTheHostRedirectsIsAnsweredThroughTheKernel) {
 
 /// As a container's published port is. The host sees the packets as they leave the container.
 TEST_F(RawSends, APortThatIsTranslatedOutsideItsNamespaceIsAnsweredRaw) {
-  try {
-    network->players().run(
-        R"(nft 'add table ip nat; add chain ip nat out { type nat hook output priority -100; };
-                                   add rule ip nat out udp dport 443 dnat to 10.91.1.2:7004')");
-  } catch (const std::runtime_error&) {
-    GTEST_SKIP() << "it needs nftables";
-  }
+  if (!can_translate()) GTEST_SKIP() << "it needs nftables, and a kernel with NAT";
+  network->players().run(
+      R"(nft 'add table ip nat; add chain ip nat out { type nat hook output priority -100; };
+              add rule ip nat out udp dport 443 dnat to 10.91.1.2:7004')");
   net::Port& port = open_trusted();
   const Address published{VethNetwork::lab_ipv4().ip, 443};
   const auto asker = net::open_socket_port(VethNetwork::lab_ipv4());
