@@ -73,6 +73,20 @@ paths:
         "410": {$ref: "#/components/responses/Gone"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/matches/{match}/explanation:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    get:
+      operationId: explainMatch
+      summary: Say who lagged in a match, and why
+      x-scope: read
+      responses:
+        "200": {description: For the whole match so far., content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/matches/{match}/recording:
     parameters: [{$ref: "#/components/parameters/Match"}]
     get:
@@ -404,11 +418,12 @@ components:
       enum: [finished, ended_by_backend, expired, abandoned, too_long, nondeterministic, game_fault]
     Network:
       type: object
-      required: [rtt_ms, loss_permille, downlink_loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, failover_inputs, failover_refusals, joins, disconnects]
+      required: [rtt_ms, loss_permille, downlink_loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, failover_inputs, failover_refusals,
+                 skipped_frames, waits, waited_ms, own_waited_ms, longest_wait, unmeasured_ticks, relayed, joins, disconnects]
       properties:
         rtt_ms: &count {$ref: "#/components/schemas/Count"}
         loss_permille: *count
-        downlink_loss_permille: &later_count {type: [integer, "null"], minimum: 0, description: "Null if 0.7 or earlier saved it."}
+        downlink_loss_permille: &later_count {type: [integer, "null"], minimum: 0, description: "Null if it is unknown, as in results of 0.7 and earlier."}
         inputs: *count
         late_inputs: *count
         late_ticks: *count
@@ -416,8 +431,30 @@ components:
         refused_inputs: *count
         failover_inputs: *later_count
         failover_refusals: *later_count
+        skipped_frames: *later_count
+        waits: *later_count
+        waited_ms: *later_count
+        own_waited_ms: *later_count
+        longest_wait:
+          type: [object, "null"]
+          description: Null unless `waits` is above 0.
+          required: [ms, after_tick, cause]
+          properties: {ms: *count, after_tick: *count, cause: {type: string, enum: [own_path, shared_path, standstill, change_of_authority]}}
+        unmeasured_ticks: *later_count
+        relayed: {type: [boolean, "null"], description: "It mostly came by another relay, so `loss_permille` is not known."}
         joins: *count
         disconnects: *count
+    AuthorityChanges:
+      type: [array, "null"]
+      description: The last 32 failovers and handoffs, oldest first.
+      items:
+        type: object
+        required: [after_tick, cause, why, pause_ms]
+        properties:
+          after_tick: *count
+          cause: {type: string, enum: [failover, handoff]}
+          why: {type: string, enum: [crash, silence, cut_off, placement, drain, ailing, game, thread, line, players, way_in]}
+          pause_ms: *count
 
     NewMatch:
       type: object
@@ -485,9 +522,13 @@ components:
             type: object
             required: [name, present, network]
             properties: {name: *name, present: {type: boolean}, open: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
+        failovers: *count
+        handoffs: *count
+        authority_changes: &changes {$ref: "#/components/schemas/AuthorityChanges"}
+        thinned_ticks: *count
     Result:
       type: object
-      required: [match, reference, game, seed, reason, diverged, checked, doubtful, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players, failovers, handoffs, authority_changes]
+      required: [match, reference, game, seed, reason, diverged, checked, doubtful, started_at_s, ended_at_s, final_tick, outcome, outcome_text, players, former_players, failovers, handoffs, authority_changes, thinned_ticks]
       properties:
         match: *match
         reference: *name
@@ -516,13 +557,21 @@ components:
             properties: {player: *index, name: *name, replaced_at_tick: *count, network: *network}
         failovers: *later_count
         handoffs: *later_count
-        authority_changes:
-          type: [array, "null"]
-          description: The last 32 of those, oldest first.
+        authority_changes: *changes
+        thinned_ticks: *later_count
+    Explanation:
+      type: object
+      required: [match, state, summary, players]
+      properties:
+        match: *match
+        state: {type: string, enum: [running, ending, saved]}
+        summary: &sentences {type: array, items: {type: string}, description: "For people. The wording may change."}
+        players:
+          type: array
           items:
             type: object
-            required: [after_tick, cause, pause_ms]
-            properties: {after_tick: *count, cause: {type: string, enum: [failover, handoff]}, pause_ms: *count}
+            required: [player, name, verdict, findings]
+            properties: {player: *index, name: *name, verdict: {type: string, enum: [fine, own_path, mesh, both, unknown]}, findings: *sentences}
 
     PlayerOrder:
       type: object

@@ -17,6 +17,8 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
     }
     return counter;
   };
+  using Players = PlayerCounters;
+  const Players::Totals players = player_counters(status).totals;
   using Figures = spectate::Figures;
   const reply::Status::Counters& own = status.counters;
   const recording::Figures& taped = status.recordings;
@@ -25,6 +27,16 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"late_ticks", "Ticks whose frames left over 4 ms late, or never.", sum(&Shard::late_ticks)},
       {"gated_ticks", "Ticks whose frames waited for a standby.", sum(&Shard::gated_ticks)},
       {"standby_steps", "Game steps taken as a standby.", sum(&Shard::standby_steps)},
+      {"inputs", "Inputs that it judged.", players[Players::kInputs]},
+      {"late_inputs", "Inputs that a rewind applied at their tick.", players[Players::kLateInputs]},
+      {"moved_inputs", "Inputs that missed the window, and were moved.", players[Players::kMovedInputs]},
+      {"refused_inputs", "Inputs that it refused.", players[Players::kRefusedInputs]},
+      {"skipped_frames", "Frames that a player's own path had no room for.",
+       players[Players::kSkippedFrames]},
+      {"player_wait_microseconds", "Time that players spent in waits of over 100 ms for a frame.",
+       1000 * players[Players::kWaitedMs]},
+      {"player_own_wait_microseconds", "The part of that which lay with their own paths.",
+       1000 * players[Players::kOwnWaitedMs]},
       {"player_datagrams_in", "Datagrams from players.", sum(&Shard::player_datagrams_in)},
       {"player_datagrams_out", "Datagrams to players.", sum(&Shard::player_datagrams_out)},
       {"player_bytes_out", "UDP payload to players.", sum(&Shard::player_bytes_out)},
@@ -53,6 +65,10 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
                &BuildCounters::matches_diverged),
       by_build("matches_ended", "Matches that ended while it led them, for any reason.",
                &BuildCounters::matches_ended),
+      by_build("match_busy_microseconds", "Match threads' time that went to seats, standbys too.",
+               &BuildCounters::busy_us),
+      by_build("match_led_microseconds", "Time for which it led matches, summed over them.",
+               &BuildCounters::led_us),
       {"spectator_datagrams_out", "Datagrams to spectators.", total(status, &Figures::datagrams_out)},
       {"spectator_bytes_out", "UDP payload to spectators.", total(status, &Figures::bytes_out)},
       {"spectator_scenes_encoded", "Encodings of a state for spectators.",
@@ -81,6 +97,17 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"recordings_evicted", "Recordings deleted to make room.", taped.usage.evictions},
       {"recording_damages", "Times that it found its stored recordings corrupt.", taped.usage.damages},
   };
+}
+
+PlayerCounters player_counters(const reply::Status& status) {
+  PlayerCounters sum;
+  for (const report::Load& load : status.shards) {
+    const PlayerCounters& more = load.counters.players;
+    std::ranges::transform(sum.totals, more.totals, sum.totals.begin(), std::plus{});
+    std::ranges::transform(sum.round_trips, more.round_trips, sum.round_trips.begin(), std::plus{});
+    sum.round_trips_ms += more.round_trips_ms;
+  }
+  return sum;
 }
 
 decltype(ShardCounters::ticks_by_steps) ticks_by_steps(const reply::Status& status) {

@@ -18,6 +18,7 @@ struct Counter {
 
 /// Each is summed over the relay's shards and its control plane.
 std::vector<Counter> counters_of(const reply::Status& status, const net::PortCounters& ports);
+PlayerCounters player_counters(const reply::Status& status);
 decltype(ShardCounters::ticks_by_steps) ticks_by_steps(const reply::Status& status);
 
 /// Sums one field over the shards.

@@ -28,29 +28,60 @@ Json if_known(bool known, Json value) {
   return known ? std::move(value) : Json();
 }
 
+std::string_view why_of(const AuthorityChange& change) {
+  using Cause = AuthorityChange::Cause;
+  if (change.cause == Cause::kHandoff) return name_of(change.why);
+  return change.cause == Cause::kCrash ? "crash" : change.cause == Cause::kStepDown ? "cut_off" : "silence";
+}
+
 Json changes_json(const Reigns& reigns) {
   Json list = Json::array();
   for (const AuthorityChange& change : reigns.changes) {
     list.push_back({{"after_tick", change.head.value},
                     {"cause", change.cause == AuthorityChange::Cause::kHandoff ? "handoff" : "failover"},
+                    {"why", why_of(change)},
                     {"pause_ms", change.pause_ms}});
   }
   return list;
 }
 
+Json reigns_json(const Reigns& reigns) {
+  return {{"failovers", if_known(reigns.known, reigns.failovers)},
+          {"handoffs", if_known(reigns.known, reigns.handoffs)},
+          {"authority_changes", if_known(reigns.known, changes_json(reigns))},
+          {"thinned_ticks", if_known(reigns.known, reigns.thinned_ticks)}};
+}
+
+Json wait_json(const Wait& wait) {
+  constexpr std::array kCauses{"own_path", "shared_path", "standstill", "change_of_authority"};
+  static_assert(kCauses.size() == static_cast<std::size_t>(Wait::Cause::kLast) + 1);
+  if (wait.ms == 0) return nullptr;
+  return {{"ms", wait.ms},
+          {"after_tick", wait.since.value},
+          {"cause", kCauses.at(static_cast<std::size_t>(wait.cause))}};
+}
+
 Json network_json(const PlayerFigures& figures, bool is_whole = true) {
-  return {{"rtt_ms", figures.rtt_ms},
-          {"loss_permille", figures.loss_permille},
-          {"downlink_loss_permille", if_known(is_whole, figures.downlink_loss_permille)},
-          {"inputs", figures.inputs},
-          {"late_inputs", figures.late_inputs},
-          {"late_ticks", figures.late_ticks},
-          {"moved_inputs", figures.moved_inputs},
-          {"refused_inputs", figures.refused_inputs},
-          {"failover_inputs", if_known(is_whole, figures.failover_inputs)},
-          {"failover_refusals", if_known(is_whole, figures.failover_refusals)},
-          {"joins", figures.joins},
-          {"disconnects", figures.disconnects}};
+  return {
+      {"rtt_ms", figures.rtt_ms},
+      {"loss_permille", figures.loss_permille},
+      {"downlink_loss_permille", if_known(is_whole && figures.rtt_ms != 0, figures.downlink_loss_permille)},
+      {"inputs", figures.inputs},
+      {"late_inputs", figures.late_inputs},
+      {"late_ticks", figures.late_ticks},
+      {"moved_inputs", figures.moved_inputs},
+      {"refused_inputs", figures.refused_inputs},
+      {"failover_inputs", if_known(is_whole, figures.failover_inputs)},
+      {"failover_refusals", if_known(is_whole, figures.failover_refusals)},
+      {"skipped_frames", if_known(is_whole, figures.lag.skipped_frames)},
+      {"waits", if_known(is_whole, figures.lag.waits)},
+      {"waited_ms", if_known(is_whole, figures.lag.waited_ms)},
+      {"own_waited_ms", if_known(is_whole, figures.lag.own_waited_ms)},
+      {"longest_wait", wait_json(figures.lag.longest_wait)},
+      {"unmeasured_ticks", if_known(is_whole, figures.unmeasured_ticks)},
+      {"relayed", if_known(is_whole, figures.was_relayed)},
+      {"joins", figures.joins},
+      {"disconnects", figures.disconnects}};
 }
 
 /// Null unless it is JSON that every backend's parser will take once it is nested in ours.
@@ -115,11 +146,13 @@ Json live_json(const reply::Live& live) {
                        {"open", (live.details.open_places >> players.size() & 1) != 0},
                        {"network", network_json(player.figures)}});
   }
-  return {{"match", to_string(whereabouts.match)}, {"state", whereabouts.ending ? "ending" : "running"},
-          {"reference", live.details.reference},   {"epoch", whereabouts.epoch.value},
-          {"seats", seats_json(live.seats)},       {"whole", whereabouts.whole},
-          {"head", whereabouts.head.value},        {"confirmed", live.details.confirmed.value},
-          {"players", std::move(players)}};
+  Json json{{"match", to_string(whereabouts.match)}, {"state", whereabouts.ending ? "ending" : "running"},
+            {"reference", live.details.reference},   {"epoch", whereabouts.epoch.value},
+            {"seats", seats_json(live.seats)},       {"whole", whereabouts.whole},
+            {"head", whereabouts.head.value},        {"confirmed", live.details.confirmed.value},
+            {"players", std::move(players)}};
+  json.update(reigns_json(live.details.reigns));
+  return json;
 }
 
 std::string_view name_of(EndReason reason) {
@@ -145,24 +178,23 @@ Json result_json(const MatchResult& result) {
                               {"replaced_at_tick", former.until.value},
                               {"network", network_json(former.figures, result.reigns.known)}});
   }
-  return {{"match", to_string(result.match)},
-          {"reference", result.reference},
-          {"game", game_json(result.game_name, result.game)},
-          {"seed", result.seed},
-          {"reason", name_of(result.reason)},
-          {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
-          {"checked", result.checked},
-          {"doubtful", result.doubtful},
-          {"started_at_s", date_json(result.begun)},
-          {"ended_at_s", date_json(result.ended)},
-          {"final_tick", result.final_tick.value},
-          {"outcome", outcome_json(result.outcome)},
-          {"outcome_text", result.outcome},
-          {"players", std::move(players)},
-          {"former_players", std::move(former_players)},
-          {"failovers", if_known(result.reigns.known, result.reigns.failovers)},
-          {"handoffs", if_known(result.reigns.known, result.reigns.handoffs)},
-          {"authority_changes", if_known(result.reigns.known, changes_json(result.reigns))}};
+  Json json{{"match", to_string(result.match)},
+            {"reference", result.reference},
+            {"game", game_json(result.game_name, result.game)},
+            {"seed", result.seed},
+            {"reason", name_of(result.reason)},
+            {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
+            {"checked", result.checked},
+            {"doubtful", result.doubtful},
+            {"started_at_s", date_json(result.begun)},
+            {"ended_at_s", date_json(result.ended)},
+            {"final_tick", result.final_tick.value},
+            {"outcome", outcome_json(result.outcome)},
+            {"outcome_text", result.outcome},
+            {"players", std::move(players)},
+            {"former_players", std::move(former_players)}};
+  json.update(reigns_json(result.reigns));
+  return json;
 }
 
 }  // namespace tw::api

@@ -169,16 +169,16 @@ void put_process(Exposition& out) {
             most_memory = std::max(most_memory, memory));
 }
 
-/// Prometheus wants times in seconds.
-void put_counter(Exposition& out, const Counter& counter) {
+/// With a sample for each of those labels. Prometheus wants times in seconds.
+void put_counter(Exposition& out, const Counter& counter,
+                 const std::map<std::string, std::uint64_t>& values) {
   constexpr std::string_view kMicroseconds = "_microseconds";
-  if (std::string_view name = counter.name; name.ends_with(kMicroseconds)) {
-    name.remove_suffix(kMicroseconds.size());
-    out.family(fmt::format("{}_seconds_total", name), "counter", counter.meaning);
-    return out.sample("", to_seconds(std::chrono::microseconds(counter.value)));
-  }
-  out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
-  out.sample("", counter.value);
+  std::string_view name = counter.name;
+  const bool is_time = name.ends_with(kMicroseconds);
+  if (is_time) name.remove_suffix(kMicroseconds.size());
+  out.family(fmt::format("{}{}_total", name, is_time ? "_seconds" : ""), "counter", counter.meaning);
+  for (const auto& [labels, value] : values)
+    is_time ? out.sample(labels, to_seconds(std::chrono::microseconds(value))) : out.sample(labels, value);
 }
 
 void put_by_build(Exposition& out, const Counter& counter, const reply::Status& status,
@@ -190,8 +190,7 @@ void put_by_build(Exposition& out, const Counter& counter, const reply::Status& 
     for (const auto& [version, build] : load.counters.builds)
       values[build_labels(build.game_name, version)] += build.*counter.by_build;
   }
-  out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
-  for (const auto& [labels, value] : values) out.sample(labels, value);
+  put_counter(out, counter, values);
 }
 
 void put_steps(Exposition& out, const reply::Status& status) {
@@ -206,6 +205,19 @@ void put_steps(Exposition& out, const reply::Status& status) {
     out.sample(fmt::format(R"(_bucket{{le="{}"}})", is_last ? "+Inf" : std::to_string(steps)), count);
   }
   out.sample("_sum", sum);
+  out.sample("_count", count);
+}
+
+void put_round_trips(Exposition& out, const reply::Status& status) {
+  const PlayerCounters players = player_counters(status);
+  const auto& bounds = PlayerCounters::kRoundTripBoundsMs;
+  std::uint64_t count = 0;
+  out.family("player_rtt_seconds", "histogram", "Each player's mean round trip, every two seconds.");
+  for (std::size_t at = 0; at < players.round_trips.size(); ++at) {
+    const std::string bound = at < bounds.size() ? fmt::to_string(bounds.at(at) / 1000.0) : "+Inf";
+    out.sample(fmt::format(R"(_bucket{{le="{}"}})", bound), count += players.round_trips.at(at));
+  }
+  out.sample("_sum", static_cast<double>(players.round_trips_ms) / 1000);
   out.sample("_count", count);
 }
 
@@ -276,12 +288,13 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
             !network.shortfall().empty());
   for (const Counter& counter : counters_of(status, network.counters)) {
     counter.by_build != nullptr ? put_by_build(out, counter, status, context.games)
-                                : put_counter(out, counter);
+                                : put_counter(out, counter, {{"", counter.value}});
   }
   out.family("no_room_total", "counter", "Creations that its API refused as no_room, by what was short.");
   for (std::size_t kind = 0; kind < kShortageNames.size(); ++kind)
     out.sample(fmt::format(R"({{short_of="{}"}})", kShortageNames[kind]), status.counters.no_room[kind]);
   put_steps(out, status);
+  put_round_trips(out, status);
   put_sites(out, status, context.mesh);
   return out.take();
 }

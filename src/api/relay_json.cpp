@@ -156,8 +156,7 @@ void append_event(std::string& text, const Activity& event, const Mesh& mesh) {
                  to_string(event.match), event.epoch.value);
   if (const Relay* other = mesh.find(event.other)) fmt::format_to(out, R"(,"other":"{}")", other->name);
   if (event.kind == Activity::Kind::kHandingOff) {
-    constexpr std::array kWhys{"thread", "line", "players", "way_in", "game", "drain", "ailing", "placement"};
-    fmt::format_to(out, R"(,"why":"{}")", kWhys.at(static_cast<std::size_t>(event.why)));
+    fmt::format_to(out, R"(,"why":"{}")", name_of(event.why));
   }
   if (event.kind == Activity::Kind::kTally) {
     fmt::format_to(out, R"(,"ticks":{},"late_ticks":{},"gated_ticks":{},"deep_ticks":{})", event.ticks,

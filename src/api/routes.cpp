@@ -9,6 +9,7 @@
 
 #include "api/endings_route.h"
 #include "api/entries.h"
+#include "api/explanation.h"
 #include "api/game_limits.h"
 #include "api/json_reader.h"
 #include "api/match_json.h"
@@ -118,6 +119,17 @@ Outcome read_result(const Call& call) {
   return ask(request::ReadResult{match_of(call)}, [](const reply::Saved& saved, const Context&) {
     return json_response(200, result_json(saved.result));
   });
+}
+
+Outcome explain(const Call& call) {
+  return ask(
+      request::LookUp{match_of(call)},
+      [](const reply::Live& live, const Context& context) {
+        return json_response(200, explanation_json(live.details, context.mesh));
+      },
+      [](const reply::Saved& saved, const Context& context) {
+        return json_response(200, explanation_json(saved.result, context.mesh));
+      });
 }
 
 Outcome read_recording(const Call& call) {
@@ -250,6 +262,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/matches/ID", Scope::kRead, look_up},
     Route{"POST", "/v1/matches/ID/end", Scope::kMatchmake, end},
     Route{"GET", "/v1/matches/ID/result", Scope::kRead, read_result},
+    Route{"GET", "/v1/matches/ID/explanation", Scope::kRead, explain},
     Route{"GET", "/v1/matches/ID/recording", Scope::kRead, read_recording},
     Route{"POST", "/v1/matches/ID/fill", Scope::kMatchmake, fill},
     Route{"POST", "/v1/matches/ID/kick", Scope::kMatchmake, kick},

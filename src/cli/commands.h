@@ -31,6 +31,7 @@ void new_mesh(const NewMesh& wanted);
 void create_match(const Target& target, const std::filesystem::path& request, const std::string& creation_id);
 void show_match(const Target& target, const std::string& match);
 void end_match(const Target& target, const std::string& match);
+void explain_match(const Target& target, const std::string& match);
 void print_result(const Target& target, const std::string& match, bool wait);
 
 void print_status(const Target& target, bool as_json);

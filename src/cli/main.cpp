@@ -248,6 +248,9 @@ void add_match_commands(CLI::App& app, Arguments& args) {
   CLI::App& result = about_one("result", "Print a match's saved result");
   result.add_flag("--wait", args.flag, "Wait for the match to finish");
   result.callback([&] { print_result(args.target, args.operand, args.flag); });
+  about_one("explain", "Say who lagged in a match, and why").callback([&] {
+    explain_match(args.target, args.operand);
+  });
   CLI::App& recording = about_one("recording", "Download a match's recording");
   recording.add_option("--out", args.file, "The file to write [MATCH.twr]")->type_name("FILE");
   recording.add_flag("--wait", args.flag, "Wait for the match to finish");

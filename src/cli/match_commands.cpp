@@ -44,6 +44,18 @@ void end_match(const Target& target, const std::string& match) {
   print_json(body_of(connect(target).end(id)));
 }
 
+void explain_match(const Target& target, const std::string& match) {
+  const api::Json body =
+      body_of(connect(target).get(fmt::format("/v1/matches/{}/explanation", to_string(match_id(match)))));
+  for (const api::Json& line : body.at("summary")) fmt::print("{}\n", line.get<std::string>());
+  for (const api::Json& player : body.at("players")) {
+    // A name is anybody's text, and must not steer the terminal.
+    fmt::print("\nPlayer {} {}: {}\n", player.at("player").get<int>(), player.at("name").dump(-1, ' ', true),
+               player.at("verdict").get<std::string>());
+    for (const api::Json& line : player.at("findings")) fmt::print("  {}\n", line.get<std::string>());
+  }
+}
+
 void print_result(const Target& target, const std::string& match, bool wait) {
   const MatchId id = match_id(match);
   print_json(body_of(Caller(target, wait).call([&](api::Client& client) { return client.result(id); })));

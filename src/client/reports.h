@@ -20,6 +20,8 @@ class Reports {
   /// `lost` is how many before it are missing on its link, or -1 if it was one of those.
   void take_datagram(std::int64_t lost) {
     ++open_.arrived;
+    ++totals_.arrived;
+    totals_.lost += lost;
     // It may be their events that make the frames too large to arrive.
     crowded_ = crowded_ || (lost > 0 && open_.pieces > 1 && open_.pieces <= kPiecesOfBatch);
     (lost < 0 && closed_.lost > 0 ? closed_ : open_).lost +=
@@ -43,7 +45,11 @@ class Reports {
   void take_events_apart() { crowded_ = true; }
 
   void update(const Paths& paths, Epoch epoch, Instant now) {
-    if (std::exchange(epoch_, epoch) != epoch) wish_at_ = fewer_at_ = apart_at_ = kLongAgo;
+    if (std::exchange(epoch_, epoch) != epoch) {
+      wish_at_ = fewer_at_ = apart_at_ = kLongAgo;
+      totals_ = {};
+    }
+    tell_losses(paths, now);
     if (std::exchange(crowded_, false) && now >= apart_at_ && paths.primary() != nullptr) {
       paths.primary()->link.send(encode_into(encoded_, up::Message{up::Receipt{}}), now);
       // Relays up to release 0.6 know only this.
@@ -82,6 +88,15 @@ class Reports {
     std::int32_t pieces = 1;
   };
 
+  /// Of this epoch.
+  struct Totals {
+    std::int64_t arrived = 0;
+    std::int64_t lost = 0;
+    std::int64_t told = 0;  ///< Of the lost.
+    Instant due_at = kNever;
+    Instant told_at = kLongAgo;
+  };
+
   static constexpr std::int32_t kCounted = up::Report::kDatagramsCounted;
   static constexpr Duration kStragglersWithin = 20ms;
   /// With a small view. Frames of more are large anyway, and may be so few that events had better go in them.
@@ -90,6 +105,17 @@ class Reports {
   static constexpr int kRepeatsOfChange = 3;
   static constexpr Duration kRepeatGap = 100ms;
   static constexpr Duration kFewerGap = 500ms;
+
+  void tell_losses(const Paths& paths, Instant now) {
+    if (totals_.lost <= totals_.told) return void(totals_.due_at = kNever);
+    totals_.due_at =
+        std::min(totals_.due_at, std::max(now + kStragglersWithin, totals_.told_at + up::Losses::kPeriod));
+    if (now < totals_.due_at || paths.primary() == nullptr) return;
+    const up::Losses losses{epoch_, static_cast<std::uint32_t>(totals_.arrived),
+                            static_cast<std::uint32_t>(totals_.lost)};
+    paths.primary()->link.send(encode_into(encoded_, up::Message{losses}), now);
+    totals_ = {totals_.arrived, totals_.lost, totals_.lost, kNever, now};
+  }
 
   /// Where frames with the usual batch never arrive, the only sign of them is a smaller one that was cut
   /// short.
@@ -108,6 +134,7 @@ class Reports {
     return static_cast<std::uint8_t>(std::min(count, 255));
   }
 
+  Totals totals_;
   Count open_;
   Count closed_;  ///< Full, and waiting for its stragglers.
   Instant closed_at_;

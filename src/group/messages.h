@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/handoff_why.h"
 #include "group/moves.h"
 #include "group/peer_health.h"
 #include "group/record.h"
@@ -164,6 +165,7 @@ struct Release {
   Tick head;  ///< Neither it nor any earlier authority has published a later one.
   Cause cause = Cause::kDeposed;
   Moves moves{};
+  HandoffWhy why{};  ///< Only for a handoff.
 
   [[nodiscard]] bool is_handoff() const { return cause <= Cause::kTrouble; }
   void fields(auto& io) {
@@ -174,6 +176,7 @@ struct Release {
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) cause = static_cast<Cause>(packed);
     io.require(cause <= Cause::kLast);
     if (has_moved) io(moves);
+    if (is_handoff()) io(why);
   }
 };
 

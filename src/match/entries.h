@@ -123,17 +123,31 @@ struct Metered {
   [[nodiscard]] std::uint32_t rtt_ms() const {
     return static_cast<std::uint32_t>(round_trips_us / std::max(ticks, 1U) / 1000);
   }
-  [[nodiscard]] std::uint32_t loss_permille() const {
-    return static_cast<std::uint32_t>(std::uint64_t{1000} * lost / std::max(received + lost, 1U));
-  }
-  [[nodiscard]] std::uint32_t downlink_loss_permille() const {
-    return static_cast<std::uint32_t>(std::min<std::uint64_t>(downlink_losses / std::max(ticks, 1U), 1000));
+  /// Not `in_full` for a match of 0.7 or earlier, whose result a replay must repeat.
+  void put_into(PlayerFigures& figures, bool in_full) const {
+    figures.rtt_ms = rtt_ms();
+    figures.loss_permille =
+        static_cast<std::uint32_t>(std::uint64_t{1000} * lost / std::max(received + lost, 1U));
+    figures.downlink_loss_permille =
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(downlink_losses / std::max(ticks, 1U), 1000));
+    // A client sends a datagram on each tick, or at least on every few.
+    figures.was_relayed = in_full && received + lost < ticks / 8;
   }
 
   void fields(auto& io) {
     io(round_trips_us, ticks, received, lost);
     marked_part(io, 1, downlink_losses != 0, downlink_losses);
   }
+};
+
+/// What a player has missed since the last of these.
+using Lagged = Lag;
+
+/// See Reigns::thinned_ticks.
+struct Thinned {
+  std::uint32_t ticks = 0;
+
+  void fields(auto& io) { io(ticks); }
 };
 
 /// In recordings of 0.5 and earlier, in place of Metered. Each replaces the last.
@@ -280,6 +294,6 @@ using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Mea
                            entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
                            entry::Stirred, entry::Issued, entry::Passed, entry::Metered, entry::Dated,
                            entry::Declined, entry::Located, entry::Begun, entry::Overruled, entry::Hidden,
-                           entry::Announced, entry::Enacted, entry::Acceded>;
+                           entry::Announced, entry::Enacted, entry::Acceded, entry::Lagged, entry::Thinned>;
 
 }  // namespace tw

@@ -1,5 +1,4 @@
-// How a ledger counts the inputs that were not on time, and the share of them that followed a change of
-// authority.
+// How a ledger adds up its players' figures, and what a change of authority does to them.
 
 #include "match/ledger.h"
 
@@ -40,6 +39,18 @@ void Ledger::accede(const AuthorityChange& change) {
   const std::int64_t paused = std::min(std::int64_t{change.pause_ms} * tick_rate_ / 1000, kOutageTicksMax);
   resumed_by_ = change.head + paused + kResumedWithinSeconds * tick_rate_;
   excused_.resize(players_.size());
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    Player& entrant = players_[player];
+    const Tick through = std::max(std::exchange(gauges_[player].through, change.head), entrant.presence_tick);
+    if (entrant.presence == Presence::kPresent && through < change.head)
+      entrant.figures.unmeasured_ticks += static_cast<std::uint32_t>(change.head - through);
+  }
+}
+
+void Ledger::add(PlayerIndex player, const entry::Metered& metered) {
+  Gauge& gauge = gauges_[player];
+  gauge = {gauge.sum + metered, head_};
+  gauge.sum.put_into(players_[player].figures, reigns_.known);
 }
 
 void Ledger::count_exception(PlayerIndex player, Verdict verdict) {

@@ -178,7 +178,7 @@ bool Ledger::enact(PlayerIndex player) {
     orders_.replacements.push_back(
         {player, tick, entrant.next_seq, order.name, std::exchange(entrant.figures, {})});
     if (order.kind == Kind::kFill) orders_.replacements.back().fill = order.key;
-    entrant.metered = {};
+    gauges_[player] = {};
   }
   orders_.announced.erase(orders_.announced.begin());
   return true;

@@ -193,8 +193,21 @@ struct PiecesHeld {
   void fields(auto& io) { io(message, Fixed<8>(held)); }
 };
 
+/// How many datagrams have come down, and how many are missing, since the client first had a frame of this
+/// epoch. It is only for the match's result, and goes only while more go missing.
+struct Losses {
+  /// No more often than this.
+  static constexpr Duration kPeriod = 2s;
+
+  Epoch epoch;
+  std::uint32_t arrived = 0;
+  std::uint32_t lost = 0;
+
+  void fields(auto& io) { io(epoch, arrived, lost); }
+};
+
 using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
-                             FewerConfirmed, EventsApart, CommandPart, World, Receipt, PiecesHeld>;
+                             FewerConfirmed, EventsApart, CommandPart, World, Receipt, PiecesHeld, Losses>;
 
 /// Its own datagram has `test_bytes` too.
 inline Shrink size_test(std::uint16_t bytes, std::uint16_t test_bytes) {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/token_bucket.h"
+#include "protocol/up.h"
 #include "session/connection_meter.h"
 #include "session/event_feed.h"
 #include "session/path.h"
@@ -51,6 +52,7 @@ struct Annex {
   Instant told_end_at = kLongAgo;
   float reported_loss = 0;  ///< On links of ours, over its last few reports of any.
   Instant losing_at = kLongAgo;
+  up::Losses losses;  ///< The last that its client told.
   /// What holds a ticket, whichever client uses it.
   struct {
     TokenBucket commands;

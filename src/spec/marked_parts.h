@@ -34,4 +34,34 @@ void marked_part(Io& io, std::uint8_t tag, bool present, Value& value,
   }
 }
 
+/// A bit for each value, and then those that differ from their type's default.
+template <class Io, class... Values>
+void sparse(Io& io, Values&... values) {
+  std::uint32_t present = 0;
+  unsigned bit = 0;
+  ((present |= (values != Values{} ? 1U : 0U) << bit++), ...);
+  io(present);
+  io.require(present >> bit == 0);
+  const auto each = [&]<class Value>(Value& value) {
+    if ((std::exchange(present, present >> 1) & 1) != 0) {
+      io(value);
+    } else if constexpr (Io::kReading) {
+      value = Value{};
+    }
+  };
+  (each(values), ...);
+}
+
+/// Several values behind one mark, which is left out if none says anything.
+template <class Io, class... Values>
+void marked_sparse(Io& io, std::uint8_t tag, Values&... values) {
+  bool present = ((values != Values{}) || ...);
+  marked_flag(io, tag, present);
+  if (present) {
+    sparse(io, values...);
+  } else if constexpr (Io::kReading) {
+    ((values = Values{}), ...);
+  }
+}
+
 }  // namespace tw

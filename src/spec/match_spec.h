@@ -9,6 +9,7 @@
 #include "game/game.h"
 #include "protocol/account.h"
 #include "spec/backend_order.h"
+#include "spec/lag_figures.h"
 #include "spec/marked_parts.h"
 #include "spec/match_date.h"
 
@@ -78,45 +79,18 @@ struct PlayerFigures {
   /// Of the late and the moved, those that came just after a change of authority.
   std::uint32_t failover_inputs = 0;
   std::uint32_t failover_refusals = 0;  ///< Likewise, of the refused.
+  Lag lag{};
+  /// It was present for these, and what was measured in them was lost with an authority.
+  std::uint32_t unmeasured_ticks = 0;
+  bool was_relayed = false;  ///< It mostly came by another relay, so `loss_permille` says little.
 
   void fields(auto& io) {
     io(rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins,
        disconnects);
     // Stored results fix these bytes.
-    marked_part(io, 0x20, downlink_loss_permille != 0, downlink_loss_permille);
-    marked_part(io, 0x21, failover_inputs != 0, failover_inputs);
-    marked_part(io, 0x22, failover_refusals != 0, failover_refusals);
+    marked_sparse(io, 0x20, downlink_loss_permille, failover_inputs, failover_refusals, lag, unmeasured_ticks,
+                  was_relayed);
   }
-};
-
-/// A seat's taking office.
-struct AuthorityChange {
-  enum class Cause : std::uint8_t { kBirth, kHandoff, kFailover, kLast = kFailover };
-
-  Cause cause = Cause::kBirth;
-  Tick head;                   ///< Of the log that it inherited.
-  std::uint32_t pause_ms = 0;  ///< Since the next tick was due.
-
-  void fields(auto& io) { io(cause, head, pause_ms); }
-};
-
-/// What a result keeps of its match's changes of authority.
-struct Reigns {
-  static constexpr std::size_t kChangesMax = 32;
-
-  bool known = false;  ///< Releases up to 0.7 logged none of this, nor the last three of PlayerFigures.
-  std::uint32_t failovers = 0;
-  std::uint32_t handoffs = 0;
-  std::vector<AuthorityChange> changes;  ///< The last ones.
-
-  void add(const AuthorityChange& change) {
-    known = true;
-    if (change.cause == AuthorityChange::Cause::kBirth) return;
-    ++(change.cause == AuthorityChange::Cause::kHandoff ? handoffs : failovers);
-    if (changes.size() >= kChangesMax) changes.erase(changes.begin());
-    changes.push_back(change);
-  }
-  void fields(auto& io) { io(known, failovers, handoffs, changes); }
 };
 
 /// What a result keeps of the backend's orders.

@@ -79,6 +79,9 @@ class Orders(MeshTest):
         result = self.finish(match)
         self.assertEqual([former["replaced_at_tick"] for former in result["former_players"]], [tick])
         self.assertTrue(result["players"][0]["kicked"])
+        change = next(change for change in result["authority_changes"] if change["cause"] == "failover")
+        explanation = self.ok("GET", match + "/explanation")
+        self.assertRegex(" ".join(explanation["summary"]), rf"After tick {change['after_tick']}, \w+-1 (crashed|fell silent)")
         self.assertEqual(self.ok("POST", match + "/replace", order), {**json.loads(printed), "ticket": None})
 
     def test_a_fill_keeps_its_place_through_a_failover_and_an_unfilled_one_is_in_no_result(self):

@@ -82,6 +82,8 @@ class OpenApi(MeshTest):
         self.assertNotEqual(self.call("london", "GET", match + "/result")[0], 200)
 
         result = self.finish(match)
+        self.assertEqual([player["name"] for player in self.ok("GET", match + "/explanation")["players"]], ["ada", "bob", "cy"])
+        self.assertIn('Player 1 "cy": unknown\n  It never joined.', self.tidewater("match", "explain", match.rsplit("/", 1)[1]))
         self.assertEqual([(player["name"], player["kicked"]) for player in result["players"]], [("ada", True), ("cy", False)])
         self.assertEqual([former["name"] for former in result["former_players"]], ["bob"])
         self.assertEqual(self.refusal("POST", match + "/kick", {"order_id": "6", "player": 1}), "match_over")

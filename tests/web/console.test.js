@@ -71,6 +71,8 @@ test("a name full of markup stays text, in a live match and in its result", () =
     const { match } = await post("matches", { reference: MARKUP, players });
     const check = async () => {
       await card(page, "Players").getByRole("cell", { name: MARKUP, exact: true }).waitFor();
+      await card(page, "Who lagged").getByRole("cell", { name: MARKUP, exact: true }).waitFor();
+      await card(page, "Who lagged").getByText("It never joined.").first().waitFor();
       await page.getByText(`Reference: ${MARKUP}`).waitFor();
       assert.equal(await page.locator("main img, main script").count(), 0);
       assert.equal(await page.title(), "Tidewater console");

@@ -22,7 +22,10 @@
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
  *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number,
  *   downlink_loss_permille: number | null, failover_inputs: number | null,
- *   failover_refusals: number | null}} Network
+ *   failover_refusals: number | null, skipped_frames: number | null, waits: number | null,
+ *   longest_wait: {ms: number} | null, relayed: boolean | null}} Network
+ * @typedef {{summary: string[], players: {player: number, name: string, findings: string[],
+ *   verdict: "fine" | "own_path" | "mesh" | "both" | "unknown"}[]}} Explanation
  * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, open?: boolean,
  *   player?: number, network: Network}} Player
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
@@ -84,3 +87,6 @@ export const lookUp = (match) => call(`matches/${encodeURIComponent(match)}`);
 
 /** @type {(match: string) => Promise<Answer<Result>>} */
 export const result = (match) => call(`matches/${encodeURIComponent(match)}/result`);
+
+/** @type {(match: string) => Promise<Answer<Explanation>>} */
+export const explain = (match) => call(`matches/${encodeURIComponent(match)}/explanation`);

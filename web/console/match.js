@@ -13,11 +13,11 @@ import {
   toned,
   unknown,
 } from "../shared/dom.js";
-import { inspect, lookUp, result } from "./api.js";
+import { explain, inspect, lookUp, result } from "./api.js";
 import { eventTable, heading, linkTo, trouble } from "./parts.js";
 
 /** @import { Child } from "../shared/dom.js" */
-/** @import { Happening, LiveMatch, Player, Result } from "./api.js" */
+/** @import { Answer, Explanation, Happening, LiveMatch, Player, Result } from "./api.js" */
 /** @import { Page } from "./parts.js" */
 /** @typedef {{from: number, to: number, tone: string}} Stretch */
 
@@ -74,6 +74,8 @@ const playerCard = (players) =>
         "Mean round trip",
         "Mean loss",
         "Loss down",
+        "Longest wait",
+        "Skipped frames",
         "Inputs",
         "Late",
         "Mean ticks late",
@@ -93,8 +95,10 @@ const playerCard = (players) =>
           ? toned(present ? "good" : "dim", present ? "present" : open ? "place open" : "away")
           : amount(team),
         amount(network.rtt_ms || null, " ms"),
-        amount(network.rtt_ms > 0 ? network.loss_permille / 10 : null, "%", 1),
+        amount(network.rtt_ms > 0 && !network.relayed ? network.loss_permille / 10 : null, "%", 1),
         amount(network.downlink_loss_permille && network.downlink_loss_permille / 10, "%", 1),
+        network.waits === 0 ? "–" : amount(network.longest_wait?.ms ?? null, " ms"),
+        amount(network.skipped_frames),
         amount(network.inputs),
         amount(network.late_inputs),
         network.late_inputs > 0 ? amount(network.late_ticks / network.late_inputs, "", 1) : "–",
@@ -106,8 +110,33 @@ const playerCard = (players) =>
     ),
   );
 
-/** @type {(saved: Result) => Child[]} */
-const resultCards = (saved) => [
+const VERDICTS = {
+  fine: ["good", "fine"],
+  own_path: ["warn", "its own path"],
+  mesh: ["bad", "the mesh"],
+  both: ["bad", "both"],
+  unknown: ["dim", "unknown"],
+};
+
+/** @type {(answer: Answer<Explanation>) => Child} */
+const lagCard = ({ body, error }) =>
+  error
+    ? trouble(error)
+    : card(
+        "Who lagged",
+        ...body.summary.map((line) => note(line)),
+        table(
+          ["Player", "Whose fault", "Findings"],
+          body.players.map(({ player, name, verdict, findings }) => [
+            name || toned("dim", `player ${player}`),
+            toned(VERDICTS[verdict][0], VERDICTS[verdict][1]),
+            html("div", { class: "findings" }, findings.join(" ")),
+          ]),
+        ),
+      );
+
+/** @type {(saved: Result, lag: Child) => Child[]} */
+const resultCards = (saved, lag) => [
   saved.reference && note(`Reference: ${saved.reference}`),
   figures({
     State: toned("good", "saved"),
@@ -125,6 +154,7 @@ const resultCards = (saved) => [
   saved.diverged &&
     card("The game diverged", note("Its seats computed different states from the same inputs.")),
   card("Outcome, as the game wrote it", html("pre", {}, saved.outcome_text)),
+  lag,
   playerCard(saved.players),
   saved.former_players.length > 0 &&
     card(
@@ -193,12 +223,18 @@ export function matchPage(id) {
   let previous;
   /** @type {Stretch[]} */
   let stretches = [];
+  /** @type {{askedMs: number, card: Child}} */
+  const lag = { askedMs: Number.NEGATIVE_INFINITY, card: false };
 
   /** @type {(match: LiveMatch) => Child[]} */
   function liveCards(match) {
     if (previous) stretches = [...stretches, ...stretchesBetween(previous, match)].slice(-STRIP_TICKS);
     previous = match;
     seatEvents.refresh(id, match);
+    if (performance.now() >= lag.askedMs + EVENTS_PERIOD_MS) {
+      lag.askedMs = performance.now();
+      void explain(id).then((answer) => Object.assign(lag, { card: lagCard(answer) }));
+    }
     const seats = match.seats.map(({ relay, site }, i) => [
       i === 0 ? "authority" : "standby",
       linkTo("relay", relay),
@@ -216,6 +252,7 @@ export function matchPage(id) {
       stripCard(match, stretches),
       columns(card("Seats", table(["Role", "Relay", "Site"], seats)), seatEvents.card(match.epoch)),
       playerCard(match.players),
+      lag.card,
       note("Every figure is for the whole match so far."),
     ];
   }
@@ -232,10 +269,10 @@ export function matchPage(id) {
         const [tone, state, meaning] = WITHOUT_RESULT[body.state];
         return [title, figures({ State: toned(tone, state) }), note(meaning)];
       }
-      const saved = await result(id);
+      const [saved, explained] = await Promise.all([result(id), explain(id)]);
       if (saved.error) return [title, trouble(saved.error)];
-      this.periodMs = Number.POSITIVE_INFINITY;
-      return [title, ...resultCards(saved.body)];
+      if (!explained.error) this.periodMs = Number.POSITIVE_INFINITY;
+      return [title, ...resultCards(saved.body, lagCard(explained))];
     },
   };
 }

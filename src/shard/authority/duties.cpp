@@ -43,7 +43,8 @@ Duties::Duties(ShardContext& context, const Charter& charter, const Office& offi
       sessions_(office.sessions),
       will_(office.will),
       publisher_(office.publisher),
-      next_measurements_(now) {
+      next_measurements_(now),
+      player_tally_(office.referee.ledger()) {
   referee_.end_once_empty_for(std::chrono::seconds(charter.spec.empty_timeout_s));
   if (charter.spec.key) referee_.note_that_it_may_be_spare();
 }
@@ -79,7 +80,9 @@ std::optional<StepDown> Duties::attend(const Moment& moment, Duration behind) {
   announcer_.repeat_route(now);
   if (now >= next_measurements_) {
     next_measurements_ = now + kMeasurementPeriod;
+    PlayerTally::sample_round_trips(referee_.ledger(), sessions_, context_.counters.players);
     sessions_.log_measurements();
+    player_tally_.count(referee_.ledger(), context_.counters.players);
   }
   if (referee_.gate().committed().concluded) closing_.attend(now);
 
@@ -101,6 +104,7 @@ void Duties::follow_reseating(const Moment& moment) {
 }
 
 void Duties::announce_leaving(const StepDown& decision, Instant now) {
+  player_tally_.count(referee_.ledger(), context_.counters.players);
   if (decision.heir) {
     membership_.dismiss_recruits(now);
     announcer_.announce_heir(decision.heir->relay, decision.why, now);
@@ -145,6 +149,7 @@ report::Details::Live Duties::details() const {
   live.allowed_sites = charter_.spec.allowed_sites;
   live.game_name = charter_.game->table().name;
   live.version = charter_.game->version();
+  live.reigns = referee_.ledger().reigns();
   live.dialect = charter_.game->table().dialect;
   // A backend that is told so stops asking for the end, which a takeover must therefore keep.
   live.whereabouts.ending = referee_.gate().committed().ending;
@@ -152,11 +157,9 @@ report::Details::Live Duties::details() const {
   for (std::size_t player = 0; player < players.size(); ++player) {
     live.players.push_back(
         {referee_.ledger().orders().name_of(static_cast<PlayerIndex>(player), charter_.spec),
-         players[player].presence == Ledger::Presence::kPresent, players[player].figures});
+         players[player].presence == Ledger::Presence::kPresent,
+         sessions_.figures(static_cast<PlayerIndex>(player))});
     live.open_places |= players[player].pass.kicked ? 1U << player : 0;
-    const entry::Metered metered = sessions_.measurement(static_cast<PlayerIndex>(player));
-    live.players.back().figures.rtt_ms = metered.rtt_ms();
-    live.players.back().figures.loss_permille = metered.loss_permille();
   }
   return live;
 }

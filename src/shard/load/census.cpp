@@ -52,7 +52,7 @@ void visit_all(std::span<LocalMatch* const> seated, const auto& visit) {
 }  // namespace
 
 void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
-                 report::Load& load) {
+                 ShardCounters& counters, report::Load& load) {
   const auto share = [&](Duration time) { return std::chrono::duration<double>(time) / period; };
   visit_all(matches.seated(), [&](LocalMatch& local) {
     Seat& seat = *local.seat;
@@ -65,6 +65,10 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
     const Role last_role = std::exchange(meter.role, role);
     const bool whole_period = last_role == role && meter.players > 0;
     if (role == Role::kNone) return;
+
+    BuildCounters& build = counters.of(*meter.game);
+    build.busy_us += to_us(turns + replay);
+    if (role == Role::kLeading && !seat.group().log().closed()) build.led_us += to_us(period);
 
     seat.name_fellows(load.fellows);
     if (role == Role::kStandingBy && seat.is_stranded(now)) ++load.stranded;

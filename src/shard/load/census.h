@@ -7,6 +7,6 @@ namespace tw {
 
 /// Fills in the seats and games of `load`, for the `period` that ends `now`, and starts their meters afresh.
 void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
-                 report::Load& load);
+                 ShardCounters& counters, report::Load& load);
 
 }  // namespace tw

@@ -1,0 +1,80 @@
+// Whose doing an explanation says that a player's lag was.
+#include "api/explanation.h"
+
+#include <gmock/gmock.h>
+
+namespace tw::api {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr PlayerFigures kSound{.rtt_ms = 20, .inputs = 1000, .joins = 1};
+
+PlayerFigures sound_but(const auto& change) {
+  PlayerFigures figures = kSound;
+  change(figures);
+  return figures;
+}
+
+MatchResult result_of(std::initializer_list<PlayerFigures> players) {
+  MatchResult result{.final_tick = {1000}, .reigns = {.known = true}};
+  for (const PlayerFigures& figures : players) result.players.push_back({.name = "<b>", .figures = figures});
+  return result;
+}
+
+std::vector<std::string> verdicts(const MatchResult& result) {
+  const Json json = explanation_json(decode<MatchResult>(encode(result)).value(), Mesh{});
+  std::vector<std::string> all;
+  for (const Json& player : json.at("players")) all.push_back(player.at("verdict"));
+  return all;
+}
+
+TEST(Explanation, BlamesEachWaitOnItsCause) {
+  const auto waiting = [](std::uint32_t own_ms) {
+    return sound_but([=](PlayerFigures& figures) { figures.lag = {0, 2, 500, own_ms, {300, {40}}}; });
+  };
+  EXPECT_THAT(verdicts(result_of({kSound, waiting(500), waiting(0), waiting(300), {}})),
+              ElementsAre("fine", "own_path", "mesh", "both", "unknown"));
+}
+
+TEST(Explanation, LossThatMostPlayersShareIsNoneOfTheirs) {
+  const PlayerFigures lossy = sound_but([](PlayerFigures& figures) { figures.downlink_loss_permille = 80; });
+  EXPECT_THAT(verdicts(result_of({lossy, kSound, kSound})), ElementsAre("own_path", "fine", "fine"));
+  EXPECT_THAT(verdicts(result_of({lossy, lossy, kSound})), ElementsAre("mesh", "mesh", "fine"));
+}
+
+TEST(Explanation, InputsThatAFailoverMadeLateAreNotThePlayers) {
+  PlayerFigures late = sound_but([](PlayerFigures& figures) { figures.late_inputs = 200; });
+  EXPECT_THAT(verdicts(result_of({late})), ElementsAre("own_path"));
+  late.failover_inputs = 190;
+  EXPECT_THAT(verdicts(result_of({late})), ElementsAre("fine"));
+}
+
+TEST(Explanation, SaysWhatIsUnknown) {
+  MatchResult old = result_of({kSound});
+  old.reigns = {};
+  EXPECT_THAT(verdicts(old), ElementsAre("unknown"));
+  EXPECT_THAT(to_text(explanation_json(old, Mesh{})), HasSubstr("0.0% up and unknown down"));
+
+  const MatchResult relayed = result_of({sound_but([](PlayerFigures& figures) {
+    figures.was_relayed = true;
+    figures.unmeasured_ticks = 70;
+  })});
+  EXPECT_THAT(to_text(explanation_json(relayed, Mesh{})),
+              testing::AllOf(HasSubstr("unknown up and 0.0% down"), HasSubstr("unknown for 70 ticks")));
+}
+
+TEST(Explanation, TellsOnlyTheLongestOfManyChanges) {
+  MatchResult result = result_of({kSound});
+  for (std::uint32_t tick = 1; tick <= 40; ++tick)
+    result.reigns.add({AuthorityChange::Cause::kCrash, {tick}, tick == 20 ? 900U : 50U, RelayId{7}});
+  const Json summary = explanation_json(result, Mesh{}).at("summary");
+  EXPECT_EQ(summary.size(), 7U);
+  EXPECT_EQ(summary.front(), "In 1000 ticks there were 40 failovers and 0 handoffs.");
+  EXPECT_EQ(summary.back(),
+            "After tick 20, a relay that is no longer in the mesh crashed. Play paused for 900 ms.");
+}
+
+}  // namespace
+}  // namespace tw::api
