@@ -54,27 +54,28 @@ void write_items(Writer& writer, const tw_input* inputs, std::uint32_t count) {
 
 void read_items(Reader& reader, HiddenVector<tw_input>& inputs, const tw_input*& first,
                 std::uint32_t& count) {
-  static constexpr auto kMasks = [] {
-    std::array<std::uint8_t, std::size_t{2} * TW_INPUT_BYTES_MAX> masks{};
-    std::fill_n(masks.begin(), TW_INPUT_BYTES_MAX, 0xff);
-    return masks;
-  }();
+  constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  static_assert(header_bytes<tw_input>() >= kWordBytes && TW_INPUT_BYTES_MAX % kWordBytes == 0);
   reader(count);
   ByteView rest = reader.rest();
   if (count > rest.size() / header_bytes<tw_input>()) return reader.require(false);
   if (inputs.size() < count) inputs.resize(count);
   first = inputs.data();
   for (tw_input& input : std::span(inputs).first(count)) {
-    if (rest.size() >= sizeof input) {
-      std::memcpy(&input, rest.data(), sizeof input);
-    } else {
-      copy_bytes(rest, reinterpret_cast<std::uint8_t*>(&input));
-    }
-    const std::size_t size = input.size;
+    if (rest.size() < header_bytes<tw_input>()) return reader.require(false);
+    const std::size_t size = rest[offsetof(tw_input, size)];
     if (size > sizeof input.bytes || header_bytes<tw_input>() + size > rest.size())
       return reader.require(false);
-    for (std::size_t at = 0; at < sizeof input.bytes; ++at)
-      input.bytes[at] &= kMasks[sizeof input.bytes - size + at];
+    std::memcpy(&input, rest.data(), header_bytes<tw_input>());
+    std::memset(input.bytes, 0, sizeof input.bytes);
+    // A short last word is read together with what comes before it, so no copy has a size that varies.
+    for (std::size_t at = 0; at < size; at += kWordBytes) {
+      const std::size_t missing = kWordBytes - std::min(kWordBytes, size - at);
+      std::uint64_t word = 0;
+      std::memcpy(&word, &rest[header_bytes<tw_input>() + at - missing], kWordBytes);
+      word >>= 8 * missing;
+      std::memcpy(&input.bytes[at], &word, kWordBytes);
+    }
     rest = rest.subspan(header_bytes<tw_input>() + size);
   }
   reader.raw(reader.rest().size() - rest.size());

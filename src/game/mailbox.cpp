@@ -7,24 +7,26 @@
 namespace tw::mailbox {
 namespace {
 
-struct Head {
-  std::uint64_t checksum = 0;
-  Label label;
-};
-static_assert(sizeof(Head) == kHeadBytes && kHeadBytes % 16 == 0);
+/// It covers the label and the content, which follow it.
+using Checksum = std::uint64_t;
+static_assert(sizeof(Checksum) + sizeof(Label) == kHeadBytes && kHeadBytes % 16 == 0);
 
-std::uint64_t checksum(const Parcel& parcel, std::uint64_t number) {
-  const Head covered{quick_hash(parcel.content) + number, parcel.label};
-  return quick_hash({reinterpret_cast<const std::uint8_t*>(&covered), sizeof covered});
+template <class Value>
+Value load(const std::uint8_t* bytes) {
+  Value value;
+  std::memcpy(&value, bytes, sizeof value);
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // Or the compiler might read the original again.
+  return value;
 }
 
 }  // namespace
 
 std::size_t Packer::pack(Label label, ByteView content, std::uint8_t* parcel) {
   label.size = static_cast<std::uint32_t>(content.size());
+  std::memcpy(parcel + sizeof(Checksum), &label, sizeof label);
   if (content.data() != parcel + kHeadBytes) copy_bytes(content, parcel + kHeadBytes);
-  const Head head{checksum({label, content}, packed_++), label};
-  std::memcpy(parcel, &head, sizeof head);
+  const Checksum checksum = quick_hash({parcel + sizeof checksum, sizeof label + content.size()}) + packed_++;
+  std::memcpy(parcel, &checksum, sizeof checksum);
   return parcel_bytes(content.size());
 }
 
@@ -32,19 +34,20 @@ std::optional<Parcel> Unpacker::take(ByteView& parcels, Bytes* copy) {
   if (found_damage_ || parcels.empty()) return std::nullopt;
   found_damage_ = true;
   if (parcels.size() < kHeadBytes) return std::nullopt;
-  Head head;
-  std::memcpy(&head, parcels.data(), sizeof head);
-  std::atomic_signal_fence(std::memory_order_seq_cst);  // Or the compiler might read the original again.
-  if (parcels.size() < parcel_bytes(head.label.size)) return std::nullopt;
-  Parcel parcel{head.label, parcels.subspan(kHeadBytes, head.label.size)};
+  const auto size = load<std::uint32_t>(&parcels[sizeof(Checksum) + offsetof(Label, size)]);
+  if (parcels.size() < parcel_bytes(size)) return std::nullopt;
+  ByteView whole = parcels.first(kHeadBytes + size);
   if (copy != nullptr) {
-    copy->assign(parcel.content.begin(), parcel.content.end());
-    parcel.content = *copy;
+    copy->assign(whole.data(), whole.data() + whole.size());
+    whole = *copy;
   }
-  if (head.checksum != checksum(parcel, taken_++)) return std::nullopt;
+  const auto label = load<Label>(&whole[sizeof(Checksum)]);
+  if (label.size != size ||
+      load<Checksum>(whole.data()) != quick_hash(whole.subspan(sizeof(Checksum))) + taken_++)
+    return std::nullopt;
   found_damage_ = false;
-  parcels = parcels.subspan(parcel_bytes(head.label.size));
-  return parcel;
+  parcels = parcels.subspan(parcel_bytes(size));
+  return Parcel{label, whole.subspan(kHeadBytes)};
 }
 
 }  // namespace tw::mailbox
