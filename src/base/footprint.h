@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
@@ -25,18 +26,8 @@ class Footprint {
         : word_(std::uint64_t{address} << 8 |
                 (address % kCacheLineBytes + bytes + kCacheLineBytes - 1) / kCacheLineBytes) {}
 
-    /// Returns the lines that it asked for. A routine for each length takes fewer instructions, and more
-    /// time.
-    std::size_t fetch() const {  // NOLINT(modernize-use-nodiscard)
-      const auto lines = static_cast<std::uint8_t>(word_);
-      auto at = static_cast<std::uintptr_t>(word_ >> 8);
-      const std::uintptr_t end = at + lines * kCacheLineBytes;
-      do {
-        prefetch_line(at);
-        at += kCacheLineBytes;
-      } while (at != end);
-      return lines;
-    }
+    [[nodiscard]] std::uintptr_t address() const { return static_cast<std::uintptr_t>(word_ >> 8); }
+    [[nodiscard]] std::size_t lines() const { return static_cast<std::uint8_t>(word_); }
 
    private:
     std::uint64_t word_;
@@ -44,11 +35,6 @@ class Footprint {
 
   /// Keeps only the first so many.
   void truncate(std::uint32_t count) { count_ = count; }
-  void add(std::span<const Stretch> stretches) {
-    const std::size_t count = std::min(stretches.size(), stretches_.size() - count_);
-    std::copy_n(stretches.data(), count, stretches_.data() + count_);
-    count_ += static_cast<std::uint32_t>(count);
-  }
 
   void add(const void* start, std::size_t bytes) {
     if (bytes == 0 || count_ == stretches_.size()) return;
@@ -75,7 +61,10 @@ class Footprint {
 
   /// All at once.
   void fetch() const {
-    for (const Stretch stretch : stretches()) stretch.fetch();
+    for (const Stretch stretch : stretches()) {
+      for (std::size_t line = 0; line < stretch.lines(); ++line)
+        prefetch_line(stretch.address() + line * kCacheLineBytes);
+    }
   }
 
   [[nodiscard]] std::span<const Stretch> stretches() const { return {stretches_.data(), count_}; }
@@ -85,35 +74,56 @@ class Footprint {
   std::array<Stretch, 159> stretches_{};
 };
 
-/// Fetches a footprint in sips. A core has only a dozen or two misses in flight: asked for more, it waits
-/// or forgets them.
+/// The lines that a thread will want next, which it fetches in sips. A core has only about sixteen misses in
+/// flight: asked for more, it waits. So a sip is half of that, and hides behind the next 100 ns of any work.
 class Lookahead {
  public:
-  /// Whatever was left of the last one is dropped.
-  void aim(ByteView bytes = {}) {
-    target_.truncate(0);
-    target_.add_elements(bytes);
-    next_ = 0;
+  /// Adds to those.
+  static void aim(std::span<const Footprint::Stretch> stretches) {
+    for (const Footprint::Stretch stretch : stretches) aim(stretch);
   }
-  void aim_also(std::span<const Footprint::Stretch> stretches) { target_.add(stretches); }
+  static void aim(ByteView bytes) {
+    aim(Footprint::Stretch{reinterpret_cast<std::uintptr_t>(bytes.data()),
+                           std::min(bytes.size(), Footprint::kStretchBytesMax)});
+  }
 
-  /// To be called between pieces of work that each take about as long as a miss.
-  void sip() { fetch(kLinesPerSip); }
-  void finish() { fetch(~std::size_t{0}); }
+  static void sip() {
+    Queue& queue = queue_;
+    if (queue.next >= queue.end) return;
+    const std::uintptr_t* const lines = &queue.lines[std::exchange(queue.next, queue.next + kLinesPerSip)];
+    for (std::size_t line = 0; line < kLinesPerSip; ++line) prefetch_line(lines[line]);
+  }
+  /// Fetches all that is left.
+  static void finish() {
+    while (queue_.next < queue_.end) sip();
+    queue_.next = queue_.end = 0;
+  }
 
  private:
-  static constexpr std::size_t kLinesPerSip = 24;
+  static constexpr std::uint32_t kLinesPerSip = 8;
+  /// More would push the first out of the nearest cache.
+  static constexpr std::size_t kLinesMax = 768;
 
-  void fetch(std::size_t lines) {
-    const std::span<const Footprint::Stretch> stretches = target_.stretches();
-    std::size_t next = next_;
-    for (std::size_t fetched = 0; fetched < lines && next < stretches.size(); ++next)
-      fetched += stretches[next].fetch();
-    next_ = next;
+  /// Lines are written and read a whole sip at a time, so that few branches depend on a stretch's length.
+  struct Queue {
+    std::uint32_t next;
+    std::uint32_t end;
+    std::array<std::uintptr_t, kLinesMax + kLinesPerSip> lines;
+  };
+
+  static void aim(Footprint::Stretch stretch) {
+    Queue& queue = queue_;
+    if (queue.end + stretch.lines() > kLinesMax) return;
+    std::uintptr_t* to = &queue.lines[queue.end];
+    const std::uintptr_t* const end = to + stretch.lines();
+    queue.end += static_cast<std::uint32_t>(stretch.lines());
+    for (std::uintptr_t address = stretch.address(); to < end; to += kLinesPerSip) {
+      for (std::size_t line = 0; line < kLinesPerSip; ++line) to[line] = address + line * kCacheLineBytes;
+      address += kLinesPerSip * kCacheLineBytes;
+    }
   }
 
-  Footprint target_;
-  std::size_t next_ = 0;
+  static inline constinit thread_local Queue queue_{};
 };
 
 }  // namespace tw

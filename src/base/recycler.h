@@ -48,9 +48,9 @@ class Recycler {
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::span<const T> items() const { return {elements_.data(), size_}; }
-  /// With the one that push_back() would reuse, if there is one.
-  [[nodiscard]] std::span<const T> items_and_next() const {
-    return {elements_.data(), std::min(size_ + 1, elements_.size())};
+  /// With the next few that push_back() would reuse, if there are any.
+  [[nodiscard]] std::span<const T> items_and_next(std::size_t count = 1) const {
+    return {elements_.data(), std::min(size_ + count, elements_.size())};
   }
   T& operator[](std::size_t index) {
     TW_CHECK(index < size_);

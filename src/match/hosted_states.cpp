@@ -31,6 +31,7 @@ class HostedStates::JobWriter {
   }
 
   void add(const auto& call, std::size_t answer_bytes = 0) {
+    Lookahead::sip();
     const ByteView bytes = encoder()(kind_of<call::Any>(call), call);
     calls.insert(calls.end(), bytes.begin(), bytes.end());
     answer_bytes_max += answer::kOverheadBytes + answer_bytes;

@@ -63,8 +63,8 @@ class StateHistory {
   [[nodiscard]] PastPlay& past() { return past_; }
   [[nodiscard]] const PastPlay& past() const { return past_; }
 
-  /// What the next step will touch.
-  void trace(Footprint& footprint) const;
+  /// What the next few steps will touch.
+  void trace(Footprint& footprint, std::size_t steps) const;
 
  private:
   struct Entry {
