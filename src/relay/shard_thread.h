@@ -80,7 +80,9 @@ class ShardThread final : private ShardHost {
   Instant next_counters_ = kLongAgo;
   Duration awake_before_{};  ///< This and the next are as take_waiting_share() last read them.
   Duration ran_before_{};
-  SleepMeter meter_;  ///< The control thread's. The two threads share the next three.
+  Duration overslept_{};     ///< Since then.
+  double waking_share_ = 0;  ///< Of its recent waits for a core.
+  SleepMeter meter_;         ///< The control thread's. The two threads share the next three.
   std::atomic<Duration> games_user_time_{};
   std::atomic<Duration> slept_in_all_{};
   std::atomic<double> sleep_taken_{0};

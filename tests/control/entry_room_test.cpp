@@ -166,11 +166,13 @@ TEST_F(EntryRoom, RoomIsKeptAtTheSecondNearestSiteOfASmallSitesPlayers) {
 TEST_F(EntryRoom, AnHeirInheritsWorkButNotAnotherMachinesWaitsForACore) {
   double work = 0.1;
   double waiting = 0.5;
+  double waking = 0;
   world.shards().meddle = [&](RelayId relay, report::Load& load) {
     const std::string site = world.site_of(relay);
     if (!world.mesh().find(relay)->entry || (site != "london" && site != "paris")) return;
     load.busy = work + waiting;
     load.waiting = waiting;
+    load.waking = waking;
   };
   const auto enters = [&] {
     world.run_for(3s);
@@ -181,6 +183,23 @@ TEST_F(EntryRoom, AnHeirInheritsWorkButNotAnotherMachinesWaitsForACore) {
   EXPECT_TRUE(enters());
   work = waiting = 0.28;
   EXPECT_FALSE(enters()) << "half a core cannot do the work of both";
+  waking = waiting;
+  EXPECT_TRUE(enters()) << "F1690: it would not wake more often with more work";
+  work = 0.45;
+  EXPECT_FALSE(enters());
+}
+
+TEST_F(EntryRoom, F1691AnAilingEntryRelayCountsAsLostAndNotAsFull) {
+  for (const std::string site : {"paris", "amsterdam"}) {
+    RelayLoad& load = view.relays[view.mesh->index_of(entry_at(site))].load;
+    load.busy_permille = 1000;
+    load.waiting_permille = 700;
+    load.symptoms.ailment = Ailment::kStalls;
+  }
+  set("frankfurt", 100);
+  for (const std::string site : {"frankfurt", "paris", "amsterdam", "london"})
+    EXPECT_TRUE(control::entries_have_room({site}, view)) << site;
+  EXPECT_NEAR(6 * fill("frankfurt"), 2 * 0.9, 0.01) << "two sound threads are left to inherit";
 }
 
 }  // namespace

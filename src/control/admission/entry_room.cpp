@@ -20,6 +20,12 @@ double busy_with(const EntrySites::Load& site, double more) {
 
 }  // namespace
 
+void spread_late_waking(report::Load& load) {
+  const double work = load.busy - load.waiting;
+  const double spared = load.waking * std::max(1 - work / kBusyAfterALoss, 0.0);
+  for (double* const share : {&load.busy, &load.waiting, &load.waking}) *share -= spared;
+}
+
 bool entries_have_room(const std::set<std::string>& sites, const MeshView& view) {
   if (sites.empty()) return true;
   const EntrySites entries(view);

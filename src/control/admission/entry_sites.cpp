@@ -27,9 +27,9 @@ std::vector<LinkedPlayers> linked_by_site(std::span<const report::Load> threads,
 
 EntrySites::EntrySites(const MeshView& view) : view_(view) {
   for (const Relay& relay : view.mesh->relays) {
-    if (!relay.entry || !view.of(relay).well()) continue;
-    Load& load = well_[relay.site];
     const RelayLoad& told = view.of(relay).load;
+    if (!relay.entry || !view.of(relay).well() || told.is_ailing()) continue;
+    Load& load = well_[relay.site];
     load.cores_used += relay.threads * std::max(told.busy_permille - told.waiting_permille, 0) / 1000.0;
     load.cores_awaited += relay.threads * told.waiting_permille / 1000.0;
     load.threads += relay.threads;

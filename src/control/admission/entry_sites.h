@@ -14,7 +14,7 @@ namespace tw::control {
 
 class EntrySites {
  public:
-  /// Of a site's entry relays that are well.
+  /// Of a site's entry relays that are well. One that is ailing gets no tickets, and counts as lost already.
   struct Load {
     double cores_used = 0;
     double cores_awaited = 0;  ///< Beside those.
