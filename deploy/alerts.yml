@@ -1,23 +1,72 @@
-# Prometheus alert rules, for relays scraped as the job "tidewater". docs/operations.md says what to do.
+# Prometheus alert rules. Scrape each mesh's listed relays as a job of its own, by any name.
+# docs/operations.md says what to do.
 groups:
   - name: tidewater
     rules:
       - alert: TidewaterRelayDown
-        expr: up{job="tidewater"} == 0
+        # By the others' word, since it may have left the targets.
+        expr: min by (job, peer_site) (tidewater_site_relays_down) > 0
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} does not answer"}
+        annotations: {summary: "{{ $value }} relays at {{ $labels.peer_site }} do not answer"}
+
+      - alert: TidewaterRelayUnscraped
+        expr: up{job=~"tidewater.*"} == 0 or (up == 0 and on (job, instance) last_over_time(tidewater_ready[1d]))
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot be scraped"}
+
+      - alert: TidewaterMeshSilent
+        expr: count by (job) (last_over_time(tidewater_ready[1d])) unless count by (job) (tidewater_ready)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No relay of {{ $labels.job }} can be scraped"}
+
+      - alert: TidewaterMatchesLost
+        # A relay that has just started may count one before it is first scraped.
+        expr: >-
+          count by (job) (increase(tidewater_matches_lost_total[30m]) > 0
+          or (tidewater_matches_lost_total > 0 and tidewater_uptime_seconds < 1800))
+        labels: {severity: page}
+        annotations: {summary: "Matches of {{ $labels.job }} are presumed lost; the feed of endings names them"}
+
+      - alert: TidewaterJoinedRelayLost
+        # It is forgotten before TidewaterRelayDown would fire. One relay that was cut off forgets them all.
+        expr: quantile by (job) (0.5, increase(tidewater_joined_relays_lost_total[30m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A joined relay of {{ $labels.job }} has gone without draining"}
+
+      # A joined relay may have no API, so it judges itself by the rules below, and tells the listed ones.
+      - alert: TidewaterJoinedRelayComplains
+        expr: max by (job, of) (tidewater_joined_relays_complaining{of=~"GameFaults|GameDiverges"}) > 0
+        labels: {severity: ticket}
+        annotations: &complaint {summary: "{{ $value }} joined relays would raise Tidewater{{ $labels.of }}"}
+      - alert: TidewaterJoinedRelayComplains
+        expr: max by (job, of) (tidewater_joined_relays_complaining{of=~"SeatsLacking|FramesSlowed|RepeatedTakeovers|ResultsUnsaved"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: *complaint
+      - alert: TidewaterJoinedRelayStruggles
+        expr: max by (job, of) (tidewater_joined_relays_complaining{of="TicksLate"}) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: *complaint
+      - alert: TidewaterJoinedRelayStruggles
+        expr: max by (job, of) (tidewater_joined_relays_complaining{of=~"TicksGated|MemoryFilling|RecordingsAtRisk"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: *complaint
 
       - alert: TidewaterSiteUnheard
-        # Only by some relays: one that is down for all is the alert above.
-        expr: max by (peer_site) (tidewater_site_relays_down) > min by (peer_site) (tidewater_site_relays_down)
+        # Only by some relays: one that is down for all is TidewaterRelayDown.
+        expr: max by (job, peer_site) (tidewater_site_relays_down) > min by (job, peer_site) (tidewater_site_relays_down)
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Some relays cannot hear a relay at {{ $labels.peer_site }}"}
 
       - alert: TidewaterRelayAiling
         # By its neighbours' word, since a joined relay may not be scraped.
-        expr: max by (peer_site) (tidewater_site_relays_ailing) > 0
+        expr: max by (job, peer_site) (tidewater_site_relays_ailing) > 0
         for: 30s
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} relays at {{ $labels.peer_site }} are up but slow"}
@@ -47,13 +96,13 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has cut the frame rate of {{ $value }} matches"}
 
       - alert: TidewaterSiteFull
-        expr: max by (peer_site) (tidewater_site_room) == 0 and max by (peer_site) (tidewater_site_relays_down) == 0
+        expr: max by (job, peer_site) (tidewater_site_room) == 0 and max by (job, peer_site) (tidewater_site_relays_down) == 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.peer_site }} has no room, so its matches go to farther sites"}
 
       - alert: TidewaterMatchesRefused
-        expr: sum(rate(tidewater_matches_refused_total[2m])) / sum(rate(tidewater_matches_created_total[2m])) > 0.01
+        expr: sum by (job) (rate(tidewater_matches_refused_total[2m])) / sum by (job) (rate(tidewater_matches_created_total[2m])) > 0.01
         for: 3m
         labels: {severity: page}
         annotations: {summary: "The mesh is refusing new matches"}
@@ -130,6 +179,10 @@ groups:
         expr: (tidewater_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 2 * 86400
         labels: {severity: ticket}
         annotations: {summary: "Browsers will soon refuse the gateway of {{ $labels.instance }}"}
+      - alert: TidewaterApiCertificateExpires
+        expr: (tidewater_api_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Backends will soon refuse the API of {{ $labels.instance }}"}
 
       - alert: TidewaterXdpRefused
         expr: tidewater_xdp_refused == 1

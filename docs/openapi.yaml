@@ -756,6 +756,7 @@ components:
               draining: {type: boolean}
               same_mesh: {type: boolean}
               mismatch: {type: string}
+              complaints: {type: array, items: {type: string}, description: "The alerts that a joined relay would raise, such as GameFaults."}
               rtt_ms: *maybe-number
               busy: {type: number}
               leading: *count

@@ -221,6 +221,18 @@ void put_round_trips(Exposition& out, const reply::Status& status) {
   out.sample("_count", count);
 }
 
+void put_complaints(Exposition& out, const reply::Status& status) {
+  out.family("joined_relays_complaining", "gauge",
+             "Joined relays that would raise an alert if they were scraped.");
+  for (std::size_t kind = 0; kind < kComplaintNames.size(); ++kind) {
+    const auto complains = [&](const reply::Status::Peer& peer) {
+      return peer.up && peer.complaints.has(kind);
+    };
+    out.sample(fmt::format(R"({{of="{}"}})", kComplaintNames.at(kind)),
+               std::ranges::count_if(status.peers, complains));
+  }
+}
+
 void put_sites(Exposition& out, const reply::Status& status, const Mesh& mesh) {
   struct Summary {
     std::uint64_t down = 0;
@@ -279,6 +291,8 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   put_recordings(out, status.recordings);
   put_process(out);
   put_gateway(out, context);
+  out.gauge("api_certificate_expiry_timestamp_seconds", "When the API's certificate expires, or 0.",
+            context.certificate ? context.certificate->facts().expires_s : 0);
   out.family("mesh_file_info", "gauge", "The mesh file that is in force.");
   out.sample(fmt::format(R"({{fingerprint="{}"}})", context.mesh_file), 1);
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
@@ -295,6 +309,7 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
     out.sample(fmt::format(R"({{short_of="{}"}})", kShortageNames[kind]), status.counters.no_room[kind]);
   put_steps(out, status);
   put_round_trips(out, status);
+  put_complaints(out, status);
   put_sites(out, status, context.mesh);
   return out.take();
 }

@@ -59,6 +59,10 @@ Json certificate_json(const Certificate* certificate) {
 Json peers_json(const reply::Status& status, const Mesh& mesh) {
   Json list = Json::array();
   for (const reply::Status::Peer& peer : status.peers) {
+    Json complaints = Json::array();
+    for (std::size_t kind = 0; kind < kComplaintNames.size(); ++kind) {
+      if (peer.complaints.has(kind)) complaints.push_back(kComplaintNames.at(kind));
+    }
     list.push_back({{"relay", peer.seat.relay},
                     {"id", peer.seat.id},
                     {"site", peer.seat.site},
@@ -77,6 +81,7 @@ Json peers_json(const reply::Status& status, const Mesh& mesh) {
                     {"lacking_a_seat", is_joined(peer.seat.id) ? Json(peer.lacking_a_seat) : Json()},
                     {"has_closed_port", peer.has_closed_port},
                     {"ailing", name_of(peer.ailment)},
+                    {"complaints", std::move(complaints)},
                     {"room", peer.room},
                     {"spare_cores", peer.spare_millicores / 1000.0}});
   }

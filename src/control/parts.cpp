@@ -44,10 +44,21 @@ void Parts::follow_directory() {
   capacity_.mesh_changed();
 }
 
+RelayLoad Parts::own_load() {
+  if (is_joined(context.self) && self_check_.is_due(context.now)) {
+    self_check_.review({capacity_.reports(), saver_.unsaved(), context.counters.results_saved,
+                        recorder.figures.pieces_short, capacity_.seat_memory().value_or(0)},
+                       context.now);
+  }
+  RelayLoad load = capacity_.load();
+  load.complaints = self_check_.complaints();
+  return load;
+}
+
 void Parts::beat() {
   follow_directory();
   capacity_.report_quiet_ports(watch.ports);
-  watch.set_own(capacity_.load(), capacity_.costs(), capacity_.standbys(), capacity_.stalls());
+  watch.set_own(own_load(), capacity_.costs(), capacity_.standbys(), capacity_.stalls());
   watch.beat();
   if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
   const bool relays_changed = watch.view_is_outdated();
@@ -244,7 +255,8 @@ reply::Status Parts::status() const {
                             .drained = condition.drain_end == DrainEnd::kDone,
                             .lacking_a_seat = condition.load.lacking_a_seat,
                             .has_closed_port = !condition.load.closed_ports.empty(),
-                            .ailment = condition.load.symptoms.ailment});
+                            .ailment = condition.load.symptoms.ailment,
+                            .complaints = condition.load.complaints});
   }
   for (std::size_t site = 0; site < view.site_relays.size(); ++site)
     status.scales.emplace(view.mesh->sites[site].label(), scale_of(view, static_cast<SiteIndex>(site)));

@@ -15,6 +15,7 @@
 #include "control/peers/foreign_versions.h"
 #include "control/peers/inspections.h"
 #include "control/peers/mesh_stop.h"
+#include "control/peers/self_check.h"
 #include "control/recorder.h"
 #include "control/repair/archive.h"
 #include "control/repair/taker.h"
@@ -69,6 +70,7 @@ class Parts {
   void welcome_returned();
   void beat();
   void follow_directory();
+  [[nodiscard]] RelayLoad own_load();
   void publish();
   void order_all(const Order& order);
   void review_drain();
@@ -80,6 +82,7 @@ class Parts {
   [[nodiscard]] reply::Status status() const;
 
   Capacity capacity_{context, watch};
+  SelfCheck self_check_;
   LinkProber link_prober_{context};
   Detours detours_{context, watch};
   Leads leads_{context, watch, detours_};

@@ -249,6 +249,7 @@ struct Status {
     std::uint32_t lacking_a_seat = 0;  ///< Only joined relays say.
     bool has_closed_port = false;
     Ailment ailment = Ailment::kNone;
+    Complaints complaints{};  ///< Only joined relays make any.
   };
 
   /// Since the relay started.
@@ -263,6 +264,9 @@ struct Status {
     std::uint64_t bad_datagrams = 0;
     std::uint64_t trunk_bytes_out = 0;
     std::array<std::uint64_t, kShortageNames.size()> no_room{};  ///< Of the refused, by Shortage.
+    std::uint64_t matches_lost =
+        0;  ///< That this home logged as presumed lost before it heard so from another.
+    std::uint64_t joined_relays_lost = 0;  ///< Forgotten, without having drained well.
   };
 
   Seat self;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "mesh/complaints.h"
 #include "mesh/symptoms.h"
 
 namespace tw {
@@ -63,6 +64,7 @@ struct RelayLoad {
   std::uint32_t lacking_a_seat = 0;          ///< At a joined relay, which may have no API to tell it.
   std::vector<std::uint8_t> closed_ports{};  ///< Its threads that other sites cannot reach, counted from 1.
   Symptoms symptoms{};
+  Complaints complaints{};  ///< Only at a joined relay.
 
   [[nodiscard]] bool is_ailing() const { return symptoms.ailment != Ailment::kNone; }
   [[nodiscard]] bool is_closed(std::uint8_t port) const {
@@ -84,7 +86,7 @@ struct RelayLoad {
     auto flags = static_cast<std::uint16_t>(
         (pressed ? 1 : 0) | (linked.empty() ? 0 : 2) | (no_guests ? 4 : 0) | (waiting_permille == 0 ? 0 : 8) |
         (process_room == ~0U ? 0 : 16) | (closed_ports.empty() ? 0 : 32) | (lacking_a_seat == 0 ? 0 : 64) |
-        (unsettled ? 128 : 0) | (symptoms == Symptoms{} ? 0 : 256));
+        (unsettled ? 128 : 0) | (symptoms == Symptoms{} ? 0 : 256) | (complaints == Complaints{} ? 0 : 512));
     io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, seat_room_kib, flags);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       pressed = (flags & 1) != 0;
@@ -97,6 +99,7 @@ struct RelayLoad {
     if ((flags & 32) != 0) io(closed_ports);
     if ((flags & 64) != 0) io(lacking_a_seat);
     if ((flags & 256) != 0) io(symptoms);
+    if ((flags & 512) != 0) io(complaints);
   }
 };
 

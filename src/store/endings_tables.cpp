@@ -116,8 +116,10 @@ LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
     database_.run("REPLACE INTO pulled VALUES(?, ?, ?, ?)", source, stored(end.position), stored(end.chain),
                   checked_date(now_s));
   }
+  const LogMark before = task.stretch ? LogMark{} : newest();
   for (const MatchEnding& ending : task.endings) add(ending, now_s);
-  return task.stretch ? task.stretch->end : LogMark{};
+  if (task.stretch) return task.stretch->end;
+  return newest() != before ? newest() : LogMark{};
 }
 
 EndingsPage EndingsTables::read(const store::ReadEndings& task) {

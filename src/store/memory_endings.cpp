@@ -35,8 +35,10 @@ LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
     if (!first_pull_s_ && now_s != store::kUndated) first_pull_s_ = now_s;
     pulled_[after.relay] = {end, now_s};
   }
+  const LogMark before = rows_.back().mark;
   for (const MatchEnding& ending : task.endings) add(ending, now_s);
-  return task.stretch ? task.stretch->end : LogMark{};
+  if (task.stretch) return task.stretch->end;
+  return rows_.back().mark != before ? rows_.back().mark : LogMark{};
 }
 
 EndingsPage MemoryEndings::read(const store::ReadEndings& task) const {

@@ -1,6 +1,8 @@
 """What is shipped for running a relay: its unit, its autoscaler, and its series and alerts as Prometheus sees them."""
 
 import configparser
+import contextlib
+import http.client
 import http.server
 import json
 import os
@@ -10,6 +12,7 @@ import shlex
 import signal
 import subprocess
 import threading
+import urllib.parse
 
 from mesh import MeshTest, eventually
 
@@ -27,6 +30,91 @@ class Prometheus(MeshTest):
         self.assertIn(b"tidewater_disk_free_bytes", series)
         subprocess.run(["promtool", "check", "metrics"], input=series, check=True)
         subprocess.run(["promtool", "check", "rules", DEPLOY / "alerts.yml"], check=True)
+        subprocess.run(["promtool", "test", "rules", pathlib.Path(__file__).with_name("alerts_test.yml")], check=True)
+
+    def spawn(self, *command):
+        process = self.enterContext(subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *command], cwd=self.folder))
+        self.addCleanup(process.kill)
+        return process
+
+    def watch(self):
+        """Starts a Prometheus that scrapes the listed relays, under a job's name that says nothing."""
+        self.discover()
+        scrape = {"job_name": "arena", "authorization": {"credentials": self.tokens["read"]},
+                  "file_sd_configs": [{"files": ["targets.json"], "refresh_interval": "1s"}]}
+        settings = {"global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+                    "rule_files": [str(DEPLOY / "alerts.yml")], "scrape_configs": [scrape]}
+        (self.folder / "prometheus.yml").write_text(json.dumps(settings))
+        self.spawn("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=series", "--log.level=warn",
+                   f"--web.listen-address={self.host}:9090")
+        eventually(lambda: len(self.query("tidewater_ready")) == len(self.relays))
+
+    def discover(self):
+        """Leaves only the running relays among the targets."""
+        (self.folder / "draft").write_text(json.dumps([{"targets": [f"{self.host}:{self.ports[site]}" for site in self.relays]}]))
+        (self.folder / "draft").rename(self.folder / "targets.json")
+
+    def query(self, text):
+        with contextlib.closing(http.client.HTTPConnection(self.host, 9090)) as connection:
+            try:
+                connection.request("GET", "/api/v1/query?" + urllib.parse.urlencode({"query": text}))
+                response = connection.getresponse()
+            except ConnectionError:
+                return []
+            return json.load(response)["data"]["result"] if response.status == 200 else []
+
+    def raises(self, name, more=""):
+        """Pending counts. alerts_test.yml has the times at which they fire."""
+        return self.query(f'ALERTS{{alertname="Tidewater{name}",{more}}}')
+
+    def test_a_dead_relay_raises_an_alert_in_the_targets_or_out_of_them(self):
+        self.watch()
+        self.assertFalse(self.raises("RelayUnscraped"))
+        self.kill("oslo")
+        eventually(lambda: self.raises("RelayUnscraped"))
+        self.discover()
+        eventually(lambda: not self.raises("RelayUnscraped") and self.raises("RelayDown", 'peer_site="oslo"'))
+        self.kill(*self.relays)
+        self.discover()
+        eventually(lambda: self.raises("MeshSilent"))
+
+    def test_a_lost_match_raises_an_alert_and_is_not_counted_again_after_a_restart(self):
+        def lose():
+            match = self.create()
+            self.kill(*self.sites)
+            self.start(*self.sites)
+            eventually(lambda: self.ok("GET", match)["state"] == "presumed_lost")
+            eventually(lambda: match.rsplit("/", 1)[1] in self.tidewater("endings"))
+
+        self.watch()
+        self.assertFalse(self.raises("MatchesLost"))
+        lose()
+        eventually(lambda: self.raises("MatchesLost", 'alertstate="firing"'))
+        eventually(lambda: all(self.call(site, "GET", "/v1/endings")[1].get("endings") for site in self.sites))
+        lose()
+        counts = [self.call(site, "GET", "/v1/status")[1]["counters"]["matches_lost"] for site in self.sites]
+        self.assertEqual(max(counts), 1)
+
+    def test_a_joined_relay_that_nobody_scrapes_raises_its_faults_and_its_death(self):
+        self.host_vandal()
+        self.watch()
+        text = self.file.read_text()
+        (self.folder / "secret").touch(0o600)
+        (self.folder / "secret").write_text(re.search(r"^secret = .(\w+)", text, re.M)[1])
+        joined = self.spawn(os.environ["TIDEWATER"], "relay", "--join", re.search(r"^address = .([\d.:]+)", text, re.M)[1],
+                            "--secret-file=secret", "--site=london", "--name=spot", f"--address={self.host}:7200", "--threads=1")
+
+        def spot():
+            return next((peer for peer in self.call("london", "GET", "/v1/status")[1]["peers"] if peer["relay"] == "spot"), {})
+
+        eventually(lambda: spot().get("room"))
+        eventually(lambda: self.ok("POST", "/v1/matches", {
+            "players": [{"rtt_ms": {"london": 5}}], "game": "vandal", "setup": "crash 20", "prefer": "spot"})["seats"][0]["relay"] == "spot")
+        eventually(lambda: self.raises("JoinedRelayComplains", 'of="GameFaults",alertstate="firing"'))
+        self.assertIn("GameFaults", spot()["complaints"])
+        self.assertFalse(self.raises("JoinedRelayLost"))
+        joined.kill()
+        eventually(lambda: self.raises("JoinedRelayLost", 'alertstate="firing"'))
 
 
 class Unit(MeshTest):

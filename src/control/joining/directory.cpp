@@ -393,7 +393,7 @@ void Directory::review_members(const Relay* source) {
       members_.renew(relay.id, now);
     had_members_at_ = now;
   }
-  members_.expire(now);
+  context_.counters.joined_relays_lost += members_.expire(now);
   context_.custody.note_joined(now < had_members_at_ + kJoinedRemembered);
 }
 

@@ -40,12 +40,15 @@ const Member* Members::find(RelayId id) const {
   return found != known_.end() ? &found->second.member : nullptr;
 }
 
-void Members::expire(Instant now) {
+std::size_t Members::expire(Instant now) {
+  std::size_t lost = 0;
   std::erase_if(known_, [&](const auto& entry) {
     const bool due = now >= entry.second.heard_at + kJoinedForgottenAfter;
     changed_ |= due && !entry.second.left;
+    lost += due && !entry.second.left_well ? 1 : 0;
     return due;
   });
+  return lost;
 }
 
 std::vector<RelayId> Members::ended_among(const std::set<RelayId>& fellows, const MeshView& view) {

@@ -19,8 +19,9 @@ class Members {
   void hear_of(const Member& member, Instant now);
   void renew(RelayId id, Instant now);
   void note(const Farewell& farewell);
-  /// Forgets those of which there has been no word for kJoinedForgottenAfter.
-  void expire(Instant now);
+  /// Forgets those of which there has been no word for kJoinedForgottenAfter. Returns how many of them had
+  /// not left well.
+  std::size_t expire(Instant now);
   /// Those of `fellows` that have said farewell, or at whose address a later relay has answered. What that
   /// takes is remembered for as long as each call names them.
   [[nodiscard]] std::vector<RelayId> ended_among(const std::set<RelayId>& fellows, const MeshView& view);

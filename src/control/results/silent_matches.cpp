@@ -29,6 +29,11 @@ void SilentMatches::conclude(const MatchId& match, const Reply& reply) {
         [this, match](const store::Answer& answer) {
           open_.erase(match);
           if (!std::holds_alternative<store::Failed>(answer)) home_.mourned(match);
+          // After a restart, old losses are found again.
+          const auto* const end = std::get_if<LogMark>(&answer);
+          if (end == nullptr || *end == LogMark{}) return;
+          ++context_.counters.matches_lost;
+          context_.host.log(ControlHost::Severity::kWarning, "presumed_lost match=" + to_string(match));
         });
     return;
   }

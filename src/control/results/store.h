@@ -167,7 +167,8 @@ struct MarkUnfinished {
 struct ListUnfinished {};
 
 /// LogMark: how far we now have the log that they came from. Endings that are known are skipped, and so is
-/// the presumed loss of a match whose ending is known.
+/// the presumed loss of a match whose ending is known. Without a stretch, it is our own log's end if that has
+/// moved.
 struct LogEndings {
   /// Of another relay's log. Nothing is logged unless we have that log exactly up to `after`.
   struct Stretch {
