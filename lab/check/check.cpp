@@ -58,6 +58,7 @@ Findings check_match(const history::MatchHistory& history, const Game& game) {
   check_window(facts, notebook);
   check_round_trips(facts, notebook);
   check_successions(facts, notebook);
+  check_fairness(facts, notebook);
   check_saving(facts, notebook);
   check_resuming(facts, notebook);
   return std::move(notebook.findings);

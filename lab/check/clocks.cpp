@@ -12,13 +12,18 @@ constexpr std::size_t kFramesToJudgeClock = 30;
 MatchClocks::MatchClocks(const Facts& facts) : tick_rate_(facts.tick_rate()) {
   for (const Sight& frame : facts.provisional) {
     Clock& clock = clocks_[frame.epoch];
-    clock.origin = std::min(clock.origin, frame.at - length_of(frame.tick));
+    clock.latest_origin = std::min(clock.latest_origin, frame.at - length_of(frame.tick));
     clock.first_frame = std::min(clock.first_frame, frame.at);
     clock.oldest_head = std::min(clock.oldest_head, frame.tick);
     clock.newest_head = std::max(clock.newest_head, frame.tick);
-    if (++clock.frames <= kFramesToJudgeClock) clock.known_from = frame.tick;
+    ++clock.frames;
+    // One that was held back is older than its time says.
+    if (frame.made_by > frame.tick) continue;
+    clock.origin = std::min(clock.origin, frame.at - length_of(frame.tick));
+    if (++clock.prompt_frames <= kFramesToJudgeClock) clock.known_from = frame.tick;
   }
   for (auto& [epoch, clock] : clocks_) {
+    if (clock.prompt_frames < kFramesToJudgeClock) continue;
     for (const Sight& sight : facts.confirmed) {
       const Tick freed = sight.tick + facts.window();
       clock.ungated |= clock.oldest_head <= sight.tick && freed <= clock.newest_head &&
@@ -61,7 +66,7 @@ std::optional<Instant> MatchClocks::earliest_due(Epoch epoch, Tick tick) const {
   const std::optional<Instant> origin =
       frames_date(clock, tick) ? clock.origin : origin_by_inputs(clock, tick);
   if (!origin) return std::nullopt;
-  return std::min(*origin, clock.origin) + length_of(tick) - kClockSlack;
+  return std::min(*origin, clock.latest_origin) + length_of(tick) - kClockSlack;
 }
 
 /// Goes by the last second of inputs up to `tick`, since a match's clock may slip but never leaps ahead.

@@ -28,13 +28,15 @@ class MatchClocks {
 
  private:
   struct Clock {
-    Instant origin = kNever;  ///< When tick 0 was due, at the latest.
+    Instant latest_origin = kNever;  ///< When tick 0 was due, at the latest.
+    Instant origin = kNever;         ///< The same, by the frames that cannot have been held back.
     Instant first_frame = kNever;
     Tick oldest_head{UINT32_MAX};
     Tick newest_head;
     Tick known_from;       ///< The head by which enough frames had been seen.
     bool ungated = false;  ///< Some tick was confirmed before the head that needs it closed was due.
     std::size_t frames = 0;
+    std::size_t prompt_frames = 0;  ///< Those that cannot have been held back.
     /// Where frames will not do: when inputs were delivered, by the tick that their verdicts say was next
     /// due.
     std::multimap<Tick, Instant> deliveries;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "lab/check/commands.h"
+#include "lab/check/held_back.h"
 #include "lab/check/replay.h"
 
 namespace tw::check {
@@ -31,7 +32,15 @@ class DiaryReader {
   void read(const Diary& diary) {
     const std::size_t first_frame = facts_.provisional.size();
     diary.read_by_kind([this](Instant at, const auto& entry) { this->take(at, entry); });
-    for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) frame.untimed = stay_.untimed;
+    const HeldBack held_back(facts_, player_);
+    for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) {
+      frame.untimed = stay_.untimed;
+      frame.made_by = held_back.made_by(frame.tick);
+    }
+    for (InputFact& input : inputs_) {
+      if (const auto& frame = input.judged_with ? input.judged_with : input.next_frame)
+        input.told_by = held_back.made_by(frame->head);
+    }
     commands_.finish();
     facts_.stays.push_back(stay_);
   }
@@ -200,6 +209,10 @@ void keep_distinct(std::vector<Sight>& sights, std::ptrdiff_t news) {
   if (!std::is_sorted(middle, sights.end(), before)) std::sort(middle, sights.end(), before);
   std::inplace_merge(sights.begin(), middle, sights.end(), before);
   const auto same = [&](const Sight& a, const Sight& b) { return identity(a) == identity(b); };
+  for (std::size_t at = sights.size(); at-- > 1;) {
+    if (same(sights[at - 1], sights[at]))
+      sights[at - 1].made_by = std::min(sights[at - 1].made_by, sights[at].made_by);
+  }
   sights.erase(std::unique(sights.begin(), sights.end(), same), sights.end());
 }
 

@@ -13,7 +13,7 @@ namespace tw::check {
 /// How long an unknown input or command may take to land, and then to show in a view.
 inline constexpr std::int64_t kDoubtSeconds = to_ms(kPlayerTimeout) / 1000 + 2;
 
-/// Of two frames, the one at the greater position was published later.
+/// Of two frames, the one at the greater position was published later, unless the other was held back.
 struct Position {
   Epoch epoch;
   Tick head;
@@ -38,6 +38,8 @@ struct InputFact {
   /// If it came apart from any frame: the next one that its player got.
   std::optional<Position> next_frame;
   history::ViewHash next_view = 0;
+  /// Sight::made_by, of the first of those two frames that there is.
+  Tick told_by;
 
   [[nodiscard]] bool accepted() const { return verdict && is_accepted(verdict->fate); }
   /// Going by the newest frame that its client had.
@@ -88,6 +90,8 @@ struct Sight {
   Epoch epoch;           ///< If it is provisional.
   Instant at;            ///< The earliest time at which anybody knew that it had been published.
   bool untimed = false;  ///< It may have been published at any time before that.
+  /// The match's head was no later than this. It is past `tick` only if the player may have been held back.
+  Tick made_by{};
 };
 
 /// What one client lived through.

@@ -8,7 +8,7 @@
 namespace tw::check {
 
 std::string_view name_of(Promise promise) {
-  constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed"};
+  constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed", "fairness"};
   return kNames.at(static_cast<std::size_t>(promise));
 }
 

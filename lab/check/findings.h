@@ -18,7 +18,8 @@ struct fmt::formatter<tw::Ordinal<Tag>> : fmt::formatter<std::uint32_t> {
 
 namespace tw::check {
 
-enum class Promise : std::uint8_t { kOnce, kWindow, kOneHistory, kOrder, kSavedAndResumed };
+/// The five, and the rule that a late player sees no tick before playing it.
+enum class Promise : std::uint8_t { kOnce, kWindow, kOneHistory, kOrder, kSavedAndResumed, kFairness };
 
 std::string_view name_of(Promise promise);
 
@@ -77,7 +78,7 @@ class Notebook {
 
  private:
   MatchId match_;
-  std::array<std::size_t, 5> noted_{};
+  std::array<std::size_t, 6> noted_{};
 };
 
 }  // namespace tw::check

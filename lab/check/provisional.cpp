@@ -45,7 +45,8 @@ class Inquiry {
         frame_(frame),
         published_(published),
         recent_(replay.inputs(frame.tick - (2 * facts.window() - 1), frame.tick)),
-        deferrals_(possible_deferrals()) {}
+        deferrals_(possible_deferrals()),
+        made_after_(last_submission_before_head()) {}
 
   /// Whether the view can be had by leaving out only what it was free to lack.
   bool is_innocent() {
@@ -53,6 +54,7 @@ class Inquiry {
       return explains(without_duties(missed({frame_.tick, deferred})));
     };
     if (deferrals_.size() > 1 && std::ranges::any_of(deferrals_, plainly)) return true;
+    if (is_explained_as_held_back()) return true;
     for (const int offset : {0, 1, -1, 2, 3}) {
       for (const std::int64_t deferred : deferrals_) {
         if (borderline_explains({frame_.tick + offset, deferred})) return true;
@@ -90,7 +92,9 @@ class Inquiry {
     const std::optional<Position>& owed_from = fact.judged_with ? fact.judged_with : fact.next_frame;
     const bool same_frame =
         owed_from == position && (fact.judged_with ? fact.judged_with_view : fact.next_view) == frame_.view;
-    const bool later_frame = owed_from && *owed_from < position;
+    const bool later_frame =
+        owed_from && *owed_from < position &&
+        (Position{owed_from->epoch, fact.told_by} < position || fact.judged_at <= made_after_);
     const bool deposed =
         fact.judged_with && fact.judged_with->epoch > frame_.epoch && fact.judged_at < published_;
     if (same_frame || later_frame || deposed) return Promise::kOnce;
@@ -129,6 +133,28 @@ class Inquiry {
       if (wanted(input)) chosen.push_back(&input);
     }
     return chosen;
+  }
+
+  /// Of the inputs that this frame's authority had before its head was due.
+  [[nodiscard]] Instant last_submission_before_head() const {
+    Instant last = kLongAgo;
+    for (const Landed& input : recent_) {
+      const InputFact& fact = *input.fact;
+      if (fact.submitted_after.epoch == frame_.epoch && fact.judged_with &&
+          fact.judged_with->epoch == frame_.epoch && fact.arrival() <= frame_.tick)
+        last = std::max(last, fact.submitted_at);
+    }
+    return last;
+  }
+
+  /// Such a view has inputs that came after its own tick was due.
+  bool is_explained_as_held_back() {
+    for (Tick head = frame_.made_by; head > frame_.tick; head = head - 1) {
+      for (std::int64_t deferred = 0; deferred < Deferral::period_ticks(facts_.tick_rate()); ++deferred) {
+        if (explains(without_duties(missed({head, deferred})))) return true;
+      }
+    }
+    return false;
   }
 
   /// How long ago the last long replay may have been, as far as that makes any difference.
@@ -248,6 +274,7 @@ class Inquiry {
   Instant published_;
   std::span<const Landed> recent_;
   std::vector<std::int64_t> deferrals_;
+  Instant made_after_;
   Omitted explanation_;  ///< The last guess that gave the view.
 };
 

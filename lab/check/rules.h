@@ -25,6 +25,9 @@ void check_round_trips(const Facts& facts, Notebook& notebook);
 /// The window for inputs that were open when the match changed hands.
 void check_successions(const Facts& facts, Notebook& notebook);
 
+/// No input of a player who keeps coming late is for a tick that it had seen.
+void check_fairness(const Facts& facts, Notebook& notebook);
+
 /// A result that is saved stays saved and stays the same, and play resumes in time.
 void check_saving(const Facts& facts, Notebook& notebook);
 void check_resuming(const Facts& facts, Notebook& notebook);

@@ -121,13 +121,15 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
     reign.first_head = body.head;
   }
   saw_the_end_ |= body.final;
+  reign.newest_head = std::max(reign.newest_head, body.head);
 
   if (direct) reign.published.try_emplace(body.head, post.lease_trusted ? timeline_.now() : Instant{});
 
   std::array<Verdict, kOpenInputsMax> verdicts;
   if (!down::read_verdicts(tail, verdicts)) return failures_.add("protocol", "malformed verdicts");
   for (std::uint8_t i = 0; i < tail.verdict_count; ++i) {
-    told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, body.head, body.number}, body.head);
+    told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, reign.newest_head, body.number},
+         body.head);
   }
   std::erase_if(appeals_,
                 [&](const Appeal& appeal) { return appeal.loss.epoch == frame.body.epoch && hear(appeal); });
@@ -252,7 +254,9 @@ void Auditor::check_holds_acknowledged(const Witness& head, PlayerIndex viewer, 
     Position with = input.with;
     if (owner != viewer) std::get<FrameNumber>(with) = direct ? FrameNumber{} : FrameNumber{0xffffffff};
     const bool same_epoch = std::get<Epoch>(with) == std::get<Epoch>(position);
-    const bool earlier = with <= position ||
+    const bool own_earlier = same_epoch && owner == viewer && std::get<Tick>(with) != kAfterEveryHead &&
+                             std::get<FrameNumber>(with) <= std::get<FrameNumber>(position);
+    const bool earlier = with <= position || own_earlier ||
                          (in_lease && input.at < (same_epoch ? made_by(viewer, position) : timeline_.now()));
     return earlier && input.tick.value <= head.tick;
   };

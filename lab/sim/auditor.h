@@ -68,6 +68,7 @@ class Auditor {
 
  private:
   /// A frame's place among all players' frames. Only a final head repeats, and then the number decides.
+  /// A frame that was held back comes later than its head says, and its verdicts go by the newest one so far.
   using Position = std::tuple<Epoch, Tick, FrameNumber>;
 
   struct Published {
@@ -82,6 +83,7 @@ class Auditor {
     Instant first_frame = kNever;
     Tick first_head;
     Tick highest_head;
+    Tick newest_head;             ///< Counting the frames whose views are not decoded.
     bool clock_compared = false;  ///< With its predecessor's.
     /// When each head first left, unless it was only ever seen on its way through another relay. It is 0 if
     /// the lease was in doubt.

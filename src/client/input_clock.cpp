@@ -127,33 +127,38 @@ void InputClock::summarise() {
   jitter_ += std::max(jitter_ - rate_.period() / 2, Duration{});
 }
 
-void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
+void InputClock::take_head(Tick head, Instant arrived, Duration rtt, bool held_back) {
   head_ = head;
   rtt = std::min(rtt, kRoundTripMax);
   const Duration rtt_after_slip = std::min(rtt, usual_rtt_ + kHarmlessError);
   usual_rtt_ = std::min(rtt, usual_rtt_ + rate_.period() / kHeadsPerPeriodOfRise);
   const Instant seen = arrived - rate_.time_of(head);
+  // An early input loses nothing.
+  const Instant seen_at_best = held_back ? seen - kRewindWindow : seen;
   if (doubt_) {
     if (rtt > kHarmlessError && arrived < doubt_->until) return;
     return start(seen - rtt, std::exchange(doubt_, std::nullopt)->first_tick, arrived);
   }
   const Duration silence = arrived + patience() - std::exchange(wait_from_, arrived + patience());
   const bool may_have_slipped = silence + kStep > rate_.time_of(Tick{} + kOutageTicksMax);
-  if (may_have_slipped && seen - rtt_after_slip > origin_ + kStep) {
+  if (may_have_slipped && seen_at_best - rtt_after_slip > origin_ + kStep) {
     guessing_ = true;
     slipped_at_ = arrived;
-    return reset(seen - rtt_after_slip);
+    return reset(seen_at_best - rtt_after_slip);
   }
-  if (guessing_ && seen - rtt_after_slip < origin_) return reset(seen - rtt_after_slip);
+  if (guessing_ && seen_at_best - rtt_after_slip < origin_) return reset(seen_at_best - rtt_after_slip);
   // No tick can be simulated and back here before its deadline.
   if (seen < origin_ - kStep) return reset(seen - rtt);
 
   // A clock that was set back has no tick to give for a while. Leads are then missing for no fault of its
   // own, and a head is worth less than the last of them: `rtt` may date from a queue that has gone.
   if (send_origin_ + rate_.time_of(next_) > arrived + rate_.period() + kStep) return;
-  head_origin_ = std::min(head_origin_, seen - rtt);
+  head_origin_ = std::min(head_origin_, seen_at_best - rtt);
   if (++unled_heads_ < kHeadsForGuess) return;
-  if (std::chrono::abs(head_origin_ - origin_) > rate_.period()) reset(head_origin_);
+  // The heads of a player who sends nothing may be held back by a window. If they are not, its next input is
+  // only early, and that one's lead sets the clock.
+  const Duration held_back_max = rate_.time_of(Tick{window_ticks(rate_.per_second())}) + kStep;
+  if (head_origin_ < origin_ - rate_.period() || head_origin_ > origin_ + held_back_max) reset(head_origin_);
   unled_heads_ = 0;
   head_origin_ = kNever;
 }

@@ -31,8 +31,8 @@ class InputClock {
   /// The input stamped `tick`, first sent at `sent`, arrived `lead` early.
   void take_lead(Tick tick, Instant sent, Duration lead);
   /// A new head arrived. It corrects a clock that no reported lead does: one that stood still, or that of
-  /// a player who submits nothing.
-  void take_head(Tick head, Instant arrived, Duration rtt);
+  /// a player who submits nothing. A head that is `held_back` may be a window old.
+  void take_head(Tick head, Instant arrived, Duration rtt, bool held_back = false);
 
   /// Each tick once, when its time has come.
   std::optional<Tick> take_tick(Instant now);

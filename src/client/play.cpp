@@ -23,11 +23,21 @@ constexpr Duration kUnheardMax = 50ms;
 constexpr Duration kStale = 200ms;
 constexpr std::uint64_t kHearingsToLearn = 64;
 
+/// Less lateness than this cannot put a head far out.
+constexpr Duration kLateEnoughToHoldBack = 40ms;
+
 /// Two ticks at 60 Hz.
 constexpr Duration kBatchingMax = 35ms;
 
 tw_verdict to_api(InputSeq seq, Tick stamp, const Verdict& verdict) {
   return {seq.value, static_cast<std::uint32_t>(verdict.fate), stamp.value, verdict.late_ticks};
+}
+
+/// Then the head may be up to a window old. One that is not held back for a late player runs ahead of the
+/// confirmed tick instead.
+bool seems_held_back(const down::Frame& frame, TickRate rate) {
+  return frame.tail.lead.value_or(0) * down::kLeadUnit < -kLateEnoughToHoldBack &&
+         frame.body.head - frame.body.confirmed < window_ticks(rate.per_second());
 }
 
 }  // namespace
@@ -86,7 +96,8 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   if (!first) frame_gap_.add(arrived - frame_at_ - (stride_ - 1) * rate_.period());
   frame_at_ = arrived;
   frame_spread_ = spread;
-  if (body.head > last.head && !over_) clock_.take_head(body.head, arrived, rtt);
+  if (body.head > last.head && !over_)
+    clock_.take_head(body.head, arrived, rtt, seems_held_back(frame, rate_));
 
   take_head(body, last, arrived);
   take_confirmed(body, arrived);

@@ -35,6 +35,7 @@ void count(PlayerFigures& figures, Verdict verdict, bool is_excused, int sign) {
 void Ledger::accede(const AuthorityChange& change) {
   reigns_.add(change);
   if (change.cause == AuthorityChange::Cause::kBirth) return;
+  for (PlayerIndex player = 0; player < player_count(); ++player) charge_ticks_passed_over(player, head_ + 1);
   // The clock stands still in a longer pause.
   const std::int64_t paused = std::min(std::int64_t{change.pause_ms} * tick_rate_ / 1000, kOutageTicksMax);
   resumed_by_ = change.head + paused + kResumedWithinSeconds * tick_rate_;

@@ -179,6 +179,7 @@ bool Ledger::enact(PlayerIndex player) {
         {player, tick, entrant.next_seq, order.name, std::exchange(entrant.figures, {})});
     if (order.kind == Kind::kFill) orders_.replacements.back().fill = order.key;
     gauges_[player] = {};
+    entrant.lateness = {};
   }
   orders_.announced.erase(orders_.announced.begin());
   return true;

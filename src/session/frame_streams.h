@@ -61,8 +61,9 @@ class FrameStreams {
   /// Call it before each frame begins: copies aside the views that are about to be forgotten, but needed.
   void keep_views();
   /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
+  /// `behind` is as in the Shape.
   [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now,
-                                                       bool has_room);
+                                                       bool has_room, std::uint8_t behind = 0);
   /// Follows sent(), if the frame was large or settled. Once a few frames of several pieces have gone in
   /// vain, the next is settled, and is kept. It is then returned, to be paced.
   [[nodiscard]] ByteView keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body,
@@ -140,7 +141,7 @@ class FrameStreams {
   static void acknowledge_in_trouble(Stream& stream, FrameNumber number, Duration took, Instant arrival);
   [[nodiscard]] bool keeps_step(const Stream& stream) const;
   [[nodiscard]] std::optional<FrameBodies::Shape> plan_for(PlayerIndex player, const Terms& terms,
-                                                           Instant now, bool has_room);
+                                                           Instant now, bool has_room, std::uint8_t behind);
   void keep_view(PlayerIndex player, FrameNumber leaving);
   void take_as_baseline(PlayerIndex player, const FrameBodies::Shape& shape, Numbers numbers, Instant now);
   [[nodiscard]] std::int64_t overdue_frames() const;
@@ -159,7 +160,7 @@ class FrameStreams {
   [[nodiscard]] bool may_lean_on_key(const Stream& stream) const;
   [[nodiscard]] bool follows_key(const Stream& stream) const;
   void lean(PlayerIndex player, Numbers baseline, FrameBodies::Shape& shape) const;
-  [[nodiscard]] bool must_confirm(const Stream& stream, std::int64_t stride) const;
+  [[nodiscard]] bool must_confirm(const Stream& stream, const FrameBodies::Shape& shape) const;
   void adopt_baseline(Stream& stream, Numbers held) const;
   void choose_reference(PlayerIndex player, const Terms& terms, FrameBodies::Shape& shape) const;
   /// The newest that the player was sent and may still hold, among the frames up to `frame`.

@@ -111,7 +111,7 @@ std::size_t WorldFeed::step_bytes_max(PlayerIndex player, const FrameBodies::Sha
   const std::optional<Stepped> unproven = frame_to_follow(player);
   if (const std::optional<Stepped>& last = unproven ? unproven : client.acknowledged)
     known = std::max(known, ticks().unchanged_through(last->head, last->revision));
-  const Tick head = bodies_.head();
+  const Tick head = bodies_.head_of(shape);
   const std::optional<ByteView> steps = ticks().between(known, head);
   if (!steps || head - known > down::Steps::kCountMax ||
       steps->size() > step_bytes_max(player, shape, head - known))
@@ -119,7 +119,7 @@ std::size_t WorldFeed::step_bytes_max(PlayerIndex player, const FrameBodies::Sha
 
   std::optional<down::FrameBody> body = bodies_.without_views(player, shape);
   if (!body) return std::nullopt;
-  if (std::exchange(checked_frame_, bodies_.number()) != bodies_.number()) {
+  if (const std::pair frame{bodies_.number(), head}; std::exchange(checked_, frame) != frame) {
     check_ = hash_of_frame(referee_.states().hash(head), bodies_.head_view(player, bodies_.number()),
                            bodies_.confirmed_view(player));
   }

@@ -82,8 +82,8 @@ class WorldFeed {
   FrameStreams& streams_;
   Bytes setup_;
   std::vector<Follower> followers_;
-  std::vector<Packed> states_;  ///< Oldest first.
-  FrameNumber checked_frame_;
+  std::vector<Packed> states_;            ///< Oldest first.
+  std::pair<FrameNumber, Tick> checked_;  ///< The frame and the head that `check_` is for.
   std::uint32_t check_ = 0;
   Encoder steps_;
 };
