@@ -33,7 +33,7 @@ class HostedStates::JobWriter {
   void add(const auto& call, std::size_t answer_bytes = 0) {
     Lookahead::sip();
     const ByteView bytes = encoder()(kind_of<call::Any>(call), call);
-    calls.insert(calls.end(), bytes.begin(), bytes.end());
+    calls.insert(calls.end(), bytes.data(), bytes.data() + bytes.size());
     answer_bytes_max += answer::kOverheadBytes + answer_bytes;
   }
   void add_step(StateNumber number, bool in_place, Reader& ticks) {
@@ -138,6 +138,8 @@ void HostedStates::write_steps(JobWriter& job, bool in_place, bool yields, const
     job.add(call::Show{next, questions->viewers},
             std::popcount(questions->viewers) * (1 + std::size_t{game().table().view_bytes}));
   }
+  if (questions != nullptr && questions->wants_last_state && !keeps_all && !is_large_state(state_bytes()))
+    job.add(call::Save{history_.newest()}, state_bytes());
 }
 
 bool HostedStates::wants_checkpoint() const {

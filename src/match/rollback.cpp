@@ -28,7 +28,8 @@ void Rollback::queue_replay(const Ledger& ledger, Tick head, bool will_seal) {
   for (Tick tick = first_wrong(); tick <= queued_until_; ++tick) states_.plan(ledger.tick(tick));
   const bool overwrites =
       will_seal && may_overwrite_ && head == first_wrong() && states_.has_view(place(right_until_), 0);
-  states_.queue_steps({viewers_}, overwrites);
+  states_.queue_steps({viewers_, std::exchange(expects_copy_, false) && will_seal && queued_until_ == head},
+ overwrites);
 }
 
 bool Rollback::replay(const Ledger& ledger, Tick head) {

@@ -87,6 +87,8 @@ class Rollback {
     return states_.outcome(place(tick), Wait::kOneBatch);
   }
   [[nodiscard]] HostedStates copy_of(Tick tick) const;
+  /// That will follow the next replay, whose job had better bring the sealed state with it.
+  void expect_copy() const { expects_copy_ = true; }
   [[nodiscard]] const RecentTicks& recent_ticks() const { return states_.recent_ticks(); }
 
   struct Failure {
@@ -118,6 +120,7 @@ class Rollback {
   int viewers_max_;
   /// Asking a question changes only what is at hand, and what the next job will fetch.
   mutable std::uint32_t viewers_ = 0;
+  mutable bool expects_copy_ = false;
   mutable HostedStates states_;
 };
 

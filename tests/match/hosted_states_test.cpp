@@ -166,6 +166,23 @@ TEST_P(HostedRun, HasTheStatesOfAPlainRunWheneverItsHostLosesOrDelaysThem) {
   }
 }
 
+TEST_P(HostedRun, BringsTheStateForAnExpectedCopyInTheJobOfItsTick) {
+  Rollback rollback({game_, shared_}, Tick{}, first_);
+  for (Tick head{1}; head < Tick{20}; ++head) {
+    const bool copies = head.value % 5 == 0;
+    if (copies) rollback.expect_copy();
+    rollback.queue_replay(ledger_, head, true);
+    ASSERT_TRUE(rollback.replay(ledger_, head));
+    const int jobs = shared_.jobs;
+    if (copies) {
+      EXPECT_TRUE(std::ranges::equal(rollback.copy_of(head).state().value(), plain_state(head)));
+      EXPECT_EQ(shared_.jobs, jobs);
+    }
+    expect_right(rollback, head);
+    rollback.forget_before(head);
+  }
+}
+
 struct Hiding final : Executor::Globals {
   Hiding() { hides_more = true; }
   std::uint32_t count_first_changes() override { return 0; }
