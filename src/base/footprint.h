@@ -123,7 +123,7 @@ class Lookahead {
     }
   }
 
-  static inline constinit thread_local Queue queue_{};
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Queue queue_{};
 };
 
 }  // namespace tw

@@ -29,7 +29,7 @@ void Rollback::queue_replay(const Ledger& ledger, Tick head, bool will_seal) {
   const bool overwrites =
       will_seal && may_overwrite_ && head == first_wrong() && states_.has_view(place(right_until_), 0);
   states_.queue_steps({viewers_, std::exchange(expects_copy_, false) && will_seal && queued_until_ == head},
- overwrites);
+                      overwrites);
 }
 
 bool Rollback::replay(const Ledger& ledger, Tick head) {
