@@ -80,13 +80,15 @@ class Port : public Outlet {
   virtual Batch receive() = 0;
   virtual void flush() = 0;
   /// Like flush(), but datagrams that have a deadline may wait until `latest` for a cheaper way out. They are
-  /// taken back by the first call from then on, so a caller who is going to sleep must hurry() them.
+  /// taken back by the first call from then on, so a caller who is going away must hurry() them.
   virtual Lingering flush_by(Instant /*latest*/) {
     flush();
     return {};
   }
   /// Sends those that cannot wait until `next_call`.
   virtual void hurry(Instant /*next_call*/) {}
+  /// The same for a sleep, which the machine may lengthen. Where that keeps making them late, it sends all.
+  virtual void prepare_to_sleep(Instant until) { hurry(until); }
   /// When the last of them left, or kNever while one may be waiting.
   [[nodiscard]] virtual Instant left_at(Lingering /*datagrams*/) const { return kLongAgo; }
   /// Has the kernel drop what the sieve does, and count that as overflowed. A back end that reads a datagram

@@ -41,6 +41,7 @@ class SplitPort final : public Port {
   }
 
   void hurry(Instant next_call) override { outer_->hurry(next_call); }
+  void prepare_to_sleep(Instant until) override { outer_->prepare_to_sleep(until); }
   [[nodiscard]] Instant left_at(Lingering datagrams) const override { return outer_->left_at(datagrams); }
   void thin(const Sieve& sieve) override { outer_->thin(sieve); }
   FastPath* fast_path() override { return outer_->fast_path(); }

@@ -210,6 +210,24 @@ TEST_F(Exchange, ADatagramThatCannotOutwaitASleepTakesNoYoungerOneWithIt) {
   EXPECT_EQ(port().counters().sent_by_exchange, 1U);
 }
 
+TEST_F(Exchange, NothingWaitsThroughASleepAfterTwoHaveMadeDatagramsLate) {
+  for (int sleeps = 0; sleeps < 2; ++sleeps) {
+    send_by(port(), player->address(), pattern(50), net::now() + 1h);
+    const Instant latest = net::now() + 500ms;
+    const Lingering waiting = port().flush_by(latest);
+    port().prepare_to_sleep(net::now());
+    EXPECT_EQ(port().left_at(waiting), kNever);
+    net::sleep_until(latest + 1ms);
+    port().receive();
+    EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50));
+  }
+  const Lingering waiting = let_wait(player->address(), pattern(50, 1));
+  port().hurry(net::now() + 1ms);
+  EXPECT_EQ(port().left_at(waiting), kNever);
+  port().prepare_to_sleep(net::now() + 1ms);
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 1));
+}
+
 TEST_F(Exchange, ADatagramPastItsDeadlineStaysAndTheArrivalIsKept) {
   let_wait(player->address(), pattern(50, 0), net::now());
   send_now(*player, shard(0), pattern(20));

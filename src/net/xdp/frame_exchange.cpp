@@ -14,6 +14,8 @@ static_assert(sizeof(tw_berth) % kCacheLineBytes == 0 && sizeof(tw_exchange) % k
 constexpr std::uint64_t kBerthsAhead = 4;
 /// Few, because a packet that arrives while none is posted is a buffer wasted.
 constexpr std::uint64_t kPostBatch = 8;
+/// A frame is still on time this long after the end of its wait.
+constexpr Duration kSpare = 800us;
 /// The process's own mark, beside TW_BERTH_WAITING and TW_BERTH_REFUSED.
 constexpr __s64 kRecalled = -2;
 
@@ -86,14 +88,22 @@ void FrameExchange::note_departures() {
     ++settled_;
     if (vacated_ == closed_ || group(vacated_).end != settled_) continue;
     ++vacated_;
-    if (!taken_back_) group(dated_++).left = last_left_;
+    if (!taken_back_) date_next_group(last_left_);
   }
+}
+
+void FrameExchange::date_next_group(Instant left) {
+  Group& next = group(dated_);
+  next.left = left;
+  if (dated_++ >= slept_ || left - kSpare <= next.latest) return;
+  forgiven_at_ = std::max(forgiven_at_, left) + kLossPeriod;
+  slept_ = 0;
 }
 
 void FrameExchange::sent_the_rest(Instant now) {
   if (!std::exchange(taken_back_, false)) return;
   last_left_ = now;
-  while (dated_ != vacated_) group(dated_++).left = now;
+  while (dated_ != vacated_) date_next_group(now);
 }
 
 Instant FrameExchange::left_at(Lingering group) const {

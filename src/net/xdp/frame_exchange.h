@@ -31,6 +31,11 @@ class FrameExchange {
   void sent_the_rest(Instant now);
   [[nodiscard]] bool has_taken_back() const { return taken_back_; }
 
+  /// What waits now will wait through a sleep, which may last longer than was meant.
+  void note_sleep() { slept_ = closed_; }
+  /// Not for a while, if such sleeps keep making packets late. See journal/one-stall-cost-three-seconds.md.
+  [[nodiscard]] bool may_wait_through_sleep(Instant now) const { return forgiven_at_ <= now + kLossPeriod; }
+
   [[nodiscard]] bool idle() const { return settled_ == added_; }
   /// Both as far as settle() has seen.
   [[nodiscard]] Instant left_at(Lingering group) const;
@@ -44,12 +49,16 @@ class FrameExchange {
   };
   /// Half of them may be waiting. The rest are remembered.
   static constexpr std::size_t kGroupsMax = 128;
+  /// A sleep may make its packets late once in so long. That is at most one beat in 2,400, where the service
+  /// level allows one in 1,000.
+  static constexpr Duration kLossPeriod = 5s;
 
   tw_berth& berth(std::uint64_t number) { return shared_.berths[number % TW_BERTHS]; }
   Group& group(std::uint64_t number) { return groups_[number % kGroupsMax]; }
   void post();
   void recall_until(std::uint64_t end);
   void note_departures();
+  void date_next_group(Instant left);
 
   tw_exchange& shared_;
   Send send_;
@@ -62,7 +71,9 @@ class FrameExchange {
   std::uint64_t dated_ = 1;
   std::uint64_t vacated_ = 1;
   std::uint64_t closed_ = 1;
-  bool taken_back_ = false;  ///< Since sent_the_rest().
+  std::uint64_t slept_ = 0;         ///< Undated groups before this one have waited through a sleep.
+  Instant forgiven_at_ = kLongAgo;  ///< Each sleep that makes packets late adds kLossPeriod.
+  bool taken_back_ = false;         ///< Since sent_the_rest().
   std::uint64_t sent_ = 0;
   Instant last_left_ = kLongAgo;
   std::array<Group, kGroupsMax> groups_;

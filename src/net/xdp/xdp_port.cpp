@@ -122,6 +122,11 @@ class XdpPort final : public Port, private FastPath {
     flush_the_rest();
   }
 
+  void prepare_to_sleep(Instant until) override {
+    hurry(frame_exchange_.may_wait_through_sleep(until) ? until : kNever);
+    frame_exchange_.note_sleep();
+  }
+
   [[nodiscard]] Instant left_at(Lingering datagrams) const override {
     return frame_exchange_.left_at(datagrams);
   }
