@@ -64,6 +64,7 @@ class Worker final : private Supervisor {
   void run_job(const mailbox::Parcel& job);
   void answer(mailbox::Kind kind, std::string_view cause = {});
   [[noreturn]] void give_last_answer(mailbox::Kind kind, std::string_view cause = {});
+  void look_ahead() const;
   void trace_turn();
   [[nodiscard]] std::size_t await_bell() const;
   void notify(mailbox::Notice::Kind kind, std::size_t value) const;
