@@ -14,7 +14,7 @@ set(TIDEWATER_SHELL_COMPONENTS
 
 # Components whose time goes to the kernel and to libraries, or that run seldom.
 set(TIDEWATER_COLD_COMPONENTS
-  cli config control fleet gateway lab_mesh lab_network mock_mesh play report scenario sim store trial wire)
+  cli config control fleet gateway lab_mesh lab_network mock_mesh play scenario sim store trial)
 
 # tidewater_precompile(TARGET SET) starts each of the target's sources with TIDEWATER_HEADERS_<SET>.
 function(tidewater_precompile target set)

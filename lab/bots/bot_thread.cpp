@@ -210,7 +210,8 @@ void BotThread::run(const std::stop_token& stop) {
 
 void BotThread::turn() {
   const Instant due = alarms_.next_release();
-  const Instant wake = share_.crowded ? due + (kSlotsPerCrowdedTurn - 1) * kSlot : due;
+  const bool is_long = share_.crowded || setting_.takes_long_turns;
+  const Instant wake = is_long ? due + (kSlotsPerCrowdedTurn - 1) * kSlot : due;
   net::sleep_until(wake);
   if (setting_.weather.refresh(outlook_)) obey_weather();
   // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
@@ -232,6 +233,7 @@ void BotThread::turn() {
 
 void BotThread::visit_due(Instant until) {
   constexpr std::uint32_t kStages = 1 + TW_PREFETCH_STAGES;
+  constexpr std::size_t kVisitsPerClockReading = 8;
   rung_.clear();
   alarms_.release(until, [&](Instant at, HostNumber host, ByteView /*none*/) {
     if (Player* player = hosts_[host].player) {
@@ -245,6 +247,7 @@ void BotThread::visit_due(Instant until) {
     player->acting_at = std::max(player->acting_at, std::exchange(player->alarm, kNever));
     due_.push_back(player);
   }
+  Instant present;
   for (std::size_t front = 0; front < due_.size() + kStages; ++front) {
     for (std::uint32_t stage = 0; stage < kStages; ++stage) {
       if (front - stage < due_.size()) due_[front - stage]->prefetch(stage);
@@ -252,7 +255,8 @@ void BotThread::visit_due(Instant until) {
     if (front < kStages) continue;
     // Its party outlives the visit to any bot that is still due, since only those that run have alarms.
     Player& player = *due_[front - kStages];
-    player.visit(net::now());
+    if ((front - kStages) % kVisitsPerClockReading == 0) present = net::now();
+    player.visit(present);
     attend(player, player.acting_at);
   }
 }

@@ -30,6 +30,8 @@ class Swarm {
     bool gives_way = true;
     /// Whether diaries say when each input was handed to a relay, for which bots decrypt what they send.
     bool notes_deliveries = true;
+    /// Whether threads take the long turns of a crowded machine at any load.
+    bool takes_long_turns = false;
   };
 
   struct Join {

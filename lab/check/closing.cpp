@@ -40,7 +40,7 @@ std::vector<Happening> happenings(const Facts& facts, Tick verified) {
 struct Balance {
   bool joined = false;
   bool saved = false;
-  std::set<InputSeq> open_inputs;
+  std::vector<InputSeq> open_inputs;  ///< A client has few at a time.
   std::int64_t open_commands = 0;
   std::multiset<Content> events;
   /// A gap covers the ticks from the event before it through the event after it.
@@ -50,8 +50,10 @@ struct Balance {
     Tick newest;
     diary.read_by_kind([&](Instant /*at*/, const auto& entry) {
       Overloaded{[&](const Joined& /*joined*/) { joined = true; },
-                 [&](const Submitted& input) { open_inputs.insert(input.seq); },
-                 [&](const Judged& input) { open_inputs.erase(input.seq); },
+                 [&](const Submitted& input) {
+                   if (std::ranges::count(open_inputs, input.seq) == 0) open_inputs.push_back(input.seq);
+                 },
+                 [&](const Judged& input) { std::erase(open_inputs, input.seq); },
                  [&](const Commanded& /*command*/) { ++open_commands; },
                  [&](const CommandJudged& /*command*/) { --open_commands; },
                  [&](const MissedEvents& /*gap*/) {

@@ -23,10 +23,12 @@ class EarliestDues {
  public:
   explicit EarliestDues(const Facts& facts) : tick_rate_(facts.tick_rate()) {
     for (const auto& inputs : facts.inputs) {
+      auto next = left_.begin();
       for (const InputFact& input : inputs) {
         const std::optional<Epoch> epoch = judge_of(input);
         if (!epoch || input.verdict->fate != Fate::kApplied || input.verdict->late_ticks > 0) continue;
-        Instant& left = left_.try_emplace({*epoch, input.input.stamp}, kLongAgo).first->second;
+        next = left_.try_emplace(next, {*epoch, input.input.stamp}, kLongAgo);
+        Instant& left = next++->second;
         left = std::max(left, input.submitted_at);
       }
     }

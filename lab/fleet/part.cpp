@@ -85,7 +85,8 @@ class Part {
                 .game = game_.game->table(),
                 .open_sockets = std::bind_front(&LocalWays::open_sockets, &ways_),
                 .gives_way = !options.share.own_relays,
-                .notes_deliveries = false},  // The Examiner takes a whole match for a trouble.
+                .notes_deliveries = false,                 // The Examiner takes a whole match for a trouble.
+                .takes_long_turns = beside_.has_value()},  // Its relays need the cores.
                scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, mesh_, options, tally_),
