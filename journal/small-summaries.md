@@ -11,7 +11,7 @@ Its numbers are random, so it compresses worse than a real one. It lacks the mac
 | **The same in columns,** each in its greatest common unit, and as steps where those are shorter | 180 |
 | The columns under xz | 173, which is not worth another library |
 
-The rewriting knows nothing of a summary's fields, so one that is added later gets it too. It replaces the steps that distributions had for themselves. Short lists and ordinary objects stay readable, and a `part.json` that is not compressed has no columns.
+The rewriting knows nothing of a summary's fields, so one that is added later gets it too. It replaces the steps that distributions had for themselves. At first it took every list of 16 or more, which broke scripts that read a rehearsal's summaries. It now takes only those of 1,000 or more, and a `part.json` that is not compressed has no columns.
 
 Rounding *up* keeps a wait of over a second over it. Nothing is left out: a cap on the lists would have let a bad run hide its moves.
 

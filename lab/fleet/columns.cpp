@@ -12,7 +12,7 @@ using nlohmann::json;
 using Values = json::array_t;
 
 constexpr const char* kMark = "columns";
-constexpr std::size_t kLong = 16;
+constexpr std::size_t kFieldsMax = 16;
 /// The step between two smaller numbers cannot overflow.
 constexpr std::int64_t kNumberMax = std::int64_t{1} << 62;
 
@@ -62,7 +62,7 @@ json column_of(const Values& values) {
     return value.size() == first.size() && (value.is_array() || keys_of(value) == keys);
   };
   json column;
-  if (!first.empty() && first.size() < kLong && all(is_like)) {
+  if (!first.empty() && first.size() <= kFieldsMax && all(is_like)) {
     for (std::size_t nth = 0; nth < first.size(); ++nth) {
       column["fields"].push_back(column_of(each(values, [&](const json& value) {
         return *std::next(value.begin(), static_cast<std::ptrdiff_t>(nth));
@@ -120,7 +120,7 @@ Values values_of(const json& column) {
   return values;
 }
 
-json with_parts(json whole, json (*rewrite)(const json&)) {
+json with_parts(json whole, const auto& rewrite) {
   if (!whole.is_structured()) return whole;
   for (json& part : whole) part = rewrite(part);
   return whole;
@@ -128,11 +128,9 @@ json with_parts(json whole, json (*rewrite)(const json&)) {
 
 }  // namespace
 
-json to_columns(const json& value) {
-  constexpr std::size_t kKeysOfATable = 64;
-  const bool is_long = value.size() >= (value.is_object() ? kKeysOfATable : kLong);
-  if (is_long || value.contains(kMark)) return {{kMark, column_of(Values(1, value))}};
-  return with_parts(value, to_columns);
+json to_columns(const json& value, std::size_t long_size) {
+  if (value.size() >= long_size || value.contains(kMark)) return {{kMark, column_of(Values(1, value))}};
+  return with_parts(value, [&](const json& part) { return to_columns(part, long_size); });
 }
 
 json from_columns(const json& value) {

@@ -6,8 +6,9 @@
 
 namespace tw::lab::fleet {
 
-/// Rewrites each long array or object as `{"columns": ...}`, and leaves all else as it is.
-nlohmann::json to_columns(const nlohmann::json& value);
+/// Rewrites each array or object of `long_size` or more as `{"columns": ...}`. All else stays as it is, for
+/// scripts to read.
+nlohmann::json to_columns(const nlohmann::json& value, std::size_t long_size = 1000);
 /// Undoes that. Throws if the columns do not fit together.
 nlohmann::json from_columns(const nlohmann::json& value);
 

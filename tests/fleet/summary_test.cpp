@@ -45,8 +45,13 @@ TEST(Columns, AnyValueComesBackAsItWas) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     Dice dice(seed);
     const json value = any_value(dice, dice.next(), 3);
-    ASSERT_EQ(from_columns(json::parse(to_columns(value).dump())).dump(), value.dump()) << seed;
+    ASSERT_EQ(from_columns(json::parse(to_columns(value, 16).dump())).dump(), value.dump()) << seed;
   }
+}
+
+TEST(Columns, LeaveASmallFleetsListsForScriptsToRead) {
+  const json value{{"successions", json::array_t(999, {{"epoch", 2}})}};
+  EXPECT_EQ(to_columns(value), value);
 }
 
 TEST(Columns, ThatDoNotFitTogetherAreRefused) {
