@@ -126,6 +126,15 @@ void add_join_options(CLI::App& relay, toml::table& options) {
   add("--interface", text, "The network interface for AF_XDP, which --io xdp requires");
 }
 
+/// The relay's cipher library has no routines for a processor without them.
+void require_cipher_instructions() {
+  if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2"))
+    return;
+  throw std::runtime_error(
+      "a relay needs a processor with AES-NI, PCLMULQDQ and SSE4.2; "
+      "give a virtual machine its host's model of processor");
+}
+
 void add_relay_commands(CLI::App& app, Arguments& args) {
   CLI::App& relay =
       *app.add_subcommand("relay", "Run a relay. SIGHUP reloads its mesh file, and SIGTERM drains it");
@@ -135,6 +144,7 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
       "Which relay of the mesh file this is, or any name for a joined one [$TIDEWATER_RELAY]");
   add_join_options(relay, args.join);
   relay.callback([&args, mesh, name] {
+    require_cipher_instructions();
     if (name->count() == 0) args.operand = environment("TIDEWATER_RELAY");
     if (args.join.empty()) {
       if (args.operand.empty()) throw CLI::RequiredError("--name");

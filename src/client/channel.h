@@ -23,6 +23,8 @@ class Channel {
   virtual std::optional<Socket::Arrival> receive(ByteSpan buffer) = 0;
   /// Why it has ended, or nothing while it has not.
   [[nodiscard]] virtual std::string failure() const = 0;
+  /// It has yet to learn the gateway's address, so the gateway owes no answer. That ends by itself.
+  [[nodiscard]] virtual bool is_looking_up() const { return false; }
 };
 
 struct Dialer {

@@ -108,7 +108,12 @@ void Tunnel::hang_up() {
 
 bool Tunnel::tend(Call& call) {
   std::string cause = call.refusal.empty() ? call.channel->failure() : call.refusal;
-  if (cause.empty() && clock_ >= call.owes_since + tunnel::kOpeningMax) cause = kSilent;
+  if (call.channel->is_looking_up()) {
+    call.addressed_at = clock_;
+    if (call.way->failures == 0) unserved_for_ = {};
+  }
+  if (cause.empty() && clock_ >= std::max(call.owes_since, call.addressed_at) + tunnel::kOpeningMax)
+    cause = kSilent;
   if (!cause.empty()) {
     call.way->cause = printable(std::move(cause));
     // A gateway also closes channels that are merely idle.

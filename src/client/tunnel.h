@@ -54,6 +54,7 @@ class Tunnel {
     std::optional<Duration> opened_in{};
     Instant owes_since = kNever;  ///< The first time since its last message that we wanted one.
     Instant probed_at = kLongAgo;
+    Instant addressed_at = kLongAgo;  ///< When it had looked the gateway's name up.
     std::string refusal{};
     bool in_vain = false;  ///< The client stays lost with it. It ends once its lane has another that answers.
   };

@@ -20,16 +20,16 @@ struct Names {
   const char* controller;
   const char* limit;
   const char* use;
-  std::array<const char*, 2> cached;
+  std::initializer_list<const char*> cached;  ///< The kernel gives these up for anybody.
 };
+constexpr std::initializer_list<const char*> kCaches{"active_file", "inactive_file", "slab_reclaimable"};
+/// The first version does not say how much of the kernel's memory it could give up.
+constexpr std::initializer_list<const char*> kOldCaches{"total_active_file", "total_inactive_file"};
 /// Past `memory.high` the kernel holds a process up for longer than a match can wait.
 constexpr std::array kLimits{
-    Names{"", "memory.max", "memory.current", {"active_file", "inactive_file"}},
-    Names{"", "memory.high", "memory.current", {"active_file", "inactive_file"}},
-    Names{"memory",
-          "memory.limit_in_bytes",
-          "memory.usage_in_bytes",
-          {"total_active_file", "total_inactive_file"}},
+    Names{"", "memory.max", "memory.current", kCaches},
+    Names{"", "memory.high", "memory.current", kCaches},
+    Names{"memory", "memory.limit_in_bytes", "memory.usage_in_bytes", kOldCaches},
 };
 
 /// The number that follows `key` at the start of a line, or that starts the file.

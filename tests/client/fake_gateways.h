@@ -9,7 +9,7 @@
 namespace tw::client {
 
 struct FakeGateways {
-  enum class State : std::uint8_t { kWell, kSilent, kDown, kRefusing };
+  enum class State : std::uint8_t { kWell, kSilent, kDown, kRefusing, kBeingLookedUp };
 
   class Line final : public Channel {
    public:
@@ -41,6 +41,7 @@ struct FakeGateways {
     [[nodiscard]] std::string failure() const override {
       return all_.states[url_] == State::kDown ? "reset" : "";
     }
+    [[nodiscard]] bool is_looking_up() const override { return all_.states[url_] == State::kBeingLookedUp; }
 
    private:
     FakeGateways& all_;

@@ -57,6 +57,16 @@ TEST_F(TunnelTest, ALaneWhoseGatewayFallsSilentBorrowsTheOtherAndThenFindsItsOwn
   EXPECT_EQ(gateways.open, 2);
 }
 
+TEST_F(TunnelTest, F1307ASlowLookUpIsWaitedForAndIsNotTheGatewaysSilence) {
+  for (const char* const url : {"wss://a", "wss://b", "wss://c"})
+    gateways.states[url] = State::kBeingLookedUp;
+  EXPECT_EQ(run(12s), "none");
+  EXPECT_EQ(tunnel.trouble(), "");
+  EXPECT_EQ(gateways.dials, gateways.open);
+  gateways.states["wss://b"] = State::kWell;
+  EXPECT_EQ(run(200ms), "wss://b");
+}
+
 TEST_F(TunnelTest, ItOutlastsEveryGatewayOfItsTicketManyTimesOver) {
   for (int generation = 0; generation < 20; ++generation) {
     const std::string next = "wss://" + std::to_string(generation);

@@ -81,6 +81,24 @@ TEST(KeyedCreation, ABindingOfRelease060StillAnswersOnceItsBuildAndItsSeatsAreGo
   EXPECT_FALSE(again.far_flung);
 }
 
+TEST(KeyedCreation, F1308TakesOneTurnOfASlowDiskForEachRound) {
+  Keyed world;
+  for (const RelayId id : world.running()) world.machine(id).disk_delay = 1600ms;
+  const std::optional<MatchId> first = world.match_at(world.any());
+  ASSERT_TRUE(first);
+  EXPECT_EQ(world.match_at(world.homes.back()), first);
+}
+
+TEST(KeyedCreation, F1308OutbidsAnAttemptThatSlowDisksCutShort) {
+  Keyed world;
+  for (const RelayId id : world.running()) world.machine(id).disk_delay = 4s;
+  const Reply refusal = world.create_at(world.any());
+  EXPECT_THAT(std::get<reply::Unavailable>(refusal).why, testing::HasSubstr("slow disks"));
+  world.run_for(10s);
+  for (const RelayId id : world.running()) world.machine(id).disk_delay = 1400ms;
+  EXPECT_TRUE(world.match_at(world.any()));
+}
+
 TEST(KeyedCreation, RivalsAtEveryRelayGetOneMatch) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Keyed world(cities(0, 8), seed);

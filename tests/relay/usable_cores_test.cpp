@@ -82,6 +82,15 @@ TEST_F(UsableMemory, IsNoMoreThanOthersLeaveOfTheTightestGroup) {
   EXPECT_EQ(limit(), 600'000U);
 }
 
+TEST_F(UsableMemory, F1310CountsTheKernelsCachesOfNamesAsFree) {
+  write("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 9000 kB\n");
+  write("sys/fs/cgroup/memory.max", "900000\n");
+  write("sys/fs/cgroup/memory.current", "900000\n");
+  write("sys/fs/cgroup/memory.stat", "slab_reclaimable 700000\nslab_unreclaimable 50000\nslab 750000\n");
+  EXPECT_EQ(usable_memory(root).value().limit, 700'000U);
+  EXPECT_EQ(free_memory(root).left, 700'000U);
+}
+
 TEST_F(UsableMemory, ThatIsFreeIsWhatTheNearestLimitLeaves) {
   write("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 100 kB\n");
   write("sys/fs/cgroup/memory.max", "900000\n");

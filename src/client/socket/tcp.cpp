@@ -16,6 +16,7 @@ namespace tw::client {
 namespace {
 
 constexpr std::size_t kAddressesTriedMax = 4;
+constexpr std::size_t kNamesKeptMax = 256;
 /// Inputs that waited behind more than this would be stale.
 constexpr int kUnsentInputBytesMax = 16 * 1024;
 
@@ -75,7 +76,7 @@ int open_stream(int family) {
 
 }  // namespace
 
-struct Tcp::Lookup {
+struct Lookup {
   Lookup() = default;
   Lookup(const Lookup&) = delete;
   ~Lookup() {
@@ -92,17 +93,38 @@ struct Tcp::Lookup {
   std::atomic<bool> done = false;
 };
 
-Tcp::Tcp(const std::string& host, const std::string& port) : lookup_(std::make_shared<Lookup>()) {
-  lookup_->done = lookup_->ask(host, port, AI_NUMERICHOST);
-  if (lookup_->done) return;
+namespace {
+
+std::shared_ptr<const Lookup> begin_lookup(const std::string& host, const std::string& port) {
+  auto lookup = std::make_shared<Lookup>();
+  lookup->done = lookup->ask(host, port, AI_NUMERICHOST);
+  if (lookup->done) return lookup;
   try {
-    std::thread([lookup = lookup_, host, port] {
+    std::thread([lookup, host, port] {
       lookup->ask(host, port, 0);
       lookup->done = true;
     }).detach();
-  } catch (const std::system_error& error) {
-    failure_ = error.what();
+  } catch (const std::system_error&) {
+    lookup->done = true;
   }
+  return lookup;
+}
+
+}  // namespace
+
+std::shared_ptr<const Lookup> Names::look_up(const std::string& host, const std::string& port) {
+  // Gateways may offer any number of others.
+  if (names_.size() >= kNamesKeptMax && !names_.contains({host, port})) names_.clear();
+  Name& name = names_[{host, port}];
+  if (!name.newest || name.newest->done) {
+    if (name.newest && name.newest->addresses != nullptr) name.answered = name.newest;
+    name.newest = begin_lookup(host, port);
+  }
+  return name.answered ? name.answered : name.newest;
+}
+
+bool Tcp::is_looking_up() const {
+  return !lookup_->done;
 }
 
 Tcp::~Tcp() {

@@ -41,7 +41,7 @@ bool accepts(std::string_view head, const std::string& accept_key) {
 
 class WebSocket final : public Channel {
  public:
-  explicit WebSocket(const GatewayUrl& url) : tcp_(url.host, url.port) {
+  WebSocket(const GatewayUrl& url, Names& names) : tcp_(names.look_up(url.host, url.port)) {
     if (url.is_secure) tls_.emplace(tcp_, url.host);
     const std::string key = websocket::fresh_key();
     accept_key_ = websocket::accept_key(key);
@@ -78,6 +78,7 @@ class WebSocket final : public Channel {
     if (!failure_.empty()) return failure_;
     return tls_ && tcp_.failure().empty() ? tls_->failure() : tcp_.failure();
   }
+  [[nodiscard]] bool is_looking_up() const override { return tcp_.is_looking_up(); }
 
  private:
   /// True if all has been sent, and nothing has failed.
@@ -116,8 +117,9 @@ class WebSocket final : public Channel {
 }  // namespace
 
 Dialer standard_dialer() {
-  return {{Carrier::kWebSocket}, [](const std::string& url, Carrier /*carrier*/) {
-            return std::make_unique<WebSocket>(GatewayUrl(url));
+  return {{Carrier::kWebSocket},
+          [names = std::make_shared<Names>()](const std::string& url, Carrier /*carrier*/) {
+            return std::make_unique<WebSocket>(GatewayUrl(url), *names);
           }};
 }
 

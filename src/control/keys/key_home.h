@@ -18,7 +18,8 @@ class KeyHome {
  private:
   [[nodiscard]] bool may_answer(const PutKeyRow& put) const;
   [[nodiscard]] Bytes row_for(RelayId from, const PutKeyRow& put) const;
-  void tell(RelayId from, const PutKeyRow& put, const std::vector<MatchId>& listed);
+  /// `read` is the disk's answer for the row that was put, and for that of `rows.bound`.
+  void tell(RelayId from, const PutKeyRow& put, KeyRows rows, const store::Answer& read);
 
   Context& context_;
   Detours& detours_;

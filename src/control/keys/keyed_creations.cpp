@@ -103,10 +103,13 @@ void KeyedCreations::judge(Open::iterator entry) {
   // Its creation may still be under way, and the match will ask again.
   if (attempt.unplayed && most([](const KeyRows& rows) { return rows.bound == 0; }))
     return finish(entry, reply::NoSuchMatch{});
+  // Most homes answer, however slowly, so it has all the time that a request may take.
+  const bool is_heard = most([](const KeyRows&) { return true; });
+  if (is_heard) attempt.give_up_at = attempt.started_at + kRequestTimeout - Inquiries::kRetryAfter;
   const auto is_backing = [&](const KeyRows& rows) { return backs(rows, attempt.put); };
   if (most(is_backing)) return use_ballot(entry);
   // A request that reaches few homes must not disturb one that reaches most. Rivals wait for different times.
-  if (attempt.outbid_until == kNever && most([](const KeyRows&) { return true; }))
+  if (attempt.outbid_until == kNever && is_heard)
     attempt.outbid_until =
         context_.now + Inquiries::kRepeatPeriod * static_cast<int>(150 + context_.random() % 300) / 100;
 }
@@ -114,7 +117,6 @@ void KeyedCreations::judge(Open::iterator entry) {
 void KeyedCreations::use_ballot(Open::iterator entry) {
   Attempt& attempt = entry->second;
   const KeyRank rank = attempt.put.rank + 1;
-  attempt.give_up_at = attempt.started_at + kRequestTimeout - Inquiries::kRetryAfter;
   const KeyRows* highest = nullptr;
   for (const auto& [home, rows] : attempt.answers) {
     if (backs(rows, attempt.put) && rows.bound > (highest != nullptr ? highest->bound : 0)) highest = &rows;
@@ -210,10 +212,12 @@ void KeyedCreations::beat() {
     if (context_.now >= attempt.give_up_at || attempt.put.layout != context_.homes.layout()) {
       // Its match may be chosen all the same, so it is left for a repeat to find.
       if (!attempt.unplayed) ++context_.counters.matches_refused;
-      finish(entry, reply::Unavailable{attempt.outbid_until != kNever
-                                           ? "another request with this creation_id is under way"
-                                           : "too few homes of this creation_id are up and caught up",
-                                       Inquiries::kRetryAfter});
+      finish(entry,
+             reply::Unavailable{attempt.outbid_until != kNever
+                                    ? "another request with this creation_id is under way, or was cut short"
+                                    : "too few homes of this creation_id answer in time: they are down, "
+                                      "catching up, or have slow disks",
+                                Inquiries::kRetryAfter});
     } else if (attempt.founding) {
       continue;
     } else if (context_.now >= attempt.outbid_until) {
