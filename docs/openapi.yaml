@@ -739,6 +739,10 @@ components:
           required: [names, begins_s, expires_s]
           properties: {names: {type: array, items: {type: string}}, begins_s: {type: integer}, expires_s: {type: integer}}
         departed: {type: array, items: *count, description: "The ids of joined relays whose drains ended well in the last minute."}
+        last_departed:
+          type: array
+          description: The last 128 of those, however long ago, unless another relay has had the name since.
+          items: {type: object, required: [relay, id], properties: {relay: {type: string}, id: *count}}
         peers:
           type: array
           items:

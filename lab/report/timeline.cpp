@@ -15,9 +15,20 @@ double to_hundredths(double value) {
   return std::round(100 * value) / 100;
 }
 
+/// A freeze is dated by its fault and also by the last frame before it, which may be in different seconds.
 Json waits_json(const Waits& waits, const Interval& timed) {
+  std::vector<Incident> distinct;
+  for (const auto& [second, incident] : waits.longest_by_second) {
+    Incident* const last = distinct.empty() ? nullptr : &distinct.back();
+    if (last != nullptr && last->match == incident.match &&
+        1000 * to_seconds(incident.at - last->at) < last->ms) {
+      last->ms = std::max(last->ms, incident.ms);
+    } else {
+      distinct.push_back(incident);
+    }
+  }
   Json points = Json::array();
-  for (const auto& [second, incident] : waits.longest_by_second)
+  for (const Incident& incident : distinct)
     points.push_back({to_hundredths(to_seconds(incident.at - timed.from)), to_hundredths(incident.ms)});
   return points;
 }
@@ -53,6 +64,7 @@ Json Timeline::to_json(const Circumstances& circumstances, const FailoverFigures
   }
   Waits gaps = failover.gaps;
   gaps += failover.stalls;
+  gaps += failover.entry_gaps;
   return {{"duration_s", to_seconds(circumstances.timed.length())},
           {"step_s", to_seconds(step_of(circumstances.timed))},
           {"gaps", waits_json(gaps, circumstances.timed)},

@@ -56,6 +56,12 @@ Json certificate_json(const Certificate* certificate) {
           {"expires_s", certificate->facts().expires_s}};
 }
 
+Json departed_json(const std::vector<reply::Seat>& relays) {
+  Json list = Json::array();
+  for (const reply::Seat& gone : relays) list.push_back({{"relay", gone.relay}, {"id", gone.id}});
+  return list;
+}
+
 Json peers_json(const reply::Status& status, const Mesh& mesh) {
   Json list = Json::array();
   for (const reply::Status::Peer& peer : status.peers) {
@@ -222,6 +228,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"sites", sites_json(status, context)},
           {"peers", peers_json(status, context.mesh)},
           {"departed", status.departed},
+          {"last_departed", departed_json(status.last_departed)},
           {"counters", counters_json(status, network.counters)}};
 }
 

@@ -231,6 +231,7 @@ reply::Status Parts::status() const {
   status.drain_debt = drain_debt();
   status.dismissal = directory.dismissal();
   status.departed = directory.departed();
+  for (const auto& [id, name] : directory.last_departed()) status.last_departed.push_back({id, name});
   upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();

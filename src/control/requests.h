@@ -281,9 +281,10 @@ struct Status {
   std::string
       dismissal{};  ///< Why a joined relay has stopped, if the mesh file has no place for it any more.
   std::vector<RelayId> departed{};  ///< Joined relays that have drained in the last minute, and owed nothing.
-  bool caught_up = false;           ///< It has every result that the other relays held for it.
-  std::vector<std::string> awaited;  ///< Relays that are down, if they are all that it has to catch up with.
-  std::vector<std::string> keepers;  ///< Of the feed of endings.
+  std::vector<Seat> last_departed{};  ///< The last few of those, however long ago. They have no site.
+  bool caught_up = false;             ///< It has every result that the other relays held for it.
+  std::vector<std::string> awaited;   ///< Relays that are down, if they are all that it has to catch up with.
+  std::vector<std::string> keepers;   ///< Of the feed of endings.
   std::uint64_t results_stored = 0;
   std::uint64_t results_unsaved = 0;          ///< Of finished matches that it leads.
   std::string store_trouble;                  ///< Why the last write failed. Empty if it did not.

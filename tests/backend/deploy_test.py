@@ -178,3 +178,4 @@ class Autoscaler(MeshTest):
         eventually(lambda: self.joined() == ["paris-7203"])
         paris |= {"threads_wanted": 0}
         eventually(lambda: not self.joined())
+        eventually(lambda: [gone["relay"] for gone in self.status()["last_departed"]] == ["paris-7200", "paris-7203"])

@@ -336,6 +336,13 @@ TEST(Distribution, QuantilesAreValuesThatOccurred) {
   EXPECT_EQ(to_json(distribution), (api::Json{{"p50", -3.0}, {"p99", 7.0}, {"max", 900.0}}));
 }
 
+TEST_F(ReportTest, F1313AFreezeThatBeganJustBeforeItsFaultIsOnePoint) {
+  play({kStart + 4950ms, kStart + 5500ms});
+  strike({.kind = Fault::Kind::kKill}, {kLondon}, 5010ms);
+  hear(kParis, Kind::kTookOver, 5400ms, kLondon);
+  EXPECT_EQ(report()["timeline"]["gaps"].size(), 1U);
+}
+
 TEST_F(ReportTest, F736AWaitJustAfterATakeoverIsAGapToo) {
   play({kStart + 5700ms, kStart + 7300ms});
   strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);

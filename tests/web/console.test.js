@@ -103,8 +103,9 @@ test("a result shows who was kicked and who was replaced", () =>
     const { match } = await post("matches", { players });
     await post(`matches/${match}/replace`, { order_id: "a", player: 0, name: "alan" });
     await post(`matches/${match}/kick`, { order_id: "b", player: 1 });
-    await post(`matches/${match}/end`);
     await find(page, match);
+    await card(page, "Players").getByRole("row", { name: "grace kicked" }).waitFor();
+    await post(`matches/${match}/end`);
     await card(page, "Replaced players").getByRole("row", { name: "ada alan" }).waitFor();
     await card(page, "Players").getByRole("cell", { name: "grace (kicked)" }).waitFor();
     await photograph(page, "result-orders");
@@ -228,6 +229,13 @@ test("an entry relay, which has no room for matches, is not called full", () =>
     assert.match(await rows.nth(2).innerText(), /door\s+up/);
     const edge = await card(page, "Sites").getByRole("row", { name: "edge" }).innerText();
     assert.doesNotMatch(edge, /\b0\.50?\b/, "F737: its cores count as left for matches");
+    assert.doesNotMatch(edge, /unknown/, "F1312: what it cannot have is called unknown");
+
+    Object.assign(peers[1], { site: "edge", up: false });
+    await page.locator(".map text", { hasText: "only entry relays heard" }).waitFor();
+    assert.match(await figure(page, "Matches"), /≥/);
+    Object.assign(peers[1], { draining: true, drained: true });
+    await until("F738: a drained relay hides no match", async () => !/≥/.test(await figure(page, "Matches")));
   }));
 
 test("F737: a joined relay that has drained is told from one that died amid its drain", async () => {
@@ -253,6 +261,17 @@ test("F737: a joined relay that has drained is told from one that died amid its 
     });
   }
 });
+
+test("F737: a joined relay's clean drain still shows on a page that never saw it", () =>
+  visit(origin, async (page) => {
+    const last_departed = [{ relay: "guest", id: 7 }];
+    const mesh = { relay: "seat", site: "core", sites: [], peers: [], departed: [], last_departed };
+    await page.route("**/v1/status", (route) => route.fulfill({ json: mesh }));
+    await page.getByLabel("API token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await page.goto(`${origin}/#/relay/guest`);
+    await card(page, "Drained").waitFor();
+  }));
 
 test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bounded size", () =>
   visit(origin, async (page) => {

@@ -64,6 +64,30 @@ test("F738: the labels of faults that start together do not overlap", () => {
   });
 });
 
+test("F738: a grow is a moment, names no relay early, and a late label fits", () => {
+  const path = join(lab.out, "grown.html");
+  const report = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));
+  const faults = [
+    { kind: "cut", at_s: 1, until_s: 2, relays: ["old", "new"] },
+    { kind: "grow", at_s: 3, relays: ["new"] },
+    { kind: "reconnect", at_s: report.timeline.duration_s, relays: [] },
+  ];
+  const text = JSON.stringify({ ...report, faults });
+  const page = readFileSync(join(lab.out, "report.html"), "utf8");
+  writeFileSync(
+    path,
+    page.replace(/(id="report"[^>]*>)[^<]*/, (_, tag) => tag + text),
+  );
+  return visit(pathToFileURL(path).href, async (shown) => {
+    await shown.getByRole("cell", { name: "old", exact: true }).waitFor();
+    const chart = shown.getByRole("region", { name: "Lateness" });
+    assert.equal(await chart.locator(".span").nth(1).getAttribute("width"), "0");
+    const label = await chart.getByText("#3 reconnect").boundingBox();
+    const frame = await chart.locator("svg").first().boundingBox();
+    assert.ok(label && frame && label.x + label.width <= frame.x + frame.width);
+  });
+});
+
 test("the longest gap is the longest of every kind", async () => {
   const page = readFileSync(join(lab.out, "report.html"), "utf8");
   const report = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));

@@ -7,7 +7,7 @@
  * @typedef {{site: string, latitude: number | null, longitude: number | null, threads_wanted?: number,
  *   threads_change?: number}} Place
  * @typedef {{relay: string, site: string, token_scope: string, sites: Place[], peers: Peer[],
- *   departed: number[]}} Status
+ *   departed: number[], last_departed?: {relay: string, id: number}[]}} Status
  * @typedef {{ticks: number, late_ticks: number, gated_ticks: number, player_bytes_out: number,
  *   trunk_bytes_out: number}} Totals
  * @typedef {{kind: string, age_ms: number, match: string, epoch: number, other: string | null}} Happening
@@ -20,7 +20,7 @@
  *   matches: {match: string, epoch: number, seats: (string | null)[], whole: boolean}[],
  *   drain_waits_for: string, more_matches: boolean, events: Happening[]}} Inspection
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
- *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number,
+ *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number, joins: number,
  *   downlink_loss_permille: number | null, failover_inputs: number | null,
  *   failover_refusals: number | null, skipped_frames: number | null, waits: number | null,
  *   longest_wait: {ms: number} | null, relayed: boolean | null}} Network

@@ -41,21 +41,19 @@ function projection(sites) {
 }
 
 /** @type {(site: Site) => string} */
-function toneOf({ heard, relays, room, busy }) {
-  if (heard === 0) return "unknown";
+function toneOf({ unheard, room, busy }) {
+  if (busy === null) return "unknown";
   if (room === 0) return "bad";
-  return heard < relays || (busy ?? 0) > BUSY_RAISED ? "warn" : "good";
+  return unheard > 0 || busy > BUSY_RAISED ? "warn" : "good";
 }
 
 /** @type {(site: Site) => string} */
-const describe = ({ heard, leftDraining, drained, leading, busy, room }) =>
-  heard === 0
-    ? leftDraining
-      ? drained
-        ? "drained"
-        : "last heard draining"
-      : "unknown"
-    : `${decimal(leading ?? 0)} led, ${decimal(100 * (busy ?? 0))}% busy${room === null ? "" : `, room for ${decimal(room)}`}`;
+function describe({ heard, leftDraining, drained, leading, busy, room }) {
+  if (drained) return "drained";
+  if (leftDraining) return "last heard draining";
+  if (busy === null) return heard > 0 ? "only entry relays heard" : "unknown";
+  return `${decimal(leading ?? 0)} led, ${decimal(100 * busy)}% busy${room === null ? "" : `, room for ${decimal(room)}`}`;
+}
 
 /** @type {(from: Point, to: Point, site: Site) => SVGElement} */
 function trunk([x1, y1], [x2, y2], site) {

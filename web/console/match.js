@@ -60,6 +60,9 @@ function stripCard({ head, confirmed }, stretches) {
   );
 }
 
+/** A place that was born open has had no name and no join. @type {(name: string, network: Player["network"]) => string} */
+const vacancy = (name, { joins }) => (name || joins > 0 ? "kicked" : "place open");
+
 /**
  * A round trip is 0 until the authority has timed one.
  * @type {(players: Player[]) => Child}
@@ -92,7 +95,7 @@ const playerCard = (players) =>
           kicked && toned("warn", " (kicked)"),
         ),
         team === undefined
-          ? toned(present ? "good" : "dim", present ? "present" : open ? "place open" : "away")
+          ? toned(present ? "good" : "dim", present ? "present" : open ? vacancy(name, network) : "away")
           : amount(team),
         amount(network.rtt_ms || null, " ms"),
         amount(network.rtt_ms > 0 && !network.relayed ? network.loss_permille / 10 : null, "%", 1),

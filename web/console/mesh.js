@@ -25,6 +25,8 @@ function summarise(peers) {
   return {
     relays: peers.length,
     heard: heard.length,
+    unheard: peers.filter((peer) => !peer.up && !peer.drained).length,
+    onlyEntries,
     leftDraining: peers.every((peer) => !peer.up && peer.draining),
     drained: peers.every((peer) => !peer.up && peer.drained),
     leading: total("leading"),
@@ -50,8 +52,7 @@ const loadCells = (load) => [
   busyMeter(load.busy),
   amount(load.leading),
   amount(load.standingBy),
-  amount(load.room),
-  amount(load.spareCores, "", 2),
+  ...(load.onlyEntries ? ["–", "–"] : [amount(load.room), amount(load.spareCores, "", 2)]),
   amount(load.rttMs, " ms", 1),
 ];
 
@@ -95,7 +96,7 @@ function headline(peers) {
   const all = summarise(peers);
   return figures({
     "Relays heard": hearing(all.heard, all.relays),
-    Matches: html("span", {}, all.heard > 0 && all.heard < all.relays && "≥ ", amount(all.leading)),
+    Matches: html("span", {}, all.heard > 0 && all.unheard > 0 && "≥ ", amount(all.leading)),
     "Room for": amount(all.room),
     "Mean busy": amount(all.busy === null ? null : 100 * all.busy, "%"),
   });

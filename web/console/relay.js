@@ -137,13 +137,15 @@ const headline = ({ busy, leading, standing_by, room, link, results, uptime_us }
     "Up for": span(uptime_us / 1e6),
   });
 
+const drainedCard = () => card("Drained", note("It owed nothing, and has exited."));
+
 /**
  * What became of a relay that does not answer, if it was draining. The mesh forgets a joined one as it leaves.
  * @type {(lastSeen: Peer | undefined, isForgotten: boolean) => Child}
  */
 function departureCard(lastSeen, isForgotten) {
   if (!lastSeen?.draining || (lastSeen.up && !isForgotten)) return null;
-  if (lastSeen.drained) return card("Drained", note("It owed nothing, and has exited."));
+  if (lastSeen.drained) return drainedCard();
   const advice = lastSeen.joined ? "" : " Keep its disk.";
   return card("Last heard draining", note(`Its drain may have failed, or been cut short.${advice}`));
 }
@@ -160,6 +162,7 @@ export function relayPage(name, query) {
   let meshAtS = 0;
   /** @type {Peer | undefined} */
   let lastSeen;
+  let hasDrained = false;
   const isAsked = () => drainOutcome?.failed === false;
   return {
     periodMs: 1000,
@@ -185,8 +188,11 @@ export function relayPage(name, query) {
       const peer = mesh?.peers.find(({ relay }) => relay === name);
       lastSeen = peer ?? lastSeen;
       if (body && lastSeen) lastSeen = { ...lastSeen, up: true, draining: body.draining, drained: false };
-      if (lastSeen && mesh?.departed.includes(lastSeen.id))
-        lastSeen = { ...lastSeen, up: false, draining: true, drained: true };
+      const isOurs = (/** @type {{relay: string, id: number}} */ gone) =>
+        lastSeen ? gone.id === lastSeen.id : gone.relay === name;
+      if ((lastSeen && mesh?.departed.includes(lastSeen.id)) || (!peer && mesh?.last_departed?.some(isOurs)))
+        hasDrained = true;
+      if (body || peer?.up) hasDrained = false;
       // A notice is about one run of the relay.
       if (body && drainOutcome && atS - body.uptime_us / 1e6 > drainOutcome.atS) drainOutcome = undefined;
       const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome.text);
@@ -194,7 +200,7 @@ export function relayPage(name, query) {
         return [
           heading(`Relay ${name}`),
           outcome,
-          (mesh && departureCard(lastSeen, !peer)) ?? trouble(error),
+          (mesh && (hasDrained ? drainedCard() : departureCard(lastSeen, !peer))) ?? trouble(error),
         ];
       }
       return [
@@ -213,6 +219,8 @@ export function relayPage(name, query) {
             ),
         ),
         outcome,
+        lastSeen?.entry &&
+          note("It is an entry relay: it passes players' datagrams on, and holds no matches."),
         body.drain_waits_for && card("Its drain waits for", note(body.drain_waits_for)),
         body.results.trouble && card("Its disk is failing", note(body.results.trouble)),
         headline(body, !lastSeen?.joined),

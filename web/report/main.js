@@ -60,7 +60,7 @@ const axes = (yUnit, yAtLeast) => ({
   width: 1240,
   marks: faults.map(({ at_s, until_s }, i) => ({
     at: at_s,
-    until: until_s,
+    until: faults[i].kind === "grow" ? at_s : until_s,
     label: faults.length > 12 ? `#${i + 1}` : `#${i + 1} ${faults[i].kind}`,
   })),
 });
@@ -112,6 +112,7 @@ const verdict = () => [
     "Longest gap": longestWait > 0 ? amount(longestWait, " ms") : "none",
     "Matches per core": amount(report.cost.matches_per_core),
   }),
+  note("Gaps are those of wired players alone, since other lines stall by themselves."),
   faults.length > 0 &&
     note(
       "“Frames on time” and the players' figures leave out the seconds around each fault, for the matches that it touched. The charts leave nothing out.",
@@ -141,7 +142,12 @@ const charts = () => [
   card(
     "Gaps in play",
     chart(axes(" ms", 100), [
-      { label: "each second's longest", tone: "warn", shape: "dots", points: timeline.gaps },
+      {
+        label: "each second's longest, among wired players",
+        tone: "warn",
+        shape: "dots",
+        points: timeline.gaps,
+      },
       { label: "after a handoff", tone: "accent", shape: "dots", points: timeline.handoff_gaps },
     ]),
   ),
@@ -194,6 +200,19 @@ function meshCharts() {
   ];
 }
 
+/**
+ * A fault that is aimed at a site lists the relays that the site will grow, too.
+ * @type {(relays: string[], fault: {at_s: number, until_s?: number}) => string}
+ */
+const namesOf = (relays, { at_s, until_s = Number.POSITIVE_INFINITY }) =>
+  relays
+    .flatMap((relay) => {
+      const start_s =
+        faults.find((other) => other.kind === "grow" && other.relays.includes(relay))?.at_s ?? 0;
+      return start_s <= at_s ? [relay] : start_s < until_s ? [`${relay} (once started)`] : [];
+    })
+    .join(", ");
+
 const tables = () => [
   card(
     "Players",
@@ -242,13 +261,16 @@ const tables = () => [
         "Faults",
         table(
           ["Mark", "At", "Until", "Kind", "Relays"],
-          faults.map(({ at_s, until_s, kind, relays, peers, from = peers?.join(", "), one_way }, i) => [
-            `#${i + 1}`,
-            amount(at_s, " s", 1),
-            kind === "grow" ? "" : until_s === undefined ? "the end" : amount(until_s, " s", 1),
-            kind,
-            `${relays.join(", ")}${from ? ` from ${from}` : ""}${one_way ? ", one way" : ""}`,
-          ]),
+          faults.map((fault, i) => {
+            const { at_s, until_s, kind, relays, peers = [], from = namesOf(peers, fault), one_way } = fault;
+            return [
+              `#${i + 1}`,
+              amount(at_s, " s", 1),
+              kind === "grow" ? "" : until_s === undefined ? "the end" : amount(until_s, " s", 1),
+              kind,
+              `${namesOf(relays, fault)}${from ? ` from ${from}` : ""}${one_way ? ", one way" : ""}`,
+            ];
+          }),
         ),
       ),
     card(

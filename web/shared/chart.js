@@ -69,8 +69,9 @@ export function chart({ from, to, xUnit, yUnit, yAtLeast = 1, width = 600, marks
   /** @type {number[]} Where the last label on each line ends. */
   const lineEnds = [];
   for (const { at, until = to, label } of marks) {
-    const line = [...lineEnds, -Infinity].findIndex((end) => end <= x(at));
-    lineEnds[line] = x(at) + LETTER_WIDTH * label.length;
+    const left = Math.min(x(at), width - 4 - LETTER_WIDTH * label.length);
+    const line = [...lineEnds, -Infinity].findIndex((end) => end <= left);
+    lineEnds[line] = left + LETTER_WIDTH * label.length;
     const lasting = Math.max(0, x(Math.min(until, to)) - x(at));
     picture.append(
       svg("rect", {
@@ -83,7 +84,7 @@ export function chart({ from, to, xUnit, yUnit, yAtLeast = 1, width = 600, marks
         opacity: 0.15,
       }),
       svg("path", { class: "mark", d: `M${x(at)} ${y(0)}V4` }),
-      svg("text", { x: x(at) + 4, y: 11 + LINE_HEIGHT * line }, label),
+      svg("text", { x: left + 4, y: 11 + LINE_HEIGHT * line }, label),
     );
   }
   picture.append(...series.map((one) => plot(one, x, y)));

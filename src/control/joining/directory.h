@@ -45,6 +45,7 @@ class Directory {
   /// For a relay that is dismissed: nobody will hear its seats again, so its drain cannot end by itself.
   [[nodiscard]] bool is_shut_out() const;
   [[nodiscard]] std::vector<RelayId> departed() const { return members_.departed(); }
+  [[nodiscard]] const auto& last_departed() const { return members_.last_departed(); }
 
  private:
   void on(const joining::Envelope& asked, const joining::Application& application);

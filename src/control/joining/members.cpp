@@ -11,6 +11,7 @@ std::string unique_name(std::string_view stem, RelayId id) {
 void Members::hear_of(const Member& member, Instant now) {
   if (!is_full() && !known_.contains(member.relay.id)) {
     known_.emplace(member.relay.id, Known{member, now});
+    std::erase_if(last_departed_, [&](const auto& gone) { return gone.second == member.relay.name; });
     changed_ = true;
   }
   renew(member.relay.id, now);
@@ -24,7 +25,9 @@ void Members::note(const Farewell& farewell) {
   const auto found = known_.find(farewell.relay);
   if (found == known_.end()) return;
   changed_ |= !std::exchange(found->second.left, true);
-  found->second.left_well = farewell.well;
+  if (std::exchange(found->second.left_well, farewell.well) || !farewell.well) return;
+  if (last_departed_.size() >= kLastDepartedMax) last_departed_.pop_front();
+  last_departed_.emplace_back(farewell.relay, found->second.member.relay.name);
 }
 
 std::vector<RelayId> Members::departed() const {

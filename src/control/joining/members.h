@@ -1,6 +1,7 @@
 // The joined relays that one relay knows of.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -14,6 +15,7 @@ std::string unique_name(std::string_view stem, RelayId id);
 class Members {
  public:
   static constexpr std::size_t kMax = 4096;
+  static constexpr std::size_t kLastDepartedMax = 128;
 
   /// There is word that it runs.
   void hear_of(const Member& member, Instant now);
@@ -31,6 +33,10 @@ class Members {
   [[nodiscard]] const Member* find(RelayId id) const;
   /// Those that left well, until they are forgotten.
   [[nodiscard]] std::vector<RelayId> departed() const;
+  /// The last few of those, however long ago, unless another relay has had the name since.
+  [[nodiscard]] const std::deque<std::pair<RelayId, std::string>>& last_departed() const {
+    return last_departed_;
+  }
   [[nodiscard]] bool is_full() const { return known_.size() >= kMax; }
   /// Since the last add_to().
   [[nodiscard]] bool have_changed() const { return changed_; }
@@ -48,6 +54,7 @@ class Members {
 
   std::map<RelayId, Known> known_;
   std::map<RelayId, Known> fellows_;  ///< For ended_among(). Here `left` stands for any end.
+  std::deque<std::pair<RelayId, std::string>> last_departed_;
   bool changed_ = false;
 };
 
