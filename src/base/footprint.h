@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <utility>
 
 #include "base/bytes.h"
@@ -80,11 +81,22 @@ class Lookahead {
  public:
   /// Adds to those.
   static void aim(std::span<const Footprint::Stretch> stretches) {
-    for (const Footprint::Stretch stretch : stretches) aim(stretch);
+    std::uintptr_t* end = &queue_.lines[queue_.end];
+    for (const Footprint::Stretch stretch : stretches) {
+      if (end > &queue_.lines[kLinesMax]) break;
+      std::uintptr_t* to = std::exchange(end, end + stretch.lines());
+      TwoLines lines = TwoLines{0, kCacheLineBytes} + stretch.address();
+      do {
+        for (int pair = 0; pair < 2; ++pair, to += 2, lines += 2 * kCacheLineBytes)
+          std::memcpy(to, &lines, sizeof lines);
+      } while (to < end);
+    }
+    queue_.end = static_cast<std::uint32_t>(end - queue_.lines.data());
   }
   static void aim(ByteView bytes) {
-    aim(Footprint::Stretch{reinterpret_cast<std::uintptr_t>(bytes.data()),
-                           std::min(bytes.size(), Footprint::kStretchBytesMax)});
+    const Footprint::Stretch stretch{reinterpret_cast<std::uintptr_t>(bytes.data()),
+                                     std::min(bytes.size(), Footprint::kStretchBytesMax)};
+    aim({&stretch, 1});
   }
 
   static void sip() {
@@ -104,24 +116,14 @@ class Lookahead {
   /// More would push the first out of the nearest cache.
   static constexpr std::size_t kLinesMax = 768;
 
-  /// Lines are written and read a whole sip at a time, so that few branches depend on a stretch's length.
+  /// Lines are written and read several at a time, so that few branches depend on a stretch's length.
+  using TwoLines [[gnu::vector_size(2 * sizeof(std::uintptr_t))]] = std::uintptr_t;
   struct Queue {
     std::uint32_t next;
     std::uint32_t end;
-    std::array<std::uintptr_t, kLinesMax + kLinesPerSip> lines;
+    std::array<std::uintptr_t, kLinesMax + Footprint::kStretchBytesMax / kCacheLineBytes + 1 + kLinesPerSip>
+        lines;
   };
-
-  static void aim(Footprint::Stretch stretch) {
-    Queue& queue = queue_;
-    if (queue.end + stretch.lines() > kLinesMax) return;
-    std::uintptr_t* to = &queue.lines[queue.end];
-    const std::uintptr_t* const end = to + stretch.lines();
-    queue.end += static_cast<std::uint32_t>(stretch.lines());
-    for (std::uintptr_t address = stretch.address(); to < end; to += kLinesPerSip) {
-      for (std::size_t line = 0; line < kLinesPerSip; ++line) to[line] = address + line * kCacheLineBytes;
-      address += kLinesPerSip * kCacheLineBytes;
-    }
-  }
 
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Queue queue_{};
 };

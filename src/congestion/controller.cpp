@@ -311,7 +311,8 @@ bool Controller::shows_some_queue() const {
 }
 
 bool Controller::is_worsening() const {
-  return rate_ > 0 || is_stalled() || shows_some_queue() || loss_ > own_loss_ + tolerance() / 2;
+  return rate_ > 0 || is_stalled() || shows_some_queue() ||
+         (loss_ > 0 && loss_ > own_loss_ + tolerance() / 2);
 }
 
 }  // namespace tw::congestion

@@ -73,8 +73,8 @@ void Log::cut_through(LogIndex index) {
   base_ = index;
 }
 
-Record Log::record(LogIndex index) const {
-  Reader framed(run_from(index, 0).bytes);
+[[gnu::flatten]] Record Log::record(LogIndex index) const {
+  Reader framed(ByteView{bytes_}.first(slot(index).end).subspan(end_of(index - 1)));
   return Reader(framed.read<ByteView>()).read<Record>();
 }
 
