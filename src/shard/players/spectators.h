@@ -46,7 +46,8 @@ class ShardSpectators final : spectate::Host {
   static constexpr double kPayloadShare = 0.8;
 
   Instant now() override { return context_.host.now(); }
-  void flush() override { context_.host.flush(); }
+  /// Players' frames that wait for a cheaper way out go on waiting.
+  void flush() override { context_.host.flush_by(context_.host.now()); }
   void send(Peer to, ByteView letter) override {
     context_.egress.send(to, Traffic::kBulk, between::Spectating{letter});
   }
