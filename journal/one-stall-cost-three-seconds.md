@@ -40,6 +40,7 @@ made it take back every frame before every sleep, for about three seconds. A cou
 | **Count the sleeps that really made waiting frames late, and allow one in five seconds** | Kept. The port knows when each frame left. That is at most one beat in 2,400. The old rule risked one in about three seconds |
 
 A program in real time took the relay's core at intervals. At priority 99 it stands for a host that takes the whole processor. At 10 it holds up the shard but not the receiving thread. The relay led 85 matches.
+The later builds here and below also had some other changes to the shard's own code, so trust the counts and the sending's share more than the share of a core.
 
 | Stall | By exchange, before | After | Sending's share, before | After | Shard and receiver, % of a core | Frames on time |
 |---|---|---|---|---|---|---|
