@@ -25,6 +25,9 @@ struct Placing {
   /// Those of `avoid` that said no, as for lack of memory. Unlike a slow member of the cell, they make way
   /// for a spare.
   std::span<const RelayId> refusers{};
+  /// The part of its thread's cycle, from 0 up to 1, on whose beat the match ticks. Only if matches are
+  /// spread over all of that.
+  std::optional<std::pair<double, double>> beat{};
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.

@@ -66,6 +66,7 @@ class Placer {
 
   /// To join the standbys but for `leaving`.
   [[nodiscard]] const Relay* standby_beside(RelayId leaving, Need need) const;
+  [[nodiscard]] const Relay* draw(std::vector<const Relay*> relays) const;
   [[nodiscard]] double spread(const SiteSet& standbys) const;
   /// What speaks against a relay as a standby, the worst first.
   struct Drawbacks {

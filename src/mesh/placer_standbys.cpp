@@ -131,10 +131,30 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   const auto best = rank(std::ranges::min(open, {}, rank));
   std::erase_if(open, [&](const Relay* relay) { return rank(relay) != best; });
   const double limit = best.second.is_crowded() ? kUnfit : tolerated(least_spread(open));
-  return std::ranges::min(open, {}, [&](const Relay* relay) {
-    const double spare = (view_.of(*relay).load.spare_millicores() + 1.0) / relay->threads;
-    return spread_with(relay) <= limit ? race(*relay, spare) : kUnfit;
-  });
+  std::erase_if(open, [&](const Relay* relay) { return spread_with(relay) > limit; });
+  return draw(std::move(open));
+}
+
+/// In proportion to what their threads can spare. Each has one stretch of a busy thread's cycle, so the
+/// matches of a beat share a few peers, and their records a few datagrams. Each thread has its own order.
+const Relay* Placer::draw(std::vector<const Relay*> relays) const {
+  const auto spare = [&](const Relay* relay) {
+    return (view_.of(*relay).load.spare_millicores() + 1.0) / relay->threads;
+  };
+  if (!placing_.beat)
+    return std::ranges::min(relays, {}, [&](const Relay* relay) { return race(*relay, spare(relay)); });
+  const std::uint64_t thread = Peer{me_.id, me_.port_for(placing_.match)}.key();
+  std::ranges::sort(
+      relays, {}, [&](const Relay* relay) { return scatter(thread, static_cast<std::uint64_t>(relay->id)); });
+  double all = 0;
+  for (const Relay* const relay : relays) all += spare(relay);
+  const auto [from, until] = *placing_.beat;
+  double left = all * std::lerp(from, until, fraction_of(scatter(hash_, thread)));
+  for (const Relay* const relay : relays) {
+    left -= spare(relay);
+    if (left < 0) return relay;
+  }
+  return relays.back();
 }
 
 bool Placer::is_overburdened(const Relay& standby) const {

@@ -87,6 +87,24 @@ TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kEast, about(800)), Pair(kWest, about(200))));
 }
 
+TEST_F(Placement, TheMatchesOfOneBeatShareAStandbyAndAllBeatsTogetherKeepTheShares) {
+  condition(kWest).load.free_millicores = 200;
+  std::map<RelayId, int> all;
+  std::size_t pairs = 0;
+  for (int beat = 0; beat < 8; ++beat) {
+    const auto on_that_beat = [&](Placing placing) {
+      placing.beat = {beat / 8.0, (beat + 1) / 8.0};
+      return choose_standby(placing);
+    };
+    for (const auto& [relay, matches] : poll(on_that_beat, {})) {
+      all[relay] += matches;
+      ++pairs;
+    }
+  }
+  EXPECT_EQ(pairs, 9U);
+  EXPECT_NEAR(all[kEast], 8 * 800, 60);
+}
+
 TEST_F(Placement, ASeatAcrossAnOceanGoesToTheNearestShore) {
   constexpr std::array kPositionsMs{0, 20, 157, 162, 174};
   for (std::size_t a = 0; a < 5; ++a) {

@@ -30,7 +30,7 @@ std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
 
 Duties::Duties(ShardContext& context, const Charter& charter, const Office& office, Instant now)
     : closing_(context, charter, office, announcer_),
-      membership_(context, charter, office.group, office.leader, now),
+      membership_(context, charter, office.group, office.leader, office.referee.clock(), now),
       handoff_(context, office.group, office.leader, membership_, office.referee, office.sessions,
                office.state),
       verification_(context, charter, office.group, office.leader, office.referee, office.state),

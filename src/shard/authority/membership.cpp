@@ -155,8 +155,13 @@ Placing Membership::placing(Instant now, Grade worst) {
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
   if (now >= troubled_.until) troubled_ = {};
   if (troubled_.relay != kNoRelay) avoiding_.push_back(troubled_.relay);
-  return {*context_.view, charter_.id,        charter_.spec, staying_, avoiding_, now,
-          !lost_.empty(), &context_.recruits, kNoRelay,      refusers_};
+  Placing where{*context_.view, charter_.id,        charter_.spec, staying_, avoiding_, now,
+                !lost_.empty(), &context_.recruits, kNoRelay,      refusers_};
+  if (context_.beat_loads.uses_every_beat()) {
+    const auto beat = static_cast<double>(beat_in_cycle(clock_.due(clock_.tick_at(now))));
+    where.beat = {beat / kBeatsPerCycle, (beat + 1) / kBeatsPerCycle};
+  }
+  return where;
 }
 
 void Membership::review(const Moment& moment) {

@@ -17,11 +17,13 @@ class Membership {
  public:
   using Standby = Leader::Standby;
 
-  Membership(ShardContext& context, const Charter& charter, const Group& group, Leader& leader, Instant now)
+  Membership(ShardContext& context, const Charter& charter, const Group& group, Leader& leader,
+             const MatchClock& clock, Instant now)
       : context_(context),
         charter_(charter),
         group_(group),
         leader_(leader),
+        clock_(clock),
         heard_until_(now),
         whole_at_(now),
         unborn_(group.epoch() == Epoch{1} && group_size(context.mesh(), charter.spec) > 1) {}
@@ -173,6 +175,7 @@ class Membership {
   const Charter& charter_;
   const Group& group_;
   Leader& leader_;
+  const MatchClock& clock_;
   Instant heard_until_;
   Instant whole_at_;  ///< When the group last was, or else when this authority took office.
   bool unborn_;

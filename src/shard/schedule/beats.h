@@ -1,6 +1,7 @@
 // The grid on which a shard's ticks lie, and how its matches are spread over that.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "match/clock.h"
@@ -32,6 +33,7 @@ class BeatLoads {
   /// Forgets every match, so that each can be added again with its present cost.
   void recount();
   void add(Instant tick, Duration cost);
+  [[nodiscard]] bool uses_every_beat() const { return std::ranges::min(costs_) > Duration{}; }
 
   /// A beat at or after `from` for one more match, which is counted at once. Light loads share few beats,
   /// which makes for fuller trunk datagrams, and heavy ones spread over all.
