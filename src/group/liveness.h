@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "group/peer_health.h"
+#include "trunk/trunks.h"
 
 namespace tw {
 
@@ -37,12 +38,15 @@ class Liveness {
   /// At the start of each turn, once its datagrams are read. Says whether any pair's seats should look again.
   [[nodiscard]] bool review(const Moment& moment);
 
-  /// Just before the trunks are flushed: calls `send(peer, pulse)` for each that is due, if
-  /// `can_leave(peer)`.
-  void send_pulses(Instant now, const auto& send, const auto& can_leave) {
+  /// Just before the trunks are flushed: calls `send(peer, pulse)` for each that is due. `outlook(peer)` is
+  /// the Outlook of that peer's trunk.
+  void send_pulses(Instant now, const auto& send, const auto& outlook) {
     for (PeerHealth* const pair : pairs_) {
-      if (pair->is_idle() || !can_leave(pair->peer())) continue;
-      if (const std::optional<Pulse> pulse = pair->pulse(now, stall_)) send(pair->peer(), *pulse);
+      if (pair->is_idle() || !pair->is_pulse_due(now, true)) continue;
+      const Outlook trunk = outlook(pair->peer());
+      if (trunk == Outlook::kRests) continue;
+      if (const std::optional<Pulse> pulse = pair->pulse(now, stall_, trunk == Outlook::kSends))
+        send(pair->peer(), *pulse);
     }
   }
 

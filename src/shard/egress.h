@@ -1,6 +1,8 @@
 // Everything that a shard sends, to players and to other shards.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "exchange/exchange.h"
@@ -66,7 +68,7 @@ class Egress final : public Downlink {
   void send_by(Peer hop, Peer to, Traffic traffic, const between::Message& message);
 
   /// A message from one of our links, to a seat of its match.
-  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message, RelayId go_between = kNoRelay,
+  void send_up(RelayId to, Link& link, Traffic traffic, ByteView message, RelayId go_between = kNoRelay,
                Duration waited = {});
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
@@ -100,8 +102,6 @@ class Egress final : public Downlink {
   bool padded_to_allowance = false;
   /// By the matches' own account, which leaves IP and UDP headers out.
   std::uint64_t frame_bytes = 0;
-  /// Each datagram to or from a player is an occasion to fetch a little of the next match.
-  Lookahead lookahead;
 
  private:
   /// What is going to the players behind one shard.
@@ -129,6 +129,7 @@ class Egress final : public Downlink {
   void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message, Postage postage = {});
 
   std::shared_ptr<const Mesh> mesh_;
+  absl::flat_hash_map<RelayId, const Relay*> relays_;  ///< Its own search misses the cache at every step.
   Peer self_;
   ShardHost& host_;
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.

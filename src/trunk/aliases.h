@@ -23,9 +23,10 @@ struct AliasMark {
   static constexpr std::size_t kBytesMax = 3 + 10 + 8;
 
   enum class Form : std::uint8_t {
-    kUses,     ///< The message follows without its prefix.
-    kDefines,  ///< All of it follows.
-    kConfirms  ///< Nothing follows. It is about an alias of the trunk that goes the other way.
+    kUses,      ///< The message follows without its prefix.
+    kDefines,   ///< All of it follows.
+    kConfirms,  ///< Nothing follows. It is about an alias of the trunk that goes the other way.
+    kWaits,     ///< Nothing follows, and it is about no alias. `slot` is how long all before it then waited.
   };
   Form form = Form::kUses;
   std::uint32_t slot = 0;
@@ -40,7 +41,7 @@ struct AliasMark {
       slot = packed >> 2;
       form = static_cast<Form>(packed & 3);
     }
-    io.require(slot < kSlotsMax && form <= Form::kConfirms);
+    io.require(slot < kSlotsMax);
     if (form == Form::kDefines) io(serial, prefix_bytes);
     if (form == Form::kConfirms) io(serial, Fixed<8>(run));
   }

@@ -30,6 +30,7 @@ class Table {
     void send(Peer to, SeatToken /*seat*/, Traffic /*traffic*/, const seat::Message& message,
               const Postage& /*postage*/) override {
       ++table.sent[message.index()];
+      written_to.insert(to);
       if (const auto* const append = std::get_if<seat::Append>(&message))
         table.record_bytes_sent += append->run.records.size();
       post(to, message);
@@ -71,6 +72,7 @@ class Table {
     bool wants_poll = false;
     Instant next_record = kLongAgo;
     Bytes snapshot_content;
+    std::set<Peer> written_to;  ///< Since the last pulses.
   };
 
   /// Seat 1 leads the others, and that is committed.
@@ -183,7 +185,9 @@ class Table {
     }
     if (chair.leader() != nullptr && chair.ticking) lead(chair);
     chair.liveness.send_pulses(
-        now, [&](Peer to, const Pulse& pulse) { chair.post(to, pulse); }, [](Peer /*to*/) { return true; });
+        now, [&](Peer to, const Pulse& pulse) { chair.post(to, pulse); },
+        [&](Peer to) { return chair.written_to.contains(to) ? Outlook::kSends : Outlook::kWaits; });
+    chair.written_to.clear();
   }
 
   void lead(Chair& chair) const {

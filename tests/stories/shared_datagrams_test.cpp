@@ -1,4 +1,6 @@
 // Messages that wait on trunks for others to share a datagram with, and what that may not cost.
+#include <numbers>
+
 #include "shard/players/timetable.h"
 #include "tests/stories/stage.h"
 
@@ -111,17 +113,18 @@ TEST(SharedDatagrams, NoInputWaitsPastATickOrTheEndOfAWindow) {
   EXPECT_EQ(Timetable::rate_for(60), 60U);
 }
 
-/// Three sites, each so far from the others, and each with a match on every beat.
-class BusyTriangle : public Stage {
+/// Sites at even distances round a circle, each with a match on every beat.
+class BusyRing : public Stage {
  public:
-  explicit BusyTriangle(double round_trip_ms) : Stage(triangle(round_trip_ms)) {
-    for (std::size_t count = 0; count < 120; ++count) {
+  BusyRing(std::size_t sites, double diameter_ms, std::size_t matches_each)
+      : Stage(ring(sites, diameter_ms)) {
+    for (std::size_t count = 0; count < sites * matches_each; ++count) {
       request::Create request = lobby(1);
-      request.pin = mesh->sites[count % 3].name;
+      request.pin = mesh->sites[count % sites].name;
       const reply::Created created = create(request);
       if (count % 5 != 0) continue;
       Guest& guest =
-          guests.emplace_back(*this, created.tickets[0], Visitor::Line{layout.sites[count % 3].place});
+          guests.emplace_back(*this, created.tickets[0], Visitor::Line{layout.sites[count % sites].place});
       guest.on_event = [this, &guest](const tw_event& event) {
         if (event.kind != TW_EVENT_VERDICT) return;
         ++verdicts;
@@ -136,9 +139,12 @@ class BusyTriangle : public Stage {
   double ticks_waited = 0;
 
  private:
-  static Layout triangle(double side) {
-    Layout layout = prop_region({}, 3);
-    layout.sites = {{{0, 0}}, {{side, 0}}, {{side / 2, side * 0.866}}};
+  static Layout ring(std::size_t sites, double diameter) {
+    Layout layout = prop_region({}, sites);
+    for (std::size_t site = 0; site < sites; ++site) {
+      const double angle = 2 * std::numbers::pi * static_cast<double>(site) / static_cast<double>(sites);
+      layout.sites[site] = {{diameter / 2 * std::cos(angle), diameter / 2 * std::sin(angle)}};
+    }
     layout.trunks_apart = true;
     return layout;
   }
@@ -151,12 +157,33 @@ TEST(SharedDatagrams, RecordsAndAnswersWaitOnlyAsLongAsNoVerdictDoes) {
     std::uint64_t datagrams_per_peer_max;  ///< In a second, which has 480 beats.
   };
   for (const Case each :
-       {Case{2, 1, 190}, {6, 1, 220}, {10, 1, 290}, {14, 1, 490}, {20, 2, 190}, {26, 2, 290}}) {
+       {Case{2, 1, 130}, {6, 1, 170}, {10, 1, 250}, {14, 1, 490}, {20, 2, 130}, {24, 2, 190}, {26, 2, 250}}) {
     SCOPED_TRACE(each.round_trip_ms);
-    BusyTriangle story(each.round_trip_ms);
+    BusyRing story(3, each.round_trip_ms * 2 / std::numbers::sqrt3, 40);
     EXPECT_LT(sent_on_trunks(story, 0, 1s).datagrams / 2, each.datagrams_per_peer_max);
     EXPECT_LT(story.ticks_waited / story.verdicts, each.ticks + 0.01);
   }
+}
+
+TEST(SharedDatagrams, ASuccessorsClockIsNoLaterForRecordsThatWaited) {
+  constexpr double kRoundTripMs = 18;
+  BusyRing story(3, kRoundTripMs * 2 / std::numbers::sqrt3, 40);
+  // When the players at the first site get their frames, less when a clock that began at 0 would tick.
+  const auto mean_offset_ms = [&] {
+    double sum = 0;
+    double count = 0;
+    for (std::size_t place = 0; place < story.guests.size(); place += 3, ++count) {
+      const Guest& guest = story.guests[place];
+      for (const auto head = guest.head; guest.head == head;) story.run_for(250us);
+      sum += to_seconds(story.timeline.now().time_since_epoch()) - static_cast<double>(guest.head) / 60;
+    }
+    return 1000 * sum / count;
+  };
+  const double before = mean_offset_ms();
+  story.machines[0]->crash();
+  story.run_for(1s);
+  // The successor's clock is behind by one way, and its frames come back by the other. The rest is its beats.
+  EXPECT_LT(mean_offset_ms() - before - kRoundTripMs, 5.5);
 }
 
 }  // namespace

@@ -127,6 +127,26 @@ TEST_F(Aliases, AMessageFromBeforeItsSlotChangedHandsIsNobodys) {
   EXPECT_TRUE(authority->take(held, now).empty());
 }
 
+TEST_F(Aliases, AMemoOutlivesNeitherItsSlotNorItsRun) {
+  std::uint64_t memo = 0;
+  const auto arrives = [&] {
+    const Bytes message = send(1, {.prefix_bytes = kPrefixBytes, .alias_memo = &memo});
+    return authority->take(entry->flush(now), now) == std::vector<Bytes>{message};
+  };
+  play(1, 6);
+  EXPECT_TRUE(arrives() && memo != 0 && arrives());
+  play(2, 500);
+  play(3, 6);
+  EXPECT_TRUE(arrives());
+
+  play(1, 6);
+  EXPECT_TRUE(arrives());
+  authority = std::make_unique<End>(kAuthority, 3);
+  entry->trunks.introduce(kAuthority.relay, Life{3});
+  for (const std::uint32_t player : {4, 5, 6}) play(player, 6);
+  EXPECT_TRUE(arrives());
+}
+
 TEST_F(Aliases, PrefixesBeyondTheLastSlotAreSpelledOut) {
   std::vector<Bytes> messages;
   for (std::uint32_t player = 0; player < AliasMark::kSlotsMax + 10; ++player)
@@ -144,6 +164,7 @@ TEST_F(Aliases, EveryMessageWhoseDatagramArrivesIsDeliveredAsItWasSent) {
   std::multimap<Instant, Flight> up;
   std::multimap<Instant, Bytes> down;
   std::set<Bytes> arrived;
+  std::map<std::uint32_t, std::uint64_t> memos;
   std::size_t short_ones = 0;
   const auto delay = [&] { return dice.below(20) == 0 ? dice.below(1000) * 1ms : dice.below(30) * 1ms; };
   for (std::uint32_t turn = 0; turn < 20'000; ++turn) {
@@ -151,11 +172,18 @@ TEST_F(Aliases, EveryMessageWhoseDatagramArrivesIsDeliveredAsItWasSent) {
     if (turn % 5000 == 4999) {
       const auto life = static_cast<std::uint8_t>(10 + turn / 5000);
       entry = std::make_unique<End>(kEntry, life);
+      memos.clear();
       entry->trunks.introduce(kAuthority.relay, Life{2});
       authority->trunks.introduce(kEntry.relay, Life{life});
     }
     std::vector<Bytes> messages(1 + dice.below(3));
-    for (Bytes& message : messages) message = send(turn / 100 + static_cast<std::uint32_t>(dice.below(8)));
+    for (Bytes& message : messages) {
+      // Now and then one comes back whose slot has long been another's.
+      const std::uint32_t newest = turn / 100 + 8;
+      const auto player = static_cast<std::uint32_t>(newest - dice.below(dice.below(500) == 0 ? newest : 8));
+      message = send(
+          player, {.prefix_bytes = kPrefixBytes, .alias_memo = player % 2 == 0 ? &memos[player] : nullptr});
+    }
     const Bytes datagram = entry->flush(now).back();
     short_ones += datagram.size() < Trunks::kEmptyBytes - kPacketHeaderBytes + kPrefixBytes * messages.size();
     for (auto copies = dice.below(3); copies > 0; --copies)
@@ -195,6 +223,27 @@ TEST_F(Patience, AnAnswerMayUseTheTimeThatItsQuestionLeft) {
   authority->trunks.send(kEntry, Bytes{1}, {.is_answer = true});
   EXPECT_TRUE(authority->flush(now + 2ms).empty());
   EXPECT_EQ(authority->flush(now + 4ms).size(), 1U);
+}
+
+TEST_F(Patience, ADatagramSaysHowLongEachQuestionWaited) {
+  for (const Duration later : {0ms, 2ms, 4ms, 6ms}) {
+    if (later != 2ms) send(1, {.leave_by = now + 7ms, .answer_by = now + 9ms});
+    entry->trunks.flush(now + later);
+  }
+  ASSERT_EQ(entry->sent.size(), 1U);
+  const Trunks::Delivery delivery = authority->trunks.receive(entry->sent[0], now).value();
+  EXPECT_EQ(delivery.messages.size(), 3U);
+  EXPECT_TRUE(std::ranges::equal(delivery.waits, std::array<Duration, 2>{6ms, 2ms}));
+}
+
+TEST_F(Patience, APulseWaitsForTheNextDatagramWhereWaitingHasFoundCompany) {
+  entry->flush(now);
+  EXPECT_EQ(entry->trunks.outlook(kAuthority, now), Outlook::kWaits);
+  send(1, {.leave_by = now + 7ms});
+  EXPECT_EQ(entry->trunks.outlook(kAuthority, now), Outlook::kSends);
+  for (const std::uint32_t player : {2, 3}) send(player, {.leave_by = now + 7ms});
+  EXPECT_EQ(entry->trunks.outlook(kAuthority, now), Outlook::kWaits);
+  EXPECT_EQ(entry->trunks.outlook(kAuthority, now + 6ms), Outlook::kSends);
 }
 
 TEST_F(Patience, NoAnswerWaitsIfOneOfTheQuestionsIsPressing) {

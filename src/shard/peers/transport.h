@@ -40,7 +40,7 @@ class ShardTransport final : public Transport {
       peer(to).note_own_link(pulse.link_full);
       egress_.send(to, Traffic::kLiveness, pulse);
     };
-    liveness.send_pulses(now, send, [&](Peer to) { return !egress_.trunks.is_resting(to, now); });
+    liveness.send_pulses(now, send, [&](Peer to) { return egress_.trunks.outlook(to, now); });
   }
 
   /// Keeps a flow open in the firewalls between two standbys, which may take no new one when an election

@@ -61,16 +61,22 @@ void Convoys::depart(Instant now) {
     LocalMatch* const local = matches_.find(departures_.top().second);
     if (local != nullptr) due_.push_back(local);
   }
-  const auto fetch = [&](std::size_t place) {
+  for (const LocalMatch* const local : due_) local->prefetch_for_forwarding();
+  for (const LocalMatch* const local : due_) prefetch_elements(local->links);
+  const auto aim_at = [&](std::size_t place) {
+    Lookahead::finish();
     if (place >= due_.size() || due_[place]->inbox.empty()) return;
-    prefetch_elements(due_[place]->inbox.contents());
+    Lookahead::aim(due_[place]->inbox.contents());
+    footprint_.truncate(0);
     for (const Link* const link : due_[place]->links) {
-      for (const ByteView part : link->hot_parts()) prefetch_elements(part);
+      footprint_.add(link->hot_parts());
+      footprint_.add_between(&link->alias_memo, &link->nonce);
     }
+    Lookahead::aim(footprint_.stretches());
   };
-  fetch(0);
+  aim_at(0);
   for (std::size_t place = 0; place < due_.size(); ++place) {
-    fetch(place + 1);
+    aim_at(place + 1);
     ingress_.empty_inbox(*due_[place]);
     plan(*due_[place], now);
   }

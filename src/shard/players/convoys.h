@@ -28,6 +28,7 @@ class Convoys {
   Ingress& ingress_;
   std::priority_queue<Departure, std::vector<Departure>, std::greater<>> departures_;
   std::vector<LocalMatch*> due_;
+  Footprint footprint_;
 };
 
 }  // namespace tw

@@ -54,7 +54,7 @@ void Directions::answer_where(LocalMatch& local, const Origin& origin, const up:
 }
 
 /// Entry relays come, go and move with no change of seats, and a client would ignore a Route that said so.
-void Directions::renew_stand_ins(const Link& link, const down::Route& route) {
+void Directions::renew_stand_ins(Link& link, const down::Route& route) {
   const down::Route current = with_stand_ins(link.hello.match, route);
   constexpr auto kAddress = &down::SeatAddress::address;
   if (current.seats.empty() ||

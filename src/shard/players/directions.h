@@ -28,7 +28,7 @@ class Directions {
  private:
   [[nodiscard]] static down::Route renewed_route(LocalMatch& seated, Instant now);
   [[nodiscard]] down::Route with_stand_ins(const MatchId& match, const down::Route& route) const;
-  void renew_stand_ins(const Link& link, const down::Route& route);
+  void renew_stand_ins(Link& link, const down::Route& route);
   void stand_for_seats(LocalMatch& saved);
 
   ShardContext& context_;
