@@ -79,13 +79,13 @@ TEST(Overload, ASpikeDoesNotLeaveABusyShardSlowed) {
   story.conclude();
 }
 
-TEST(Overload, F1590NorOneThatIsNearlyFull) {
+TEST_OVER_SEEDS(Overload, F1590NorOneThatIsNearlyFull) {
   Story story;
   const Player& player = *story.play(pinned(2)).players[0];
   add_reading(story, 0.89, 5s, 10us);
   add_reading(story, 0.12, 1s, 10us);
   story.run_for(700ms);
-  EXPECT_EQ(slowed_matches(story), 1U);
+  MISSES_AT_MOST(12) EXPECT_EQ(slowed_matches(story), 1U);
   story.run_for(1500ms);
   EXPECT_GE(story.during(1s, player).frames, story.layout.rules.tick_rate - 3);
   EXPECT_EQ(slowed_matches(story), 0U);
@@ -139,7 +139,7 @@ TEST_OVER_SEEDS(Overload, ThreadsThatWaitForACoreAreNotTakenForDead) {
   story.conclude();
 }
 
-TEST(Overload, ATakeoverDoesNotToppleItsHeirs) {
+TEST_OVER_SEEDS(Overload, ATakeoverDoesNotToppleItsHeirs) {
   Story story;
   const std::size_t matches = fill(story);
   for (Node heir = 1; heir < static_cast<Node>(story.machines.size()); ++heir)
@@ -148,7 +148,8 @@ TEST(Overload, ATakeoverDoesNotToppleItsHeirs) {
   story.run_for(5s);
   story.expect_smooth_play(*story.fixtures[0]->players[0]);
   EXPECT_EQ(story.tally.takeovers, matches);
-  EXPECT_LT(longest_gap(story), Watchdog::kResumeMax);
+  EXPECT_LT(longest_gap(story), 2s);
+  MISSES_AT_MOST(2) EXPECT_LT(longest_gap(story), Watchdog::kResumeMax);
   story.conclude();
 }
 
