@@ -521,7 +521,7 @@ components:
           items:
             type: object
             required: [name, present, network]
-            properties: {name: *name, present: {type: boolean}, open: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
+            properties: {name: *name, present: {type: boolean}, open: {type: boolean}, keeps_late: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
         failovers: *count
         handoffs: *count
         authority_changes: &changes {$ref: "#/components/schemas/AuthorityChanges"}

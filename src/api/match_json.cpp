@@ -144,6 +144,7 @@ Json live_json(const reply::Live& live) {
     players.push_back({{"name", player.name},
                        {"present", player.present},
                        {"open", (live.details.open_places >> players.size() & 1) != 0},
+                       {"keeps_late", player.keeps_late},
                        {"network", network_json(player.figures)}});
   }
   Json json{{"match", to_string(whereabouts.match)}, {"state", whereabouts.ending ? "ending" : "running"},

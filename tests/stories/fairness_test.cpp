@@ -222,6 +222,32 @@ std::int64_t lag_of(const Stage& stage) {
   return std::int64_t{stage.guests[0].head} - stage.guests[1].head;
 }
 
+TEST(Fairness, TheBackendIsToldWhoKeepsComingLateAndNotWhoHasStalled) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(4));
+  for (const Ticket& ticket : created.tickets)
+    stage.guests.emplace_back(stage, ticket, Visitor::Line{}, stage.guests.size() == 1 ? 60ms : 0ms);
+  const auto named = [&] {
+    const Reply reply = stage.ask(4, request::LookUp{created.match});
+    std::vector<bool> late;
+    for (const auto& player : std::get<reply::Live>(reply).details.players) late.push_back(player.keeps_late);
+    return late;
+  };
+  stage.run_for(3s);
+  stage.guests[3].submits = false;
+  fault::isolate(stage, stage.guests[2].node(), 2s);
+  for (int second = 0; second < 5; ++second) {
+    EXPECT_THAT(named(), testing::ElementsAre(false, true, false, false)) << second;
+    stage.run_for(1s);
+  }
+  fault::crash(stage, stage.seat(created.match, 0), 1s);
+  stage.run_for(3s);
+  EXPECT_THAT(named(), testing::ElementsAre(false, true, false, true));
+  stage.guests[3].submits = true;
+  stage.run_for(1s);
+  EXPECT_THAT(named(), testing::ElementsAre(false, true, false, false));
+}
+
 TEST(Fairness, OneStallIsNotHeldAgainstAPlayer) {
   Stage stage;
   stage.open(stage.lobby(2));

@@ -158,7 +158,8 @@ report::Details::Live Duties::details() const {
     live.players.push_back(
         {referee_.ledger().orders().name_of(static_cast<PlayerIndex>(player), charter_.spec),
          players[player].presence == Ledger::Presence::kPresent,
-         sessions_.figures(static_cast<PlayerIndex>(player))});
+         sessions_.figures(static_cast<PlayerIndex>(player)),
+         referee_.ledger().keeps_ticks_open(static_cast<PlayerIndex>(player))});
     live.open_places |= players[player].pass.kicked ? 1U << player : 0;
   }
   return live;
