@@ -47,7 +47,9 @@ void Bot::open(Instant now) {
   tw_client_understand(client_.get(), nullptr, game_.dialect, game_.dialect);
   if (kind_.predicts_world && tw_client_use_world(client_.get(), &game_, &error) == 0)
     throw std::runtime_error(std::string("a bot cannot predict the world: ") + error.message);
-  if (network_.wants_cargo()) tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);
+  withheld_.clear();
+  if (network_.wants_cargo() || kind_.hidden_frames > 0)
+    tap_.emplace(std::get<Ticket>(ticket_from_text(ticket_)).key);
   tw_match_info info{};
   tw_client_info(client_.get(), &info);
   player_ = info.player;
@@ -67,7 +69,8 @@ Instant Bot::next_act() const {
       (static_cast<double>(tw_client_next_call_ns(client_.get())) - born_ns) / clock_rate_;
   // A microsecond more makes up for rounding between the two clocks.
   const Instant call = born_ + Duration{std::llrint(std::clamp(after_ns, 0.0, 1e18))} + 1us;
-  return std::min({call, restart_at_, leave_at_, deaf_at_});
+  return std::min(
+      {call, restart_at_, leave_at_, deaf_at_, withheld_.empty() ? kNever : withheld_.front().first});
 }
 
 void Bot::act(Instant now) {
@@ -95,9 +98,23 @@ void Bot::act(Instant now) {
     const Tick stamp{tw_client_tick_to_stamp(client_.get(), local)};
     if (stamp == Tick{}) break;
     if (silent_) continue;
-    submit(now, stamp);
+    kind_.lag_switch ? void(withheld_.emplace_back(release_time(now), stamp)) : submit(now, stamp);
     if (now >= command_at_) command(now);
   }
+  if (!withheld_.empty()) submit_withheld(now);
+}
+
+Instant Bot::release_time(Instant now) const {
+  const auto& [period, lasts, late_by] = *kind_.lag_switch;
+  const Duration left = period - (now - born_) % period;
+  return left > lasts ? now : now + std::min(late_by, left);
+}
+
+void Bot::submit_withheld(Instant now) {
+  const auto end = std::ranges::find_if(withheld_, [&](const auto& held) { return held.first > now; });
+  for (auto held = withheld_.begin(); held != end && !stopped() && !silent_; ++held)
+    submit(now, held->second);
+  withheld_.erase(withheld_.begin(), end);
 }
 
 void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
@@ -233,7 +250,10 @@ void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
   Address address{.port = to.port};
   std::ranges::copy(to.ip, address.ip.begin());
   const std::optional<UplinkTap::Run> inputs = tap_ ? tap_->goes_up(datagram) : std::nullopt;
-  network_.send(via, address, datagram, inputs ? std::optional(Cargo{authority_, *inputs}) : std::nullopt);
+  const std::optional<Bytes> forged =
+      kind_.hidden_frames > 0 ? tap_->hide_frames(datagram, kind_.hidden_frames) : std::nullopt;
+  network_.send(via, address, forged ? *forged : datagram,
+                inputs && network_.wants_cargo() ? std::optional(Cargo{authority_, *inputs}) : std::nullopt);
 }
 
 Session::Traffic& Bot::traffic_at(Instant now) {

@@ -75,6 +75,9 @@ class Bot {
   void end_play(Instant now, bool cut_short);
   void poll(Instant now, Duration age);
   void submit(Instant now, Tick stamp);
+  /// For the ticks that its lag switch has held for long enough.
+  void submit_withheld(Instant now);
+  [[nodiscard]] Instant release_time(Instant now) const;
   void command(Instant now);
   InputBytes choose_input(Instant now, Tick stamp);
   void send(std::uint32_t via, const tw_address& to, ByteView datagram);
@@ -99,8 +102,9 @@ class Bot {
   Instant leave_at_ = kNever;
   Instant deaf_at_ = kNever;
   Instant command_at_ = kNever;
-  std::optional<UplinkTap> tap_;  ///< Of the present client, if the network wants cargo.
-  RelayId authority_ = kNoRelay;  ///< As in Cargo.
+  std::vector<std::pair<Instant, Tick>> withheld_;  ///< Until when, in order.
+  std::optional<UplinkTap> tap_;                    ///< Of the present client, if the network wants cargo.
+  RelayId authority_ = kNoRelay;                    ///< As in Cargo.
   bool waited_long_ = false;
   bool joined_ = false;
   bool silent_ = false;

@@ -52,6 +52,23 @@ std::optional<UplinkTap::Run> UplinkTap::goes_up(ByteView datagram) {
   return std::nullopt;
 }
 
+std::optional<Bytes> UplinkTap::hide_frames(ByteView datagram, std::int64_t count) const {
+  const std::optional<UpHeader> header = UpHeader::peek(datagram);
+  Bytes opened(datagram.begin(), datagram.end());
+  if (!header || links_.empty() || !links_.front().key.open(header->number, opened, UpHeader::kBytes))
+    return std::nullopt;
+  std::optional<up::Message> message =
+      decode<up::Message>(ByteView{opened}.first(opened.size() - kTagBytes).subspan(UpHeader::kBytes));
+  auto* const inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
+  if (inputs == nullptr || inputs->frame.value <= count) return std::nullopt;
+  inputs->frame = inputs->frame - count;
+  ByteView clear = datagram.first(UpHeader::kBytes);
+  Bytes forged = encode(Rest{clear}, *message);
+  forged.resize(forged.size() + kTagBytes);
+  links_.front().key.seal(header->number, forged, UpHeader::kBytes);
+  return forged;
+}
+
 void UplinkTap::prefetch() const {
   if (links_.empty()) return;
   for (const ByteView part : links_.front().key.hot_parts_after(links_.data())) prefetch_elements(part);

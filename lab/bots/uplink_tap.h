@@ -19,6 +19,9 @@ class UplinkTap {
   /// It must see every datagram that the client gets, and every one that it sends.
   void came_down(ByteView datagram);
   std::optional<Run> goes_up(ByteView datagram);
+  /// The datagram that has just gone up, but acknowledging a frame so many before the one that it did.
+  /// Nothing if it acknowledges none.
+  [[nodiscard]] std::optional<Bytes> hide_frames(ByteView datagram, std::int64_t count) const;
 
   void prefetch() const;
 

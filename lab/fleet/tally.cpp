@@ -60,8 +60,9 @@ namespace tw::lab {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Share, part, whole)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, from, until)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery::Service, frames, player_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindFigures, sessions, on_tick, frames, in_match, up_bytes, down_bytes,
-                                   metered, lead_ms, ack_extra_ms, confirm_extra_ms, rejoin_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindFigures, sessions, on_tick, foreseen, frames, in_match, up_bytes,
+                                   down_bytes, metered, lead_ms, screen_age_ms, ack_extra_ms,
+                                   confirm_extra_ms, rejoin_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, players, start_ms, regret_ms, regret_with_room_ms, match_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayFigures, cpu_time, peak_rss_mib, most_led, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrialTotals, tick_rate, created, refused, saved, mishaps)
@@ -100,7 +101,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, tota
 
 namespace {
 
-constexpr int kFormatVersion = 10;
+constexpr int kFormatVersion = 11;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);

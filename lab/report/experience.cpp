@@ -13,7 +13,7 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) :
   session.diary.read_by_kind([&](Instant at, const auto& entry) {
     const auto on_submit = [&](const history::Submitted& submitted) {
       if (inputs.empty()) first_seq = submitted.seq;
-      inputs.push_back({at, submitted.input.stamp});
+      inputs.push_back({at, submitted.input.stamp, head});
     };
     const auto on_verdict = [&](const history::Judged& judged) {
       const std::int64_t index = judged.seq - first_seq;

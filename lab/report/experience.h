@@ -11,6 +11,7 @@ struct Experience {
   struct Input {
     Instant submitted;
     Tick stamp;
+    Tick seen;  ///< The newest head that the player had by then, or 0.
     Instant judged = kNever;
     Instant confirmed = kNever;
     bool on_tick = false;

@@ -14,12 +14,14 @@ std::uint32_t own_late_ticks(const Activity& tally, const Intervals& stalls, std
 void KindFigures::operator+=(const KindFigures& other) {
   sessions += other.sessions;
   on_tick += other.on_tick;
+  foreseen += other.foreseen;
   frames += other.frames;
   in_match += other.in_match;
   up_bytes += other.up_bytes;
   down_bytes += other.down_bytes;
   metered += other.metered;
   lead_ms += other.lead_ms;
+  screen_age_ms += other.screen_age_ms;
   ack_extra_ms += other.ack_extra_ms;
   confirm_extra_ms += other.confirm_extra_ms;
   rejoin_ms += other.rejoin_ms;

@@ -34,12 +34,14 @@ std::uint32_t own_late_ticks(const Activity& tally, const Intervals& stalls, std
 struct KindFigures {
   std::uint64_t sessions = 0;
   Share on_tick;
+  Share foreseen;
   std::uint64_t frames = 0;
   Duration in_match{};
   std::uint64_t up_bytes = 0;
   std::uint64_t down_bytes = 0;
   Duration metered{};
   Distribution lead_ms;
+  Distribution screen_age_ms;
   Distribution ack_extra_ms;
   Distribution confirm_extra_ms;
   Distribution rejoin_ms;

@@ -102,6 +102,9 @@ class MatchMeter {
     for (const Experience::Input& input : experience.inputs) {
       if (!story_.counts(input.submitted)) continue;
       kind.on_tick.add(input.on_tick);
+      kind.foreseen.add(input.on_tick && input.seen >= input.stamp);
+      if (input.seen != Tick{})
+        kind.screen_age_ms.add(in_ms(Duration{1s} * (input.stamp - input.seen) / around_.tick_rate));
       const Instant soonest = input.submitted + unavoidable(player, input.submitted);
       if (input.judged != kNever) kind.ack_extra_ms.add(in_ms(input.judged - soonest));
       if (input.confirmed != kNever) kind.confirm_extra_ms.add(in_ms(input.confirmed - soonest));

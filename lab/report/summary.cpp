@@ -19,14 +19,14 @@ std::string spread(const Json& distribution) {
 }
 
 void print_players(const Json& players, std::ostream& out) {
-  out << "\nplayers       on tick  frames/s  lead ms  ack+ p99  confirm+ p99  up B/s  down B/s\n";
+  out << "\nplayers       on tick  frames/s  lead ms  screen ms  ack+ p99  confirm+ p99  up B/s  down B/s\n";
   for (const auto& item : players.items()) {
     const Json& kind = item.value();
-    out << fmt::format("{:<12} {:7.3f}% {:9.1f} {:8.1f} {:9.0f} {:13.0f} {:7.0f} {:9.0f}\n", item.key(),
-                       number(kind, "on_tick_pct"), number(kind, "frames_per_s"),
-                       number(kind.at("lead_ms"), "p50"), number(kind.at("ack_extra_ms"), "p99"),
-                       number(kind.at("confirm_extra_ms"), "p99"), number(kind, "up_bytes_per_s"),
-                       number(kind, "down_bytes_per_s"));
+    out << fmt::format("{:<12} {:7.3f}% {:9.1f} {:8.1f} {:10.0f} {:9.0f} {:13.0f} {:7.0f} {:9.0f}\n",
+                       item.key(), number(kind, "on_tick_pct"), number(kind, "frames_per_s"),
+                       number(kind.at("lead_ms"), "p50"), number(kind, "mean_screen_age_ms"),
+                       number(kind.at("ack_extra_ms"), "p99"), number(kind.at("confirm_extra_ms"), "p99"),
+                       number(kind, "up_bytes_per_s"), number(kind, "down_bytes_per_s"));
   }
 }
 

@@ -57,6 +57,13 @@ struct Lobby {
   std::vector<Home> cities;
 };
 
+/// For `lasts` in each period, a player holds every input back for `late_by`, and only then chooses it.
+struct LagSwitch {
+  Duration period{};
+  Duration lasts{};
+  Duration late_by{};
+};
+
 struct PlayerKind {
   std::string name;
   double share = 0;
@@ -68,6 +75,8 @@ struct PlayerKind {
   std::optional<DurationRange> leave_after;
   Duration command_every{};
   bool predicts_world = false;
+  std::optional<LagSwitch> lag_switch{};
+  std::int64_t hidden_frames = 0;  ///< It says that it lacks so many of its newest.
 };
 
 struct SpectatorKind {

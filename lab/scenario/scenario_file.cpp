@@ -73,9 +73,18 @@ std::string read_name(const TomlTable& table, const char* fallback) {
   return name;
 }
 
+LagSwitch read_lag_switch(const TomlTable& table) {
+  table.allow_only({"every_s", "for_ms", "late_ms"});
+  const LagSwitch read{seconds(table, "every_s"), milliseconds(table, "for_ms"),
+                       milliseconds(table, "late_ms")};
+  if (read.period <= read.lasts) table.fail("every_s", "must be longer than for_ms");
+  return read;
+}
+
 PlayerKind read_player_kind(const TomlTable& table) {
   table.allow_only({"name", "share", "per_match", "link", "second_link", "clock_drift_ppm", "late_by_ms",
-                    "reconnect_every_s", "leave_after_s", "command_every_s", "predicts_world"});
+                    "reconnect_every_s", "leave_after_s", "command_every_s", "predicts_world", "lag_switch",
+                    "hidden_frames"});
   if (table.has("share") && table.has("per_match")) table.fail("share", "cannot be given with per_match");
   PlayerKind kind{.name = read_name(table, "player"),
                   .share = table.number("share", 0, kWeightMax, table.has("per_match") ? 0 : 1),
@@ -86,7 +95,9 @@ PlayerKind read_player_kind(const TomlTable& table) {
                   .reconnect_every = seconds(table, "reconnect_every_s"),
                   .leave_after = range(table, "leave_after_s"),
                   .command_every = seconds(table, "command_every_s"),
-                  .predicts_world = table.flag("predicts_world", false)};
+                  .predicts_world = table.flag("predicts_world", false),
+                  .hidden_frames = table.integer("hidden_frames", 0, 30, 0)};
+  if (table.has("lag_switch")) kind.lag_switch = read_lag_switch(table.table("lag_switch"));
   if (table.has("second_link")) kind.links.push_back(read_link(table.table("second_link")));
   return kind;
 }

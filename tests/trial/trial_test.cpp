@@ -139,6 +139,24 @@ faults = [
   EXPECT_LT(report["players"]["late"]["lead_ms"]["p50"], 0);
 }
 
+TEST_F(TrialTest, CheatsSeeTheirTicksOnlyWithinTheirAllowance) {
+  const api::Json report = trial(R"(seed = 3
+duration_s = 4
+warmup_s = 4
+mesh = { sites = ["london", "amsterdam", "paris"] }
+matches = { concurrent = 1, length_s = [30, 30], pin = "london" }
+lobbies = [{ share = 1, cities = { london = 1 } }]
+players = [
+  { name = "wired", per_match = 2 },
+  { name = "liar", per_match = 1, late_by_ms = 100, hidden_frames = 6 },
+  { name = "switch", per_match = 1, lag_switch = { every_s = 1, for_ms = 500, late_ms = 100 } },
+])");
+  for (const char* const kind : {"liar", "switch"}) {
+    EXPECT_EQ(report["players"][kind]["foreseen_pct"], 0) << kind;
+    EXPECT_GT(report["players"][kind]["on_tick_pct"], 0) << kind;
+  }
+}
+
 TEST_F(TrialTest, NarrowLinesAndACrashKeepThePromises) {
   const api::Json report = trial(R"(seed = 4
 duration_s = 5
