@@ -60,6 +60,9 @@ struct Relay {
   /// Its budget by our own mesh file. It is not sent.
   std::uint64_t recordings_bytes = UINT64_MAX;
 
+  [[nodiscard]] bool shares_machine(const Relay& other) const {
+    return site == other.site && trunk_address.ip == other.trunk_address.ip;
+  }
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const { return port_for_lane(match.lane()); }
   [[nodiscard]] PortIndex port_for_lane(std::size_t lane) const {
@@ -189,6 +192,7 @@ struct RelayCondition {
 struct Shedding {
   std::bitset<256> overloaded;     ///< By port: its core or its link has been too full for too long.
   std::bitset<256> short_of_link;  ///< By port: it has thinned frames for its link for more than a moment.
+  bool ailing = false;             ///< And not only in quarantine: it has had its symptoms lately.
 };
 
 class Cells;

@@ -87,7 +87,7 @@ const Relay* Placer::better_authority() const {
   const std::optional<SiteIndex> site = home();
   const bool pinned = site && mesh_.sites[*site].name == placing_.spec.pinned_site;
   if (pinned && site == me_.site)
-    return view_.of(me_).load.is_ailing() && our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
+    return view_.shedding.ailing && our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
   const Move move = pinned ? Move::kPinned : Move::kBetterSite;
   const Relay* const leader = site && clearly_better(*site) ? leader_at(*site, move) : nullptr;
   if (leader == nullptr) return relief();

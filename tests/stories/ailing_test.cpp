@@ -197,6 +197,39 @@ TEST(AnAilingRelay, KeepsItsMatchesWhileTheOthersAreFull) {
   fleet.finish();
 }
 
+TEST(AnAilingRelay, KeepsAMatchWhosePlayersCanReachNoOther) {
+  Fleet fleet(region());
+  const Fixture& match = fleet.host(fleet.plan_at(1));
+  ASSERT_TRUE(fleet.run_until([&] { return match.is_created(); }, 5s));
+  for (const auto& player : match.players) {
+    for (const Node relay : std::vector<Node>{0, 2, 3, 4}) fault::cut(fleet, player->node(), relay, kForGood);
+  }
+  fleet.run_for(2s);
+  ASSERT_EQ(match.authority(), 1);
+  fleet.steal({1}, kNever, 0.25);
+  fleet.run_for(20s);
+  ASSERT_THAT(fleet.ailing(), ElementsAre(1));
+  EXPECT_EQ(match.roll().authorities().size(), 1);
+  EXPECT_EQ(fleet.seats_on(1), 1);
+  fleet.finish();
+}
+
+TEST(AnAilingRelay, KeepsTheMatchesThatOutstayedItsSymptoms) {
+  Fleet fleet(region());
+  MatchPlan plan = fleet.plan_at(1);
+  plan.sites = {"a", "b", "c"};
+  const Fixture& match = fleet.play(plan);
+  ASSERT_EQ(match.authority(), 1);
+  for (const Node relay : std::vector<Node>{0, 2}) fleet.machines[relay]->crowding = 0.9;
+  fault::slew(fleet, 1, 83'333, 12s);
+  fleet.run_for(25s);
+  for (const auto& machine : fleet.machines) machine->crowding = 0;
+  fleet.run_for(5s);
+  ASSERT_THAT(fleet.ailing(), ElementsAre(1));
+  EXPECT_EQ(match.roll().authorities().size(), 1);
+  fleet.finish();
+}
+
 TEST(AClockAtTheWrongRate, F1309MakesItsRelayAilingBeyondWhatThePromisesAllow) {
   for (const std::int64_t ppm : {std::int64_t{83'333}, std::int64_t{-83'333}, kSlewPpmMax}) {
     Layout layout = region();

@@ -63,8 +63,7 @@ std::vector<RelayId> housemates(const MeshView& view) {
   const Relay& me = view.me();
   std::vector<RelayId> found;
   for (const Relay& relay : view.mesh->relays) {
-    if (relay.id != me.id && relay.site == me.site && relay.trunk_address.ip == me.trunk_address.ip)
-      found.push_back(relay.id);
+    if (relay.id != me.id && relay.shares_machine(me)) found.push_back(relay.id);
   }
   return found;
 }

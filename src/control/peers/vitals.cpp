@@ -10,6 +10,9 @@ namespace {
 /// An echo that is held up by more than this would have missed a tick and a half.
 constexpr Duration kHeldUp = 25ms;
 constexpr double kProbesRemembered = 6;
+constexpr Duration kLineRemembered = 10s;
+/// About twice what a backbone that loses 2% causes.
+constexpr double kSteadyLine = 0.03;
 constexpr Duration kClockReadingGap = 1s;
 constexpr Duration kReviewGapMax = 200ms;
 constexpr double kRounding = 1e-9;
@@ -89,13 +92,17 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
       return each.symptoms.stalls_pct / 100.0 - 2 * stalls > kBorne * kGraveStalls ? 0 : each.late_share;
     });
     symptoms_.line_pct = static_cast<std::uint8_t>(100 * line);
-    // What neighbours suffer too is no reason to go to them.
-    const auto usual = [&](std::uint8_t Symptoms::*symptom) {
+    usual_line_ = std::lerp(usual_line_, line, to_seconds(elapsed) / to_seconds(kLineRemembered));
+    symptoms_.usual_line_pct =
+        usual_line_ < kSteadyLine ? 0 : static_cast<std::uint8_t>(std::min(100 * usual_line_, 31.0));
+    // What neighbours suffer too, now or by turns, is no reason to go to them.
+    const auto theirs = [&](std::uint8_t Symptoms::*symptom) {
       return 2 * median(neighbours, [&](const Neighbour& each) { return each.symptoms.*symptom / 100.0; });
     };
+    const double their_line = std::max(theirs(&Symptoms::line_pct), theirs(&Symptoms::usual_line_pct));
     const double clock = median(neighbours, [](const Neighbour& each) { return each.clock_error; });
-    worst = std::max({std::pair((line - usual(&Symptoms::line_pct)) / kGraveLine, Ailment::kLine),
-                      std::pair((stalls - usual(&Symptoms::stalls_pct)) / kGraveStalls, Ailment::kStalls),
+    worst = std::max({std::pair((line - their_line) / kGraveLine, Ailment::kLine),
+                      std::pair((stalls - theirs(&Symptoms::stalls_pct)) / kGraveStalls, Ailment::kStalls),
                       std::pair(clock / kGraveClock, Ailment::kClock)});
   }
   const double weight = std::min(worst.first, 1.0) - kBorne;
@@ -106,10 +113,11 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
   const auto is_in_the_third = [&](int ahead) { return 3 * (ahead + 1) <= others.size + 1; };
   if (worst.first > kBorne) cause_ = worst.second;
   // Whatever leaves a narrow link relieves it, and takes the symptoms along until there is work again.
-  // But one match may misjudge its line.
+  // But a few matches may misjudge their line.
   flights_ *= std::exp(-to_seconds(elapsed) / to_seconds(kEvidenceNeeded));
-  const bool is_relieved = others.shares_an_ailing_machine || flights_ > 1;
-  const bool is_proven = evidence_ == kEvidenceNeeded || (is_relieved && is_suspect());
+  const bool is_deserted = flights_ > std::max(others.own_matches, 1U) && evidence_ > Duration{};
+  const bool is_proven =
+      evidence_ == kEvidenceNeeded || is_deserted || (others.shares_an_ailing_machine && is_suspect());
   if (symptoms_.ailment != Ailment::kNone) {
     const bool one_too_many = others.ailing_first > 0 && !is_in_the_third(others.ailing_first);
     if (one_too_many) quarantine_ /= 2;
@@ -121,6 +129,7 @@ void Vitals::review(std::span<const Neighbour> neighbours, const Neighbourhood& 
     }
   } else if (is_proven && is_in_the_third(others.ailing)) {
     symptoms_.ailment = cause_;
+    evidence_ = kEvidenceNeeded;
     const bool has_relapsed = now < retried_at_ + kQuarantineMax;
     quarantine_ = std::clamp(has_relapsed ? 2 * quarantine_ : Duration{}, kQuarantineMin, kQuarantineMax);
     retried_at_ = now + quarantine_;
