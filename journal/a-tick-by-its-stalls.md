@@ -76,7 +76,19 @@ A game whose tick takes over 100 µs still has its whole match fetched again. Th
 
 ## Together
 
-`tidewater-logic-cost --matches 150`, with 71acd346 at once on each of three cores, took 0.897, 0.900 and 0.898 of its time. It has no child process, and it includes the day's other changes to sessions.
+On the Intel machine `tidewater-logic-cost --matches 150`, with 71acd346 at once on each of three cores, took 0.897, 0.900 and 0.898 of its time. Over half of that gain is the wide registers.
+
+**On AMD only the children gained.** These are trained builds of 71acd346 and 69b7f7da on a quiet 32-core EPYC virtual machine, by `tidewater-lab compare --medium veth --rounds 2`, three times at each load. No round was void or broke a promise. µs a tick:
+
+| | Match threads | Games' processes | Kernel | Other threads | All | Each comparison's ratio |
+|---|---|---|---|---|---|---|
+| 60 matches a relay, before | 31.0 | 9.9 | 32.0 | 6.3 | 79.3 | |
+| After | 30.8 | 8.3 | 31.6 | 6.3 | 77.0 | 0.965, 0.974, 0.975 |
+| 100, before | 27.4 | 8.4 | 25.2 | 4.2 | 65.2 | |
+| After | 27.7 | 7.0 | 25.0 | 4.2 | 63.9 | 0.968, 0.978, 0.994 |
+
+So the children take 0.83 of their time, and the two parts outside the kernel together 0.96 to 0.97. **The match threads did not move.** The later build also has the day's new work for each player, the fair window and the measures of lag. Frames take about 600 instructions more since those.
+That may have used up a gain of the small sips, or they may gain nothing on this core. The comparison cannot tell, and they could even lose a little. Choosing the variant by the beat, on an EPYC, would settle it in one run.
 
 ## Not built
 
