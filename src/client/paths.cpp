@@ -5,6 +5,8 @@ namespace tw::client {
 namespace {
 
 constexpr Duration kKeepaliveGap = 5s;
+/// The first after a new Route comes sooner by up to this, which is still after the survey.
+constexpr Duration kKeepaliveSpread = 3500ms;
 constexpr Duration kSearchGap = 250ms;
 constexpr Duration kProbeGap = 100ms;
 /// A path that has been suspect for long is probed this many times less often than that is long.
@@ -203,9 +205,13 @@ void Paths::ask_everywhere() {
   wake();
 }
 
+Instant Paths::keepalive_after(Instant last) const {
+  return std::min(last + kKeepaliveGap, last < early_keepalive_ ? early_keepalive_ : kNever);
+}
+
 Instant Paths::where_due(const Path& path) const {
-  return path.asked_where_at +
-         (searching_ || (is_route_stale() && &path == primary_) ? kSearchGap : kKeepaliveGap);
+  const bool is_lost = searching_ || (is_route_stale() && &path == primary_);
+  return is_lost ? path.asked_where_at + kSearchGap : keepalive_after(path.asked_where_at);
 }
 
 Instant Paths::probe_due(const Path& path, Instant now) const {
@@ -220,7 +226,7 @@ Instant Paths::probe_due(const Path& path, Instant now) const {
       return path.probed_at + kProbeGap;
     }
   }
-  if (&path == primary_) return path.probed_at + kKeepaliveGap;
+  if (&path == primary_) return keepalive_after(path.probed_at);
   if (primary_ == nullptr || path.link.via() > primary_->link.via()) return kNever;
   const bool passed_over =
       is_direct(path) || (!entries_.empty() && path.link.rtt() + kNearerEntry < primary_->link.rtt());
@@ -305,6 +311,9 @@ void Paths::take_route(Path& from, down::Route route, Instant arrived) {
   for (const auto& path : paths_) {
     if (!is_first && path.get() != &from) path->asked_where_at = kLongAgo;
   }
+  // All the players of a lost relay ask at once. After equal waits they would come back together ever after.
+  const auto lot = static_cast<std::uint64_t>(context_.hello.connection) % kKeepaliveSpread.count();
+  if (!is_first) early_keepalive_ = arrived + kKeepaliveGap - Duration{lot};
   if (route_.authority == before) return;
 
   authority_changed_at_ = arrived;

@@ -129,6 +129,7 @@ class Paths {
   void ensure_path(RelayId relay, const Address& address, std::uint32_t via, bool to_seat);
   Instant keep_up(Path& path, Instant now);
   [[nodiscard]] Instant probe_due(const Path& path, Instant now) const;
+  [[nodiscard]] Instant keepalive_after(Instant last) const;
   [[nodiscard]] Instant where_due(const Path& path) const;
   void send(Path& path, const up::Message& message, Instant now);
   void review_size(Instant now);
@@ -167,6 +168,7 @@ class Paths {
   Instant misjudged_at_ = kLongAgo;  ///< When a frame last came down a path that had been given up.
   Duration added_patience_{};
   Instant routed_at_ = kLongAgo;
+  Instant early_keepalive_ = kLongAgo;
   SizeLimit size_limit_;
   Instant survey_at_ = kNever;  ///< The start of the present or the next round of probing for a better path.
   bool searching_ = false;

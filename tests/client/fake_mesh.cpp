@@ -178,6 +178,7 @@ void FakeMesh::receive(std::size_t index, const std::shared_ptr<Endpoint>& from,
     seal_down(*session, encode(down::Message{down::Challenge{kChallenge + address}}), address);
   }
   if (std::holds_alternative<up::Where>(message)) {
+    ++relay.questions_heard;
     return seal_down(*session, encode(relay.says ? down::Message{*relay.says} : route()), session->address);
   }
   if (std::holds_alternative<up::Inputs>(message)) {

@@ -45,6 +45,7 @@ class FakeMesh {
     bool reaches_player = true;
     std::optional<down::Closed> says;  ///< In place of a Route.
     std::uint64_t inputs_heard = 0;
+    std::uint64_t questions_heard = 0;  ///< Of where the match is.
     std::deque<std::pair<Bytes, Instant>> kept;
     std::vector<std::shared_ptr<Session>> sessions;
   };

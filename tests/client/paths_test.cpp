@@ -46,6 +46,24 @@ TEST(Failover, AStandbyThatRestartedAndWasSeatedAgainCanTakeOver) {
   EXPECT_LE(player.longest_wait, 250ms);
 }
 
+TEST(Failover, PlayersWhoAllAskedAtOnceDoNotComeBackTogether) {
+  constexpr int kPlayers = 70;
+  std::map<Duration, int> asked_after;
+  for (int count = 0; count < kPlayers; ++count) {
+    FakeMesh mesh({.start = Instant{1000s} + count * 1ms});  // Which seeds the client.
+    Player player(mesh);
+    player.run(1s);
+    mesh.reseat({0, 1, 2});
+    player.run(200ms);
+    const std::uint64_t asked = mesh.relays[1].questions_heard;
+    Duration waited{};
+    for (; mesh.relays[1].questions_heard == asked && waited <= 5s; waited += 500ms) player.run(500ms);
+    EXPECT_LE(waited, 5s);
+    ++asked_after[waited];
+  }
+  for (const auto& [waited, players] : asked_after) EXPECT_LE(players, kPlayers / 3) << to_ms(waited);
+}
+
 TEST(Failover, ALongOutageCostsFewDatagramsAndEndsPromptly) {
   FakeMesh mesh({});
   Player player(mesh);
