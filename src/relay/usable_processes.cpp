@@ -1,5 +1,6 @@
 #include "relay/usable_processes.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -25,6 +26,14 @@ std::uint64_t usable_processes(const std::filesystem::path& root) {
       keep_within(group / "pids.max");
   }
   return most / 2;
+}
+
+void make_room_for_children(std::uint64_t count) {
+  constexpr std::uint64_t kDescriptorsMax = (1 << 16) - 1;  // Half a megabyte of the kernel's.
+  const auto highest = static_cast<int>(std::min(count * ChildProcess::kDescriptors, kDescriptorsMax));
+  const net::Descriptor any(open("/", O_PATH | O_CLOEXEC));
+  // If this fails, the table only grows later.
+  const net::Descriptor last(fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
 }
 
 }  // namespace tw

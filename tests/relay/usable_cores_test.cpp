@@ -115,6 +115,17 @@ TEST_F(UsableProcesses, LeaveHalfOfTheOpenFilesAndOfTheTightestGroup) {
   setrlimit(RLIMIT_NOFILE, &usual);
 }
 
+TEST(RoomForChildren, IsInTheTableOfDescriptorsBeforeAnyIsStarted) {
+  make_room_for_children(100);
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "FDSize:") {
+  }
+  int size = 0;
+  status >> size;
+  EXPECT_GE(size, 300);
+}
+
 TEST(MemoryForSeats, IsNoMoreThanIsBookedOnceSomethingElseHasFilledTheRest) {
   constexpr std::uint64_t kGib = 1 << 30;
   EXPECT_GT((Memory{10 * kGib, kGib}.for_seats(4, 2 * kGib)), 7 * kGib);
