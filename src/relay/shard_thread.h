@@ -49,6 +49,7 @@ class ShardThread final : private ShardHost {
   double take_waiting_share() override;
   void flush() override;
   Lingering flush_by(Instant latest) override;
+  void hurry(Instant until) override { port_->hurry(until); }
   Instant left_at(Lingering frames) override;
   void thin_inputs(double share) override;
   std::span<std::byte> will_memory() override { return will_memory_; }

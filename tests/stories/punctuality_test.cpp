@@ -1,5 +1,5 @@
 // A busy shard's other work makes as few frames late as it can.
-#include "tests/stories/story.h"
+#include "tests/stories/handmade.h"
 
 namespace tw::sim {
 namespace {
@@ -56,6 +56,36 @@ TEST_F(Punctuality, NorDoesOneByStandbysThatHaveFarToCatchUp) {
   EXPECT_EQ(late_ticks(bystanders, [&] { fault::crash(story_, 0, kForGood); }), 0U);
   EXPECT_EQ(story_.tally.takeovers, 24);
   story_.conclude();
+}
+
+// As after a failover. Reading them takes 2 ms, and answering twice as long.
+TEST_F(Punctuality, ARushOfQuestionsWaitsBehindFrames) {
+  constexpr int kRushes = 20;
+  constexpr int kEach = 25;
+  const std::set<MatchId> bystanders = host(4, {"b", "d", "e"});
+  std::deque<Handmade> askers;
+  int answers = 0;
+  for (int count = 0; count < 8; ++count) {
+    Fixture& match = story_.host({.entrants = wired(2).entrants, .pin = "a", .sites = {"a", "b", "c"}});
+    story_.run_for(300ms);
+    Handmade& asker = askers.emplace_back(story_, match, 0, 1);
+    asker.on_message = [&](const down::Message& told) {
+      answers += std::holds_alternative<down::Route>(told);
+    };
+  }
+  const auto rush = [&] {
+    for (Handmade& asker : askers) asker.greet(1);
+    story_.machines[1]->starvation.per_datagram = 10us;
+    for (int count = 0; count < kRushes; ++count) {
+      for (Handmade& asker : askers) {
+        for (int each = 0; each < kEach; ++each) asker.say(encode(up::Message{up::Where{}}));
+      }
+      story_.run_for(101ms);
+    }
+    story_.machines[1]->starvation = {};
+  };
+  EXPECT_EQ(late_ticks(bystanders, rush), 0U);
+  EXPECT_EQ(answers, kRushes * kEach * std::ssize(askers));
 }
 
 TEST_F(Punctuality, FramesThatWaitForTimeDoNotKeepLostSeatsFromBeingReplaced) {

@@ -47,6 +47,12 @@ class Pace {
     step_cost_ += (each - step_cost_) / 8;
   }
 
+  /// The part of that which its steps took at the game host.
+  void spent_in_batch(Duration time) {
+    time_in_batch_ += (std::min<Duration>(time, 4 * time_in_batch_ + 20us) - time_in_batch_) / 8;
+  }
+  [[nodiscard]] Duration time_in_batch() const { return time_in_batch_; }
+
   /// It rewinds far and often, so it waits for the matches that do not.
   [[nodiscard]] bool stormy() const { return replayed_ticks_ > 2; }
 
@@ -71,6 +77,7 @@ class Pace {
 
   std::uint16_t phase_;
   Duration step_cost_{};
+  Duration time_in_batch_{};
   double replayed_ticks_ = 0;
   double frame_bytes_ = 0;
   std::int64_t unpaid_steps_ = 0;

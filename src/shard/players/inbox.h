@@ -1,4 +1,5 @@
-// Routine traffic for an authority, put aside unopened until its next tick.
+// A match's traffic, put aside unopened until its next tick, or until the shard has served the ticks that are
+// due.
 #pragma once
 
 #include <array>
@@ -32,11 +33,13 @@ class Inbox {
 
   /// Whether the match's authority can wait for its mail just now.
   bool open = false;
+  /// It holds mail that cannot, and is in line to be opened.
+  bool presses = false;
 
   /// False if it must be handled at once, after everything that is here.
   [[nodiscard]] bool put(std::uint8_t sender, const Received& letter, bool relayed = false) {
     const std::size_t size = letter.bytes.size();
-    if (!open || size > kLetterBytesMax || count_ == kLettersMax) return false;
+    if (size > kLetterBytesMax || count_ == kLettersMax) return false;
     const std::size_t end = used_ + span_of(size);
     if (bytes_.size() < end) bytes_.resize(2 * end);
     new (&bytes_[used_]) Label{letter.arrival, letter.from, static_cast<std::uint8_t>(size), sender, relayed};
@@ -71,6 +74,7 @@ class Inbox {
       at += span_of(label.size);
     }
     used_ = 0;
+    presses = false;
     while (senders != 0) {
       std::uint64_t& letters = letters_of[std::countr_zero(senders)];
       const std::size_t index = std::countr_zero(letters) % places.size();
