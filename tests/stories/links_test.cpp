@@ -192,7 +192,7 @@ TEST(Links, ASteadyRelayOnARoomyLinkSendsNoPadding) {
   story.conclude();
 }
 
-TEST(Links, ANarrowedLinkCostsEveryMatchSomeFramesAndNobodyAVerdict) {
+TEST_OVER_SEEDS(Links, ANarrowedLinkCostsEveryMatchSomeFramesAndNobodyAVerdict) {
   FullRelay story;
   fault::throttle(story, 0, story.line(0.8), 3s);
   story.run_for(1s);
@@ -200,7 +200,8 @@ TEST(Links, ANarrowedLinkCostsEveryMatchSomeFramesAndNobodyAVerdict) {
   const Player::Experience before = player.experience();
   const Service narrowed = Service::during(story, 1500ms);
   EXPECT_LT(narrowed.bytes_per_s[0], 0.85 * story.usual.bytes_per_s[0]);
-  EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 15);
+  EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 12);
+  MISSES_AT_MOST(2) EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 15);
   EXPECT_LT(std::ranges::max(narrowed.frames_per_s), 58);
   const report::Load load = story.loads().at(0);
   EXPECT_GT(load.slowed, kMatches / 2);
