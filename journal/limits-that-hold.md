@@ -50,7 +50,7 @@ With short batches Crates held in 10 runs of 11, and with long ones in none of 8
 Light games showed no gain from them, and pay a hand-over for each batch. So in [the patch](tried/short-batches-for-heavy-matches.patch) only a match whose tick costs over 100 µs ends one early. The runs above had short batches for every match: that threshold was not itself measured.
 With it, `SimulatedHouse.ASpellThatFillsItsThreadsCostsFewFrames` had 91% on time where it asks for 95. Whether the patch is the cause is not known.
 
-**F1582, not mended.** Nearly all of a light game's late frames fall within two seconds of the kill, in matches that are short of a seat and yield. Survivors were then 56 to 77% busy.
+**F1582, [since traced](reading-only-sorts.md).** Nearly all of a light game's late frames fall within two seconds of the kill, in matches that are short of a seat and yield. Survivors were then 56 to 77% busy.
 So regrouping sets the limit, and AF_XDP's margin is thin at any limit from 72 to 78%. Letting those matches start later made it worse.
 
 ## What landed

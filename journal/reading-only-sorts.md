@@ -58,3 +58,28 @@ Sending lingering frames before a hand-over was on in all of these, and was not 
 - **A new seat costs as much as before,** about 1.1 ms over all relays. No function has a twentieth of that, but for the hashing and packing libraries. Packing a snapshot takes 0.1 ms, and adopting it 0.07.
 - **A refusal costs about 0.27 ms,** by a profile of 490 a second: over half in the API's thread, and no function above 3%. Only refusing before the body is parsed would make it several times cheaper,
   and a request that is invalid, pinned, limited to sites or a repeat must not get that answer. It was not built. Nor were admission's waves changed.
+
+## The limits stay at 76, 70 and 60%
+
+The landed form, booked higher. Each entry is a run's matches a paid core and % on time. *Spell* marks a miss that was a spell of the machine. That machine was a tenth slower than the one before, and had more spells.
+
+| Points higher | Sockets | AF_XDP | Crates |
+|---|---|---|---|
+| 5 | 91 99.99; 88 96.42, spell | 136 99.95; 130 99.87, spell; 142 95.81, spell | 33 99.94; 33 99.56, spell |
+| 8 | 94 99.94; 95 97.28, spell; 91 95.59, spell | 138 99.94; 144 99.89; 144 99.35, spell | 36 99.93; 31 94.97, spell |
+| 11 | | 151 99.68 | |
+
+Six of sixteen held. Of the eight that had no spell, six held, and the other two missed in the first second. By the matches of a paid and a busy core, survivors at 8 points more used 74 to 83% of their cores, the kernel's receiving included.
+The old limits were not run on that machine, so it is not known whether they would have outlasted its spells. Until a higher limit has been run beside them, they stay.
+
+## Stories that the change redrew
+
+Seeds that miss, before and after. Each failed on its own seed, and is now judged over several.
+
+| Story | Before | After |
+|---|---|---|
+| `Overload.ATakeoverDoesNotToppleItsHeirs`: a gap over 1 s | 5 of 64 | 3 of 64 |
+| `Links.ANarrowedLinkCostsEveryMatchSomeFrames...` | 1 of 12 | 0 of 12 |
+| `Resuming.K21FramesGoByTheOtherEntry...` | 18 of 32 | 19 of 32 |
+| `Collapse.NorWhereTheExcessIsDropped` (F1732) | 8 of 12 | 8 of 12 |
+| `BadLines.FullMatchesTakeTurns...`: a wait over 2 s | 2 of 96 | 6 of 96, which may be a real loss |
