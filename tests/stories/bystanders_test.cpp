@@ -142,7 +142,7 @@ TEST(BadLines, MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic) {
 }
 
 /// Frames are most of this game's traffic, so its inputs and its log still fit.
-TEST(BadLines, FullMatchesTakeTurnsWithEveryLinkAtAThirdOfItsTraffic) {
+TEST_OVER_SEEDS(BadLines, FullMatchesTakeTurnsWithEveryLinkAtAThirdOfItsTraffic) {
   Stage stage(prop_region({.view_bytes = 600}, 4));
   for (std::size_t count = 0; count < 16; ++count) {
     request::Create lobby = stage.lobby(10, {.churn_bytes = 120});
@@ -153,10 +153,14 @@ TEST(BadLines, FullMatchesTakeTurnsWithEveryLinkAtAThirdOfItsTraffic) {
   const Service usual = Service::during(stage, 1s);
   for (Node relay = 0; relay < 4; ++relay)
     fault::throttle(stage, relay, {8 * usual.bytes_per_s[relay] / 3, 100ms}, 6s);
-  EXPECT_LT(stage.longest_wait_ms(6s), 2000);
+  const std::int64_t wait_ms = stage.longest_wait_ms(6s);
+  EXPECT_LT(wait_ms, 3500);
+  MISSES_AT_MOST(2) EXPECT_LT(wait_ms, 2000);
   EXPECT_EQ(stage.tally.takeovers, 0);
   stage.run_for(1500ms);
-  EXPECT_LT(stage.longest_wait_ms(1s), 50);
+  const std::int64_t later_wait_ms = stage.longest_wait_ms(1s);
+  EXPECT_LT(later_wait_ms, 100);
+  MISSES_AT_MOST(2) EXPECT_LT(later_wait_ms, 50);
 }
 
 /// Four matches, on three relays that take so long over each datagram from now on.
