@@ -186,3 +186,56 @@ prefetches had gone, most to a few of them, which looks like the walk for each n
 
 **The checker** cost about 2 µs a bot tick, a quarter as much as the bots. It now reads diaries without building a variant, merges each diary's views instead of sorting all, and sorts the inputs once for its three replays.
 The game's steps are the same, and rose from 10.1% of its profile to 14.3%: so it costs about 0.7 of what it did.
+
+## At the launch's load
+
+On real machines bots and checker took 10.7 µs a bot tick. The aims were 4 for bots and 1 for the checker. The checker's is met here, and **the bots' is missed again**: they take 5.9 on a quiet EPYC.
+
+Unless it says otherwise, a figure is from one pair of single machines with 141 matches of `region.toml`'s players, run at once on two cores each of a busy Emerald Rapids Xeon. Under 4% is noise.
+
+| Change, by itself | Without | With |
+|---|---|---|
+| [Clearing the wide registers](dirty-registers.md) after each hash | 6.21 | 5.63 |
+| Turns of 2 ms on wires at any load, with the clock read once in eight visits; 60 matches | 7.47 | 6.44 |
+| Prefetches in ten steps, with that clock and a delay line that files its packets together | 5.83 | 5.76 |
+| **The same on a quiet EPYC,** with 470 matches on 8 cores: median and range of nine machines, in three alternating runs | 6.75 (6.46 to 6.79) | 5.85 (5.49 to 6.15) |
+| Not kept: [sips of eight lines](tried/sips-in-the-client.patch) from a queue, at 18 places in the library (two pairs) | 5.93, 6.23 | 5.80, 6.05 |
+| Not kept: a profile-guided build of the client, the protocol and the bots (two pairs) | 5.73, 6.06 | 5.42, 5.73 |
+| Not kept: no inline `rep movs`, and no vectorizing of straight code | 5.70 | 5.59 |
+| Not kept: prefetching every second line of a view; only the views that are read; no views | 6.65; 6.24; 5.80 | 6.97; 6.29; 5.99 |
+
+**The fixed cost was partly the lab's threshold.** Two loads of a region gave a line with a large constant. But below 3,500 bots a machine was not *crowded*, so each thread woke 2,000 times a second, and above it 500.
+Bots beside their relays now take long turns at any load, so a lighter run has the launch's timing too.
+
+**Prefetches in steps.** A core waits when it is asked for more lines than it can have in flight. In a small program on the Xeon, 12 lines before 400 ns of work were free, and 16 or 24 cost a whole miss. A visit needs about 160.
+So the next bot's memory is now asked for in steps of 14 to 20 lines, between the steps of this one's tick. That gained nothing on the Xeon, and I had set it aside. On the EPYC, which is what fleets get, it gained 13%, probably because its cores hold more misses.
+That run had the three changes together, so it does not say what each gave there. The queue of sips was not tried there.
+
+**Wrong guesses.** That pages cost more than lines: in the small program, 160 lines took as long on 4 pages as on 20, and the heap was 96% huge pages. And that some half could be removed. With the registers mended, the profile was:
+
+| Part | µs |
+|---|---|
+| The client's logic, and the protocol's | 1.8 |
+| Waiting for prefetches | 1.2 |
+| The kernel, of which the relay's own program is 0.35 and the frames' pages 0.35 | 1.2 |
+| Links, delay lines, packets and the bot itself | 1.1 |
+| Copies, the clock and the allocator | 0.4 |
+| The cipher | 0.25 |
+| Hashes of views, and the diary | 0.25 |
+| The game's bot | 0.15 |
+
+Sampling made that 0.5 more than the threads' own clocks. Three larger designs were weighed on paper and not built. Keeping only deltas of old views would save 32 lines, and spend as much on undoing them.
+Running a match's bots ahead, as its frames come, might save a tenth, but they would answer anything unexpected up to a tick late. Half as many threads might save 5%, but on real machines they are preempted 8,000 times a second, and would run late.
+The profile-guided build needs a run with real relays, which does not repeat.
+
+**The checker** went from 1.13 to 0.95 µs, on 60 matches of 34 s. It sorts inputs by counting, keeps where each tick's inputs end, and walks a guess's omissions in order. The report's code is no longer built at `-O1`.
+On a trial with a takeover, both versions gave the same counts. A fifth of what is left is the game's steps, and three tenths is reading each diary three or four times. Inlining all of that reading gained nothing.
+
+**`launch-relay.toml` still does not fit** 32 cores. These runs were on the quiet EPYC, before the steps and the long turns. None broke a promise.
+
+| Medium, with `--io xdp` | Bots late, p50 and p99 ms | Frames on time |
+|---|---|---|
+| `veth` | 6,219 and 25,506 | 10% |
+| `card`, two runs | 390 and 3,601; 43 and 1,933 | 28%; 22% |
+
+`card` has no threads that poll for the players, and its tap costs about what bursts do, so bursts were not built for trials. Its relays took 125 to 147 µs a tick, which at 2,500 matches is 19 to 22 cores. The bots need 10 more, and the trunks' proxy 1.5.

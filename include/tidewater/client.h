@@ -49,7 +49,7 @@ enum {
   TW_INTERFACES_MAX = 2,
   TW_DATAGRAM_BYTES_MAX = 1200,
   TW_SEED_BYTES = 32,
-  TW_PREFETCH_STAGES = 3,
+  TW_PREFETCH_STAGES = 8,
   TW_INPUT_DELAY_MAX = 16
 };
 
@@ -159,7 +159,7 @@ TW_EXPORT int64_t tw_client_next_call_ns(const tw_client* client);
 
 /* For a program that drives thousands of clients, each of which is out of the processor's cache when its turn
  * comes: starts to fetch what a tick will touch, and changes nothing. Call it with each `stage` from 0 up to
- * TW_PREFETCH_STAGES, working on another client after each. */
+ * TW_PREFETCH_STAGES, with a part of another client's tick after each. */
 TW_EXPORT void tw_client_prefetch(const tw_client* client, uint32_t stage);
 
 /* Asks for at most this many frames a second, to save a player's data or battery; 0 for one every tick. The

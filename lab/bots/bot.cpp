@@ -93,6 +93,7 @@ void Bot::act(Instant now) {
   }
   const std::int64_t local = local_ns(now);
   tw_client_update(client_.get(), local);
+  network_.between_steps();
   poll(now, {});
   while (!stopped()) {
     const Tick stamp{tw_client_tick_to_stamp(client_.get(), local)};
@@ -146,8 +147,7 @@ void Bot::stop(Instant now) {
 
 void Bot::prefetch(std::uint32_t stage) const {
   if (stopped()) return;
-  tw_client_prefetch(client_.get(), stage);
-  if (stage != 1) return;
+  if (stage + 1 < kPrefetchStages) return tw_client_prefetch(client_.get(), stage);
   session_.diary.prefetch();
   if (tap_) tap_->prefetch();
   if (!session_.traffic.empty()) prefetch_object(session_.traffic.back());
@@ -177,6 +177,7 @@ void Bot::end_play(Instant now, bool cut_short) {
 
 void Bot::poll(Instant now, Duration age) {
   for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
+    network_.between_steps();
     session_.diary.write_event(now, event, game_.view_bytes, age);
     if (event.kind == TW_EVENT_VERDICT) {
       waited_long_ |= std::exchange(judged_at_, now) <= now - 1s;
@@ -202,6 +203,7 @@ void Bot::poll(Instant now, Duration age) {
 void Bot::submit(Instant now, Tick stamp) {
   const Input input{stamp, dice_.chance(kOneShotShare) ? IfLate::kMove : IfLate::kRefuse,
                     choose_input(now, stamp)};
+  network_.between_steps();
   InputSeq seq;
   const tw_submit_status status =
       tw_client_submit(client_.get(), local_ns(now), stamp.value, input.bytes.data.data(), input.bytes.size,
@@ -245,6 +247,7 @@ InputBytes Bot::choose_input(Instant now, Tick stamp) {
 }
 
 void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
+  network_.between_steps();
   if (silent_) return;
   traffic_at(now_).up_bytes += static_cast<std::uint32_t>(datagram.size());
   Address address{.port = to.port};

@@ -28,8 +28,11 @@ class Bot {
     virtual void move() = 0;
     /// If not, no datagram comes with its Cargo.
     [[nodiscard]] virtual bool wants_cargo() const = 0;
+    /// Called between the steps of a tick, so that another bot's memory can be fetched a little at a time.
+    virtual void between_steps() = 0;
   };
 
+  static constexpr std::uint32_t kPrefetchStages = TW_PREFETCH_STAGES + 1;
   /// How much of its end a tick seldom touches: nearly all of a game's memory for it, and what follows.
   static constexpr std::size_t kColdBytes = TW_BOT_MEMORY_BYTES + 32;
 
@@ -56,7 +59,7 @@ class Bot {
   bool take_long_wait() { return std::exchange(waited_long_, false); }
   void restart_by(Instant at) { restart_at_ = std::min(restart_at_, at); }
   void stop(Instant now);
-  /// As tw_client_prefetch.
+  /// As tw_client_prefetch, with one more stage.
   void prefetch(std::uint32_t stage) const;
 
   [[nodiscard]] const PlayerKind& kind() const { return kind_; }

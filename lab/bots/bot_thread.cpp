@@ -135,13 +135,9 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   /// What a datagram for it touches: the fields before `party`.
   void prefetch_door() const { prefetch_between(this, &interfaces + 1); }
 
-  /// Each stage fetches the pointers that the next follows.
-  void prefetch(std::uint32_t stage) const {
-    if (stage == 0) return prefetch_bytes(this, sizeof *this - Bot::kColdBytes);
-    if (stage == 1) inbox.prefetch_list();
-    if (stage == 2) inbox.prefetch_parcels();
-    bot.prefetch(stage - 1);
-  }
+  void prefetch_fields() const { prefetch_bytes(this, sizeof *this - Bot::kColdBytes); }
+
+  void between_steps() override { thread.fetch_ahead(); }
 
   Instant alarm = kNever;
   Instant acting_at;  ///< Its last visit, or when the one that it is waiting for was due.
@@ -232,7 +228,6 @@ void BotThread::turn() {
 }
 
 void BotThread::visit_due(Instant until) {
-  constexpr std::uint32_t kStages = 1 + TW_PREFETCH_STAGES;
   constexpr std::size_t kVisitsPerClockReading = 8;
   rung_.clear();
   alarms_.release(until, [&](Instant at, HostNumber host, ByteView /*none*/) {
@@ -247,18 +242,28 @@ void BotThread::visit_due(Instant until) {
     player->acting_at = std::max(player->acting_at, std::exchange(player->alarm, kNever));
     due_.push_back(player);
   }
+  for (std::size_t nth = 0; nth < std::min<std::size_t>(due_.size(), 2); ++nth) due_[nth]->prefetch_fields();
+  if (!due_.empty()) ahead_ = {due_.front()};
   Instant present;
-  for (std::size_t front = 0; front < due_.size() + kStages; ++front) {
-    for (std::uint32_t stage = 0; stage < kStages; ++stage) {
-      if (front - stage < due_.size()) due_[front - stage]->prefetch(stage);
-    }
-    if (front < kStages) continue;
+  for (std::size_t nth = 0; nth < due_.size(); ++nth) {
+    while (ahead_.player != nullptr) fetch_ahead();
+    if (nth + 1 < due_.size()) ahead_ = {due_[nth + 1]};
+    if (nth % kVisitsPerClockReading == 0) present = net::now();
+    fetch_ahead();
     // Its party outlives the visit to any bot that is still due, since only those that run have alarms.
-    Player& player = *due_[front - kStages];
-    if ((front - kStages) % kVisitsPerClockReading == 0) present = net::now();
+    Player& player = *due_[nth];
     player.visit(present);
+    if (nth + 2 < due_.size()) due_[nth + 2]->prefetch_fields();
     attend(player, player.acting_at);
   }
+}
+
+void BotThread::fetch_ahead() {
+  if (ahead_.player == nullptr) return;
+  ahead_.player->bot.prefetch(ahead_.stage);
+  if (ahead_.stage == 1) ahead_.player->inbox.prefetch_list();
+  if (++ahead_.stage < Bot::kPrefetchStages) return;
+  std::exchange(ahead_.player, nullptr)->inbox.prefetch_parcels();
 }
 
 void BotThread::obey(const MatchId& match, Swarm::Order& order) {

@@ -53,6 +53,7 @@ class BotThread {
   void prepare();
   void turn();
   void visit_due(Instant until);
+  void fetch_ahead();
   void obey(const MatchId& match, Swarm::Order& order);
   void obey_weather();
   void take_in();
@@ -78,6 +79,11 @@ class BotThread {
   Inbox::Spares spares_;
   std::vector<std::pair<Player*, Instant>> rung_;  ///< Alarms, some of which have been replaced.
   std::vector<Player*> due_;
+  /// The bot after the one that is being visited, until all its memory has been asked for.
+  struct {
+    const Player* player = nullptr;
+    std::uint32_t stage = 0;
+  } ahead_;
   std::vector<std::tuple<Player*, Instant, history::Delivered>> deliveries_;  ///< Sent no sooner than that.
   std::size_t parties_joined_ = 0;
   std::unordered_map<MatchId, std::unique_ptr<Party>> parties_;

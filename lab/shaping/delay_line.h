@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -14,7 +15,8 @@ namespace tw::lab {
 inline constexpr Duration kSlot = 500us;
 
 /// Holds packets until their time, give or take half a slot. It is a timing wheel whose slots store their
-/// packets end to end, so a packet costs two sequential copies and, once the slots have grown, no allocation.
+/// packets end to end, so a packet costs a few sequential copies and, once the slots have grown, no
+/// allocation.
 template <class Label>
 class DelayLine {
  public:
@@ -27,13 +29,8 @@ class DelayLine {
   /// False if the line is full. A label with no bytes, such as a timer, always fits.
   bool push(Instant due, const Label& label, ByteView bytes = {}) {
     if (bytes_held_ + bytes.size() > kBytesMax) return false;
-    Slot& slot = slots_[static_cast<std::size_t>(std::max(slot_of(due), next_)) % kSlots];
-    slot.entries.push_back({due, label, bytes.size()});
-    slot.bytes.insert(slot.bytes.end(), bytes.begin(), bytes.end());
     bytes_held_ += bytes.size();
-    // A slot's memory has been idle for a turn of the wheel, and a store that misses holds up all later ones.
-    prefetch_end(slot.entries);
-    prefetch_end(slot.bytes);
+    fresh_.add({due, label, bytes.size()}, bytes);
     return true;
   }
 
@@ -48,21 +45,30 @@ class DelayLine {
 
  private:
   void release_slot(auto& take) {
+    file_fresh();
     const std::int64_t current = next_++;
     std::swap(leaving_, slots_[static_cast<std::size_t>(current) % kSlots]);
     bytes_held_ -= leaving_.bytes.size();
-    ByteView rest = leaving_.bytes;
-    for (const Entry& entry : leaving_.entries) {
-      const ByteView bytes = rest.first(entry.size);
-      rest = rest.subspan(entry.size);
+    leaving_.empty_into([&](const Entry& entry, ByteView bytes) {
       if (slot_of(entry.due) > current) {
         push(entry.due, entry.label, bytes);  // It waits for a later turn of the wheel.
       } else {
         take(entry.due, entry.label, bytes);
       }
+    });
+  }
+
+  /// The slots are out of cache, and one push at a time would wait for each in turn.
+  void file_fresh() {
+    const auto slot_for = [this](const Entry& entry) -> Slot& {
+      return slots_[static_cast<std::size_t>(std::max(slot_of(entry.due), next_)) % kSlots];
+    };
+    for (const Entry& entry : fresh_.entries) {
+      const Slot& slot = slot_for(entry);
+      prefetch_bytes(slot.entries.data() + slot.entries.size(), sizeof entry);
+      prefetch_bytes(slot.bytes.data() + slot.bytes.size(), entry.size);
     }
-    leaving_.entries.clear();
-    leaving_.bytes.clear();
+    fresh_.empty_into([&](const Entry& entry, ByteView bytes) { slot_for(entry).add(entry, bytes); });
   }
 
   static constexpr std::size_t kSlots = 256;
@@ -75,11 +81,24 @@ class DelayLine {
   struct Slot {
     std::vector<Entry> entries;
     Bytes bytes;
+
+    void add(const Entry& entry, ByteView its_bytes) {
+      entries.push_back(entry);
+      bytes.insert(bytes.end(), its_bytes.begin(), its_bytes.end());
+    }
+    void empty_into(auto&& take) {
+      const std::uint8_t* next = bytes.data();
+      for (const Entry& entry : entries)
+        take(entry, ByteView{std::exchange(next, next + entry.size), entry.size});
+      entries.clear();
+      bytes.clear();
+    }
   };
 
   [[nodiscard]] std::int64_t slot_of(Instant at) const { return (at - start_ + kSlot / 2) / kSlot; }
 
   std::vector<Slot> slots_{kSlots};
+  Slot fresh_;  ///< Pushed since the last slot was released.
   Slot leaving_;
   Instant start_;
   std::int64_t next_ = 0;

@@ -112,18 +112,26 @@ void Client::leave() {
   if (phase_ == Phase::kPlaying) phase_ = Phase::kFinishing;
 }
 
+/// Each stage asks for about as many lines as a core can wait for at once, and follows pointers that an
+/// earlier one fetched.
 void Client::prefetch(std::uint32_t stage) const {
-  if (stage == 0) {
-    prefetch_between(this, &ticket_);
-    prefetch_object(context_.network);
-    prefetch_between(&paths_, &play_);
-    play_.prefetch_fields();
-  } else if (stage == 1) {
-    if (const Path* primary = paths_.primary()) primary->prefetch();
-    play_.prefetch_buffers();
-  } else {
-    if (const Path* primary = paths_.primary()) primary->link.prefetch_keys();
-    play_.prefetch_views();
+  switch (stage) {
+    case 0:
+      prefetch_between(this, &ticket_);
+      prefetch_object(context_.network);
+      return prefetch_between(&paths_, &play_);
+    case 1:
+      return play_.prefetch_fields();
+    case 2:
+      if (const Path* primary = paths_.primary()) primary->prefetch();
+      return play_.prefetch_buffers();
+    case 3:
+      return play_.prefetch_view(0);
+    case 4:
+      if (const Path* primary = paths_.primary()) primary->link.prefetch_keys();
+      return;
+    default:
+      return play_.prefetch_view(stage - 4);
   }
 }
 

@@ -89,15 +89,15 @@ class Play {
     views_.prefetch_fields();
     clock_.prefetch_fields();
     inputs_.prefetch_fields();
+    events_.prefetch();
   }
   void prefetch_buffers() const {
-    events_.prefetch();
     prefetch_bytes(held_.delta.data(), held_.delta.size() + 1);
     views_.prefetch_labels();
     clock_.prefetch_samples();
     inputs_.prefetch_entries();
   }
-  void prefetch_views() const { views_.prefetch_views(); }
+  void prefetch_view(std::size_t nth) const { views_.prefetch_view(nth); }
 
  private:
   void take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived);

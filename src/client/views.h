@@ -63,11 +63,12 @@ class Views {
   void prefetch_labels() const {
     for (const ViewSerial age : {0U, 1U, 2U, 3U, reference_age_}) prefetch_object(label(newest_ + 1 - age));
   }
-  /// The next frame's place, and the views that it will use if it is like the last.
-  void prefetch_views() const {
-    for (const ViewSerial age : {0U, baseline_age_, reference_age_})
-      prefetch_elements(view(newest_ + 1 - age));
-    if (amends_) prefetch_elements(view(newest_ + 2));
+  /// One of the four that the next frame will use if it is like the last: its place, its baseline, its
+  /// reference and the spare.
+  void prefetch_view(std::size_t nth) const {
+    const ViewSerial next = newest_ + 1;
+    const std::array serials{next, next - baseline_age_, next - reference_age_, next + 1};
+    if (nth < serials.size() - (amends_ ? 0 : 1)) prefetch_elements(view(serials[nth]));
   }
 
  private:
