@@ -16,7 +16,7 @@ class HitscanTest : public testing::Test {
     return now - seen.x;
   }
   void settle(std::uint8_t claimed) {
-    for (int tick = 0; tick < HITSCAN_AGE_MAX * HITSCAN_TICKS_PER_STEP; ++tick) shoot(claimed);
+    for (int tick = 0; tick < kHitscanAgeMax * kHitscanTicksPerStep; ++tick) shoot(claimed);
   }
 
  private:
@@ -25,7 +25,7 @@ class HitscanTest : public testing::Test {
 };
 
 TEST_F(HitscanTest, AnHonestShotIsJudgedByWhatWasDrawn) {
-  for (std::uint8_t age = 1; age <= HITSCAN_AGE_MAX; ++age) {
+  for (std::uint8_t age = 1; age <= kHitscanAgeMax; ++age) {
     settle(age);
     EXPECT_EQ(shoot(age), age);
   }
@@ -33,8 +33,8 @@ TEST_F(HitscanTest, AnHonestShotIsJudgedByWhatWasDrawn) {
 
 TEST_F(HitscanTest, NoClaimReachesPastTheBoundOrIntoTheFuture) {
   settle(255);
-  EXPECT_EQ(shoot(255), HITSCAN_AGE_MAX);
-  EXPECT_EQ(shoot(255, 9), HITSCAN_AGE_MAX - 9);
+  EXPECT_EQ(shoot(255), kHitscanAgeMax);
+  EXPECT_EQ(shoot(255, 9), kHitscanAgeMax - 9);
   EXPECT_EQ(shoot(255, 0xffff), 1);
   settle(0);
   EXPECT_EQ(shoot(0), 1);
@@ -42,8 +42,8 @@ TEST_F(HitscanTest, NoClaimReachesPastTheBoundOrIntoTheFuture) {
 
 TEST_F(HitscanTest, OneShotCannotPickItsPast) {
   settle(6);
-  EXPECT_EQ(shoot(12), 6 + HITSCAN_AGE_SLACK);
-  EXPECT_EQ(shoot(1), 6 - HITSCAN_AGE_SLACK);
+  EXPECT_EQ(shoot(12), 6 + kHitscanAgeSlack);
+  EXPECT_EQ(shoot(1), 6 - kHitscanAgeSlack);
 }
 
 }  // namespace
