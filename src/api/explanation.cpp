@@ -104,13 +104,19 @@ class Findings {
       return;
     }
     by_mesh_ = share(scene.reigns.thinned_ticks, scene.last.value) >= kNotableShare;
+    const bool all_suffered = by_mesh_ || scene.most_lose;
     weigh_line(scene.most_lose);
-    weigh_waits();
+    weigh_waits(all_suffered);
     weigh_skips();
     weigh_inputs();
     if (figures.disconnects != 0)
       lines_.push_back(fmt::format("It was disconnected {}.", counted(figures.disconnects, "time")));
     by_player_ |= figures.disconnects != 0;
+    if (by_player_ && figures.was_relayed) {
+      lines_.push_back(
+          "Its own path includes the relay that it came by, so the fault may be that relay's, or its "
+          "trunk's.");
+    }
     if (figures.unmeasured_ticks != 0) {
       lines_.push_back(fmt::format("Its line is unknown for {} before changes of authority.",
                                    counted(figures.unmeasured_ticks, "tick")));
@@ -133,8 +139,10 @@ class Findings {
     const auto percent = [](bool known, std::uint32_t permille) {
       return known ? fmt::format("{:.1f}%", permille / 10.0) : "unknown";
     };
+    // An old result does not say who came by another relay, and has 0 for those who did.
+    const bool knows_uplink = is_whole_ ? !figures_.was_relayed : figures_.loss_permille != 0;
     lines_.push_back(fmt::format("Its round trip was {} ms. Loss was {} up and {} down.{}", figures_.rtt_ms,
-                                 percent(!figures_.was_relayed, figures_.loss_permille),
+                                 percent(knows_uplink, figures_.loss_permille),
                                  percent(is_whole_, figures_.downlink_loss_permille),
                                  figures_.was_relayed ? " Its path led through another relay." : ""));
     by_player_ |= figures_.rtt_ms >= kLongRoundTripMs;
@@ -146,18 +154,23 @@ class Findings {
   void weigh_skips() {
     if (share(figures_.lag.skipped_frames, figures_.inputs) < kNotableShare) return;
     by_player_ |= !by_mesh_;
-    lines_.push_back(
-        fmt::format("Its path had no room for {}.", counted(figures_.lag.skipped_frames, "frame")));
+    lines_.push_back(fmt::format("Its path had no room for {}{}.",
+                                 counted(figures_.lag.skipped_frames, "frame"),
+                                 figures_.disconnects != 0 ? ", or it had already gone" : ""));
   }
 
-  void weigh_waits() {
+  /// A relay that loses or withholds everybody's frames also leaves single players waiting, by chance.
+  void weigh_waits(bool all_suffered) {
     const Lag& lag = figures_.lag;
     if (lag.waits == 0) return;
-    by_player_ |= lag.own_waited_ms != 0;
+    const bool may_be_chance = all_suffered && 2 * lag.own_waited_ms < lag.waited_ms;
+    by_player_ |= lag.own_waited_ms != 0 && !may_be_chance;
     by_mesh_ |= lag.own_waited_ms < lag.waited_ms;
     lines_.push_back(fmt::format("It waited for frames {}: {} ms for its own path, and {} ms for the mesh.",
                                  counted(lag.waits, "time"), lag.own_waited_ms,
                                  lag.waited_ms - lag.own_waited_ms));
+    if (may_be_chance && lag.own_waited_ms != 0)
+      lines_.push_back("The mesh was failing most players, so the first part may be the mesh's too.");
     lines_.push_back(fmt::format("The longest wait was {} ms, after tick {}, {}.", lag.longest_wait.ms,
                                  lag.longest_wait.since.value, words_for(lag.longest_wait.cause)));
   }

@@ -44,6 +44,41 @@ TEST(Explanation, LossThatMostPlayersShareIsNoneOfTheirs) {
   EXPECT_THAT(verdicts(result_of({lossy, lossy, kSound})), ElementsAre("mesh", "mesh", "fine"));
 }
 
+TEST(Explanation, F1810AdmitsThatTheFaultMayBeAnEntryRelays) {
+  const auto words = [](const PlayerFigures& figures) {
+    return to_text(explanation_json(result_of({figures}), Mesh{}));
+  };
+  const auto admits = HasSubstr("may be that relay's");
+  PlayerFigures figures = sound_but([](PlayerFigures& sound) { sound.was_relayed = true; });
+  EXPECT_THAT(words(figures), testing::Not(admits));
+  figures.lag = {0, 1, 1000, 1000, {1000, {40}}};
+  EXPECT_THAT(words(figures), admits);
+  figures.was_relayed = false;
+  EXPECT_THAT(words(figures), testing::Not(admits));
+}
+
+TEST(Explanation, F1812ARelayThatFailsEverybodyAlsoMakesSomeWaitAlone) {
+  const auto waiting = [](std::uint32_t own_ms) {
+    return sound_but([=](PlayerFigures& figures) { figures.lag = {0, 8, 1500, own_ms, {300, {40}}}; });
+  };
+  MatchResult thinned = result_of({waiting(400), waiting(1000)});
+  thinned.reigns.thinned_ticks = 170;
+  EXPECT_THAT(verdicts(thinned), ElementsAre("mesh", "both"));
+  EXPECT_THAT(to_text(explanation_json(thinned, Mesh{})), HasSubstr("may be the mesh's too"));
+
+  MatchResult lossy = result_of({waiting(400), waiting(1000)});
+  for (MatchResult::Player& player : lossy.players) player.figures.downlink_loss_permille = 40;
+  EXPECT_THAT(verdicts(lossy), ElementsAre("mesh", "both"));
+}
+
+TEST(Explanation, F1813DoesNotCallThePathOfAPlayerWhoLeftNarrow) {
+  const MatchResult result = result_of({sound_but([](PlayerFigures& figures) {
+    figures.lag.skipped_frames = 265;
+    figures.disconnects = 1;
+  })});
+  EXPECT_THAT(to_text(explanation_json(result, Mesh{})), HasSubstr("265 frames, or it had already gone."));
+}
+
 TEST(Explanation, InputsThatAFailoverMadeLateAreNotThePlayers) {
   PlayerFigures late = sound_but([](PlayerFigures& figures) { figures.late_inputs = 200; });
   EXPECT_THAT(verdicts(result_of({late})), ElementsAre("own_path"));
@@ -55,7 +90,10 @@ TEST(Explanation, SaysWhatIsUnknown) {
   MatchResult old = result_of({kSound});
   old.reigns = {};
   EXPECT_THAT(verdicts(old), ElementsAre("unknown"));
-  EXPECT_THAT(to_text(explanation_json(old, Mesh{})), HasSubstr("0.0% up and unknown down"));
+  // F1811: it has 0 for a player behind an entry relay too, and does not say who was.
+  EXPECT_THAT(to_text(explanation_json(old, Mesh{})), HasSubstr("unknown up and unknown down"));
+  old.players[0].figures.loss_permille = 5;
+  EXPECT_THAT(to_text(explanation_json(old, Mesh{})), HasSubstr("0.5% up and unknown down"));
 
   const MatchResult relayed = result_of({sound_but([](PlayerFigures& figures) {
     figures.was_relayed = true;
