@@ -70,7 +70,16 @@ The landed form, booked higher. Each entry is a run's matches a paid core and % 
 | 11 | | 151 99.68 | |
 
 Six of sixteen held. Of the eight that had no spell, six held, and the other two missed in the first second. By the matches of a paid and a busy core, survivors at 8 points more used 74 to 83% of their cores, the kernel's receiving included.
-The old limits were not run on that machine, so it is not known whether they would have outlasted its spells. Until a higher limit has been run beside them, they stay.
+The old limits were not run on that machine. They were on the next, at 2159108d, which also has other work on the tick and on trunks. Each pair ran side by side, and the host took 0.4% at most. Bold runs missed.
+
+| | As they are | 6 points higher, and 5 for Crates |
+|---|---|---|
+| Sockets | **94 99.79**; 86 99.98; 96 99.95 | 100 99.99; 93 99.98; **100 99.83** |
+| AF_XDP | **130 99.88**; 144 99.97; **147 99.83** | 140 99.95; 146 99.97; 154 99.96 |
+| Crates | 31 99.94; 31 99.90 | 34 99.96; 33 99.90 |
+
+The higher limits admitted 2 to 8% more, and held in seven runs of eight against five. So between those limits, misses do not follow the limit, and 82, 75 and 65% are the next to try for good.
+Two of the misses were still in the first second, with readings of up to 6.7 ms, so F1582 is rarer and not gone. The gap at p99 was 157 to 306 ms.
 
 ## Stories that the change redrew
 
@@ -83,3 +92,5 @@ Seeds that miss, before and after. Each failed on its own seed, and is now judge
 | `Resuming.K21FramesGoByTheOtherEntry...` | 18 of 32 | 19 of 32 |
 | `Collapse.NorWhereTheExcessIsDropped` (F1732) | 8 of 12 | 8 of 12 |
 | `BadLines.FullMatchesTakeTurns...`: a wait over 2 s | 2 of 96 | 6 of 96, which may be a real loss |
+| `Bursts.F630MatchesThatEndAtOnce...`: not all saved in 6 s; takeovers (F1734) | 16 and 2 of 64 | 16 and 3 of 64 |
+| `Trouble.AnAuthorityWhoseShallowLine...`: a player with no frames (F1733) | 3 of 524 | 2 of 524 |
