@@ -30,6 +30,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [narrow-links-again.md](narrow-links-again.md) | A herd on a relay that came back, and a stall as all matches end |
 | [datagrams.md](datagrams.md) | Keeping within an allowance of packets, and finding one |
 | [one-client-and-another.md](one-client-and-another.md) | What one client can do to another, and forwarded frames' leases |
+| [an-heir-that-is-better-off.md](an-heir-that-is-better-off.md) | When a match may leave its relay |
 
 ## The match and the game
 
@@ -45,6 +46,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [skyline-brawl.md](skyline-brawl.md) | Keeping the measured game lean without making it small |
 | [second-game.md](second-game.md) | What writing a second game from the docs showed |
 | [simd-in-the-sdk.md](simd-in-the-sdk.md) | Vectors in games with a heap |
+| [fair-window.md](fair-window.md) | Showing a late player no tick that it can still play |
+| [F1770-who-lagged.md](F1770-who-lagged.md) | What a result says of who lagged, and why |
 
 ## Clients and the wire
 
@@ -131,6 +134,11 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [trained-build.md](trained-build.md) | Compiling a tick by a profile of itself |
 | [raw-sends.md](raw-sends.md) | Sending with only `CAP_NET_RAW` |
 | [limits-that-hold.md](limits-that-hold.md) | Why the limits came down again |
+| [reading-only-sorts.md](reading-only-sorts.md) | What made a full house late after a death |
+| [a-tick-by-its-stalls.md](a-tick-by-its-stalls.md) | A tick, by the instructions at which it stands still |
+| [dirty-registers.md](dirty-registers.md) | A hash that slowed everything after it, on Intel |
+| [one-stall-cost-three-seconds.md](one-stall-cost-three-seconds.md) | What a beat asks of the kernel |
+| [datagrams-for-a-peer.md](datagrams-for-a-peer.md) | Why each trunk datagram leaves |
 
 ## Checking and measuring
 
@@ -177,3 +185,5 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [F422-guests.md](F422-guests.md) | Why one full region drained the others |
 | [judging-the-launch.md](judging-the-launch.md) | The launch's terms, and its bill |
 | [one-region.md](one-region.md) | One region on real machines, by those terms |
+| [the-region-again.md](the-region-again.md) | The same beside 0.7.0, and with the moves mended |
+| [small-summaries.md](small-summaries.md) | Summaries that can be fetched from 256 machines |
