@@ -199,10 +199,10 @@ class Findings {
 
 Json explain(const MatchId& match, std::string_view state, const std::vector<Holder>& holders, Scene scene,
              const Mesh& mesh) {
-  const auto measured =
-      std::ranges::count_if(holders, [](const Holder& one) { return one.figures.rtt_ms != 0; });
+  const auto joined =
+      std::ranges::count_if(holders, [](const Holder& one) { return one.figures.joins != 0; });
   const auto lossy = std::ranges::count_if(holders, is_lossy, [](const Holder& one) { return one.figures; });
-  scene.most_lose = lossy >= 2 && 2 * lossy > measured;
+  scene.most_lose = lossy >= 2 && 2 * lossy > joined;
   Json players = Json::array();
   for (const Holder& one : holders) players.push_back(Findings(one.figures, scene).json(one.place, one.name));
   return {{"match", to_string(match)},

@@ -125,7 +125,8 @@ struct Metered {
   }
   /// Not `in_full` for a match of 0.7 or earlier, whose result a replay must repeat.
   void put_into(PlayerFigures& figures, bool in_full) const {
-    figures.rtt_ms = rtt_ms();
+    // 0 says that none was measured.
+    figures.rtt_ms = in_full && ticks != 0 ? std::max(rtt_ms(), 1U) : rtt_ms();
     figures.loss_permille =
         static_cast<std::uint32_t>(std::uint64_t{1000} * lost / std::max(received + lost, 1U));
     figures.downlink_loss_permille =

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "match/entries.h"
+
 namespace tw::api {
 namespace {
 
@@ -77,6 +79,22 @@ TEST(Explanation, F1813DoesNotCallThePathOfAPlayerWhoLeftNarrow) {
     figures.disconnects = 1;
   })});
   EXPECT_THAT(to_text(explanation_json(result, Mesh{})), HasSubstr("265 frames, or it had already gone."));
+}
+
+TEST(Explanation, F1814ARoundTripUnderAMillisecondWasMeasured) {
+  const auto near = [](std::uint32_t lost, bool in_full) {
+    const entry::Metered metered{.round_trips_us = 200'000, .ticks = 1000, .received = 1000, .lost = lost};
+    return sound_but([&](PlayerFigures& figures) { metered.put_into(figures, in_full); });
+  };
+  const auto match = [&](bool in_full) {
+    const PlayerFigures sound = near(0, in_full);
+    const PlayerFigures lossy = near(50, in_full);
+    return result_of({sound, sound, sound, lossy, lossy});
+  };
+  EXPECT_THAT(verdicts(match(true)), ElementsAre("fine", "fine", "fine", "own_path", "own_path"));
+  // A replay must repeat the result of 0.7, which has 0.
+  EXPECT_EQ(near(0, false).rtt_ms, 0U);
+  EXPECT_THAT(to_text(explanation_json(match(false), Mesh{})), testing::Not(HasSubstr("Most players")));
 }
 
 TEST(Explanation, InputsThatAFailoverMadeLateAreNotThePlayers) {
