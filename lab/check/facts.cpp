@@ -36,6 +36,7 @@ class DiaryReader {
     for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) {
       frame.untimed = stay_.untimed;
       frame.made_by = held_back.made_by(frame.tick);
+      frame.viewers = 1U << player_;
     }
     for (InputFact& input : inputs_) {
       if (const auto& frame = input.judged_with ? input.judged_with : input.next_frame)
@@ -210,8 +211,9 @@ void keep_distinct(std::vector<Sight>& sights, std::ptrdiff_t news) {
   std::inplace_merge(sights.begin(), middle, sights.end(), before);
   const auto same = [&](const Sight& a, const Sight& b) { return identity(a) == identity(b); };
   for (std::size_t at = sights.size(); at-- > 1;) {
-    if (same(sights[at - 1], sights[at]))
-      sights[at - 1].made_by = std::min(sights[at - 1].made_by, sights[at].made_by);
+    if (!same(sights[at - 1], sights[at])) continue;
+    sights[at - 1].made_by = std::min(sights[at - 1].made_by, sights[at].made_by);
+    sights[at - 1].viewers |= sights[at].viewers;
   }
   sights.erase(std::unique(sights.begin(), sights.end(), same), sights.end());
 }

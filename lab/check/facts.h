@@ -92,6 +92,7 @@ struct Sight {
   bool untimed = false;  ///< It may have been published at any time before that.
   /// The match's head was no later than this. It is past `tick` only if the player may have been held back.
   Tick made_by{};
+  std::uint32_t viewers = 0;  ///< If it is provisional: one bit for each player who was shown it.
 };
 
 /// What one client lived through.

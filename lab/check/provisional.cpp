@@ -92,9 +92,11 @@ class Inquiry {
     const std::optional<Position>& owed_from = fact.judged_with ? fact.judged_with : fact.next_frame;
     const bool same_frame =
         owed_from == position && (fact.judged_with ? fact.judged_with_view : fact.next_view) == frame_.view;
+    // A player's own heads never fall, so they order its frames even while it is held back.
+    const bool own_frame = (frame_.viewers >> input.input.player & 1) != 0;
     const bool later_frame =
         owed_from && *owed_from < position &&
-        (Position{owed_from->epoch, fact.told_by} < position || fact.judged_at <= made_after_);
+        (own_frame || Position{owed_from->epoch, fact.told_by} < position || fact.judged_at <= made_after_);
     const bool deposed =
         fact.judged_with && fact.judged_with->epoch > frame_.epoch && fact.judged_at < published_;
     if (same_frame || later_frame || deposed) return Promise::kOnce;

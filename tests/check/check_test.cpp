@@ -158,6 +158,19 @@ TEST_F(Checker, OnceCatchesAnAcknowledgedInputMissingFromAProvisionalState) {
   expect_broken(Promise::kOnce, "head 100 of epoch 1 lacks player 1's seq 92");
 }
 
+/// Player 1 is late enough to be held back, so its heads do not order its frames among player 0's.
+TEST_F(Checker, OnceCatchesALatePlayersInputMissingFromItsOwnNextFrame) {
+  // As on any real line, an input leaves before its player can hear the frame before its tick.
+  for (auto& [at, written] : lines_[0]) {
+    if (std::holds_alternative<Submitted>(written)) at -= 5ms;
+  }
+  const ViewHash lacking = view_at(101, [](const tw_input& input) {
+    return arrived_by(101)(input) && (input.player == 0 || input.seq < 94);
+  });
+  entry(1, &Provisional::head, 101).view = lacking;
+  expect_broken(Promise::kOnce, "head 101 of epoch 1 lacks player 1's seq 94");
+}
+
 /// Player 1 hears a successor from tick 90 on. Player 0 hears only the old authority, whose last frame is
 /// head 100.
 class Deposed : public Checker {
