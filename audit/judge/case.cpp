@@ -49,6 +49,31 @@ bool came_with_the_result(const Verdict& verdict, const Connection& connection) 
          connection.closing.at - verdict.at < verdict.at - connection.frames.back().at;
 }
 
+// A head is held back by at most a window, and only until its player's input for a later tick is taken.
+void bound_heads(std::span<Fate> of_connection) {
+  std::map<uint32_t, std::pair<std::optional<uint32_t>, uint32_t>>
+      taken;  // By stamp: in what epoch, and by what tick.
+  uint32_t taken_by = 0;
+  bool follows_untimed = false;
+  for (const Fate& fate : of_connection) {
+    const bool is_timed = fate.verdict != nullptr && fate.verdict->fate <= TW_FATE_TOO_LATE;
+    follows_untimed |= !is_timed;
+    if (is_timed) taken_by = std::max(taken_by, fate.input->stamp + fate.verdict->late_ticks);
+    if (!fate.accepted()) continue;
+    if (std::exchange(follows_untimed, false))
+      taken_by = std::max(taken_by, fate.input->stamp + kWindowTicks + 1);
+    taken[fate.input->stamp] = {fate.judging_epoch(), taken_by};
+  }
+  for (Fate& fate : of_connection) {
+    if (fate.told_with == nullptr) continue;
+    fate.told_by = fate.told_with->head + kWindowTicks;
+    const auto next = taken.upper_bound(fate.told_with->head);
+    if (next == taken.end()) continue;
+    const auto& [epoch, tick] = next->second;
+    if (epoch == fate.told_with->epoch) fate.told_by = std::min(fate.told_by, tick - 1);
+  }
+}
+
 }  // namespace
 
 std::string describe(const Answer& answer) {
@@ -75,6 +100,12 @@ std::optional<uint32_t> Fate::judging_epoch() const {
   const Frame* before = frame_at_submission();
   if (before == nullptr || told_with == nullptr || before->epoch != told_with->epoch) return std::nullopt;
   return before->epoch;
+}
+
+bool Fate::was_told_by(const Frame& frame) const {
+  if (told_with == nullptr || place_of(frame) < place_of(*told_with)) return false;
+  return frame.epoch > told_with->epoch || frame.head == told_with->head || frame.head > told_by ||
+         std::ranges::binary_search(connection->frames, place_of(frame), {}, place_of);
 }
 
 Mark Fate::mark() const {
@@ -109,6 +140,11 @@ Case::Case(const Record& of_record, const Match& of_match, Report& report)
 
   std::map<std::pair<uint8_t, uint32_t>, size_t> by_seq;
   for (const Connection& connection : match.connections) attribute_verdicts(connection, by_seq);
+  for (auto next = fates.begin(); const Connection& connection : match.connections) {
+    const std::span of_connection(next, connection.inputs.size());
+    bound_heads(of_connection);
+    next += std::ssize(of_connection);
+  }
   for (const auto* viewers : {&match.connections, &match.spectators}) {
     for (const Connection& viewer : *viewers) {
       for (const Confirmed& confirmed : viewer.confirmed) {

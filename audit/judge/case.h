@@ -26,7 +26,7 @@ inline double seconds(Time time) {
 }
 
 // A frame's place in the order of publication. Each player's frames have numbers of their own, but one
-// authority's states only gain ticks and marks.
+// authority's states only gain ticks and marks. A frame that was held back came later than its place says.
 using Place = std::tuple<uint32_t, uint32_t, uint32_t>;
 
 inline Place place_of(const Frame& frame) {
@@ -59,6 +59,8 @@ struct Fate {
   const Input* input;
   const Verdict* verdict = nullptr;  // The first that was told, to this connection or to a later one.
   const Frame* told_with = nullptr;  // If this connection was told.
+  // The match's head was no later than this when that frame was made. See docs/fairness.md.
+  uint32_t told_by = 0;
 
   bool accepted() const { return verdict != nullptr && verdict->fate <= TW_FATE_MOVED; }
   uint32_t applied_at() const {
@@ -69,6 +71,8 @@ struct Fate {
   }
   // The epoch that judged the input, if there can be no doubt.
   std::optional<uint32_t> judging_epoch() const;
+  // Whether the frame was made no sooner than the one with which it was told.
+  bool was_told_by(const Frame& frame) const;
   Mark mark() const;
   std::string describe() const;
 };

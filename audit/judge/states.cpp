@@ -85,9 +85,7 @@ void check_provisional_part(Case& c, const Frame& frame, uint32_t agreed_until,
     if (fate != nullptr) published_after = std::max(published_after, fate->input->at);
   }
   const auto told_before = [&](const Fate& fate) {
-    return fate.verdict != nullptr &&
-           (fate.verdict->at < published_after ||
-            (fate.told_with != nullptr && place_of(*fate.told_with) <= place_of(frame)));
+    return fate.verdict != nullptr && (fate.verdict->at < published_after || fate.was_told_by(frame));
   };
   for (const Mark& mark : marks) {
     if (mark.kind != kInputMark) continue;

@@ -24,11 +24,14 @@ void check_sequence(Case& c, const Connection& connection) {
 struct Standing {
   uint32_t last_accepted_stamp = 0;
   uint32_t last_join = 0;
+  bool was_on_time = false;  // With its last accepted input.
 };
 
 // As the verdict came. A starved authority's head lags behind its clock, by which it judges.
-uint32_t tick_due_when_told(const Case& c, const Fate& fate) {
-  uint32_t due = fate.told_with->head;
+// So may the head of a player who is late.
+uint32_t tick_due_when_told(const Case& c, const Fate& fate, const Standing& standing) {
+  const bool is_punctual = standing.was_on_time && standing.last_accepted_stamp + 1 == fate.input->stamp;
+  uint32_t due = is_punctual ? fate.told_with->head : fate.told_by;
   const auto is_starved = [](const Episode& episode) { return episode.starves || episode.stall; };
   if (!c.overlaps_episode({fate.verdict->at - 1s, fate.verdict->at}, is_starved)) return due;
   for (const Frame& frame : fate.connection->frames) {
@@ -57,7 +60,7 @@ bool has_grounds(const Case& c, const Fate& fate, const Standing& standing) {
       return !in_order || input.stamp < standing.last_join;
     default:  // A late input may find no tick left to move to.
       return !c.newest.final || input.stamp > c.newest.tick || fate.told_with == nullptr ||
-             tick_due_when_told(c, fate) >= std::min(input.stamp + kWindowTicks, c.newest.tick);
+             tick_due_when_told(c, fate, standing) >= std::min(input.stamp + kWindowTicks, c.newest.tick);
   }
 }
 
@@ -92,6 +95,7 @@ void check_grounds(Case& c) {
                             : "inputs refused");
     if (!fate.accepted()) continue;
     standing.last_accepted_stamp = fate.input->stamp;
+    standing.was_on_time = fate.verdict->late_ticks == 0;
     if (fate.told_with != nullptr) {
       c.require("verdict-follows-its-frame", fate.told_with->head >= fate.applied_at(), evidence);
     }

@@ -76,6 +76,46 @@ TEST_F(Excuses, F1222OnlyAStallSinceItsTickWasShownLetsALateInputKeepIt) {
   EXPECT_TRUE(breaks(kCheck)) << "two stalls explain only 250 ms";
 }
 
+TEST_F(Excuses, AHeldBackFramesVerdictBindsOthersFromWhenItCanHaveBeenMade) {
+  constexpr const char* kCheck = "acknowledged-is-in-every-frame";
+  Connection& late = match_.connections.emplace_back(Connection{.player = 1});
+  match_.nodes.resize(1);
+  for (uint32_t seq = 0; seq < 2; ++seq) {
+    const uint32_t stamp = 100 + seq;
+    late.inputs.push_back({.at = due(stamp + 3), .frames_seen = seq, .seq = seq, .stamp = stamp});
+    late.verdicts.push_back(
+        {.at = due(stamp + 4), .frames_seen = seq + 1, .seq = seq, .fate = TW_FATE_APPLIED, .late_ticks = 4});
+    match_.nodes.push_back(
+        {.parent = seq, .depth = seq + 1, .digest = seq + 1, .mark = {stamp, seq, 0, 4, 1}});
+    late.frames.push_back({.at = due(stamp + 4),
+                           .epoch = 1,
+                           .number = seq + 1,
+                           .head = stamp,
+                           .node = seq + 1,
+                           .marks = seq + 1});
+  }
+  Connection& other = match_.connections.front();
+  other.inputs.clear();
+  other.verdicts.clear();
+  other.deliveries.clear();
+  other.frames.resize(105);
+  EXPECT_TRUE(breaks(kCheck)) << "the next input had been taken by head 105";
+  other.frames.pop_back();
+  EXPECT_FALSE(breaks(kCheck));
+  late.frames.push_back({.at = due(106), .epoch = 1, .number = 3, .head = 102, .node = 1, .marks = 1});
+  EXPECT_TRUE(breaks(kCheck)) << "its own frames are in order";
+}
+
+TEST_F(Excuses, OnlyALatePlayersHeadMayLagBehindTheEndOfItsMatch) {
+  constexpr const char* kCheck = "verdict-has-grounds";
+  Connection& player = match_.connections.front();
+  player.confirmed = {{.at = due(kTicks + 5), .tick = kTicks + 5, .final = true}};
+  player.verdicts.back().fate = TW_FATE_MATCH_OVER;
+  EXPECT_TRUE(breaks(kCheck));
+  player.verdicts.end()[-2].late_ticks = 9;
+  EXPECT_FALSE(breaks(kCheck));
+}
+
 TEST_F(Excuses, AnOverflowExcusesOnlyItsOwnRelay) {
   EXPECT_FALSE(breaks(kWindowCheck));
   refuse(200);
