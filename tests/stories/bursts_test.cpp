@@ -40,11 +40,14 @@ class BusyRegion : public Stage {
       }
       return open == 4 * playing_on;
     };
-    EXPECT_TRUE(run_until(all_are_closed, 6s));
+    const Instant began = timeline.now();
+    EXPECT_TRUE(run_until(all_are_closed, 10s));
+    all_saved_in_ms = to_ms(timeline.now() - began);
     return to_ms(longest);
   }
 
   std::vector<MatchId> matches;
+  std::int64_t all_saved_in_ms = 0;
 };
 
 /// A site dies, and the takeovers are over. Every match needs a new seat, and so a snapshot of 64 KiB.
@@ -92,12 +95,11 @@ TEST(Bursts, F423NorDoTheyHoldUpPlayAsTheyReachItsRate) {
 
 TEST_OVER_SEEDS(Bursts, F630MatchesThatEndAtOnceStallNobodyForASecond) {
   BusyRegion region({}, {.outcome_bytes = TW_OUTCOME_BYTES_MAX}, 1.5, 200ms);
-  std::int64_t wait_ms = 0;
+  const auto wait_ms = region.wait_ms_as_all_end_but(8);
+  MISSES_AT_MOST(3) EXPECT_LE(region.all_saved_in_ms, 6000);
   // F1734: on about one seed in twenty the links stay full for so long that standbys take over.
-  MISSES_AT_MOST(3) {
-    wait_ms = region.wait_ms_as_all_end_but(8);
-    EXPECT_EQ(region.tally.takeovers, 0);
-  }
+  EXPECT_LE(region.tally.takeovers, region.matches.size() / 4);
+  MISSES_AT_MOST(1) EXPECT_EQ(region.tally.takeovers, 0);
   EXPECT_LT(wait_ms, 3000);
   MISSES_AT_MOST(2) EXPECT_LT(wait_ms, 1000);
 }
@@ -105,6 +107,7 @@ TEST_OVER_SEEDS(Bursts, F630MatchesThatEndAtOnceStallNobodyForASecond) {
 TEST(Bursts, F621NorDoTheirLastTicksTakeLongerThanOthers) {
   BusyRegion region({}, {.outcome_bytes = TW_OUTCOME_BYTES_MAX}, 1.5, 200ms);
   const std::int64_t wait_ms = region.wait_ms_as_all_end_but(0);
+  EXPECT_LE(region.all_saved_in_ms, 6000);
   KNOWN_BUG("F621") EXPECT_LT(wait_ms, 100);
 }
 

@@ -155,12 +155,12 @@ TEST_OVER_SEEDS(BadLines, FullMatchesTakeTurnsWithEveryLinkAtAThirdOfItsTraffic)
     fault::throttle(stage, relay, {8 * usual.bytes_per_s[relay] / 3, 100ms}, 6s);
   const std::int64_t wait_ms = stage.longest_wait_ms(6s);
   EXPECT_LT(wait_ms, 3500);
-  MISSES_AT_MOST(2) EXPECT_LT(wait_ms, 2000);
+  MISSES_AT_MOST(1) EXPECT_LT(wait_ms, 2000);
   EXPECT_EQ(stage.tally.takeovers, 0);
   stage.run_for(1500ms);
   const std::int64_t later_wait_ms = stage.longest_wait_ms(1s);
   EXPECT_LT(later_wait_ms, 100);
-  MISSES_AT_MOST(2) EXPECT_LT(later_wait_ms, 50);
+  MISSES_AT_MOST(1) EXPECT_LT(later_wait_ms, 50);
 }
 
 /// Four matches, on three relays that take so long over each datagram from now on.
@@ -186,6 +186,7 @@ TEST_OVER_SEEDS(Starvation, MatchesPlayOnThoughEveryRelayIsShortOfTime) {
   for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {1ms, 30ms}, kForGood);
   const std::int64_t wait_ms = stage.longest_wait_ms(8s);
   EXPECT_LT(wait_ms, 8000);
+  KNOWN_BUG_ON_SOME_SEED("F1830") EXPECT_LT(wait_ms, 5000);
   MISSES_AT_MOST(10) EXPECT_LT(wait_ms, 5000);
 }
 

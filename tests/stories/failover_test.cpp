@@ -296,7 +296,7 @@ TEST(Trouble, AGroupWithOneTrunkLeftRidesOutABurstOfLoss) {
   }
 }
 
-TEST(Trouble, AnAuthorityWhoseShallowLineDropsEveryWholeViewIsLeft) {
+TEST_OVER_SEEDS(Trouble, AnAuthorityWhoseShallowLineDropsEveryWholeViewIsLeft) {
   int left_without_frames = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Layout layout = region();
@@ -306,9 +306,13 @@ TEST(Trouble, AnAuthorityWhoseShallowLineDropsEveryWholeViewIsLeft) {
     fault::throttle(story, match.authority(), {700e3, 17ms}, 8s);
     match.players[0]->restart();
     story.run_for(4s);
-    left_without_frames += story.during(1s, *match.players[0]).frames == 0 ? 1 : 0;
+    if (story.during(1s, *match.players[0]).frames > 0) continue;
+    ++left_without_frames;
+    story.run_for(4s);
+    EXPECT_GT(story.during(1s, *match.players[0]).frames, 0) << "with its line back, on seed " << seed;
   }
-  EXPECT_LE(left_without_frames, 1);  // F1733, on about one seed in two hundred.
+  EXPECT_LE(left_without_frames, 1);
+  KNOWN_BUG_ON_SOME_SEED("F1733") EXPECT_EQ(left_without_frames, 0);
 }
 
 TEST(Trouble, APlayerWhoHearsNothingMovesNoMatch) {

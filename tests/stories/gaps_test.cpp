@@ -24,6 +24,29 @@ TEST(BadLine, ThatLosesAFifthInBurstsCostsNobodyASecond) {
   }
 }
 
+TEST(BadLine, F1831NorDoesItBesideStandbysThatAreFullOrJitter) {
+  Duration longest{};
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Story story(wide(), seed);
+    Fixture& match = story.play(wired(3));
+    for (const auto& machine : story.machines) {
+      if (machine->node() == match.authority()) continue;
+      if (seed % 2 == 0)
+        machine->crowding = 0.9;
+      else
+        fault::degrade(story, machine->node(), {.jitter = 40ms, .loss_pct = 1}, 10s);
+    }
+    story.run_for(3s);
+    const lab::Link line{.delay = 8ms, .jitter = 16ms, .loss_pct = 20, .loss_burst = 5, .reorder_pct = 10};
+    fault::degrade(story, match.authority(), line, 6s);
+    story.excuse_fault();  // Or the watchdog would fail the story for what the mark expects.
+    story.run_for(6s);
+    for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
+  }
+  EXPECT_LT(to_ms(longest), 2500);
+  KNOWN_BUG("F1831") EXPECT_LT(to_ms(longest), 1000);
+}
+
 lab::Link lossy_and_stalling(Duration stall) {
   return {.delay = 8ms,
           .jitter = 16ms,

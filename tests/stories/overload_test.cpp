@@ -149,6 +149,7 @@ TEST_OVER_SEEDS(Overload, ATakeoverDoesNotToppleItsHeirs) {
   story.expect_smooth_play(*story.fixtures[0]->players[0]);
   EXPECT_EQ(story.tally.takeovers, matches);
   EXPECT_LT(longest_gap(story), 2s);
+  KNOWN_BUG_ON_SOME_SEED("F1692") EXPECT_LT(longest_gap(story), Watchdog::kResumeMax);
   MISSES_AT_MOST(2) EXPECT_LT(longest_gap(story), Watchdog::kResumeMax);
   story.conclude();
 }
