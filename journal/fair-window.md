@@ -54,17 +54,33 @@ By callgrind on `tidewater-logic-cost --matches 24`, against the same build with
 | The confirmed view leans on the same frame (built) | With `--storm` 103,338 | 15.3 | 11.0 |
 | [It leans on the player's own earlier frame](tried/held-back-frames-lean-on-their-own.patch) | 98,943; with `--storm` 103,136 | 13.1 | 6.8 |
 
-The last is better, and passed 120 seeds and a trial. It is not in only because it redraws `FarEntry.ItsDistanceIsNotTakenForAQueue`, whose mark then fails. Over 30 seeds that figure held 8 times with it, 12 times without it,
-and 8 times with no rule at all, so the mark passes by luck. Judge the mark afresh, and then apply the patch.
+The last takes fewer bytes, and passed 120 seeds and a trial. It seemed only to redraw `FarEntry.ItsDistanceIsNotTakenForAQueue`, since 30 seeds gave 8 against 12. That was a wrong guess.
+There a player's round trip grows by 330 ms, and it should keep over 115 inputs of 128 in each second. It did so on 85 and 82 of two sets of 300 seeds without the patch, and on 56 and 52 with it.
+The tail is alike: 30 or fewer on 8 and 9 seeds of the first set. The cause was not traced, so the patch stays out.
 
-[Booking the rings' memory](tried/held-back-views-are-booked.patch) waits likewise (**F1751**). It redraws `MemoryLimit.AMeshThatABurst...`, where one seed then left 3 matches short of a seat and 2 are allowed. The rates were not compared.
+The rings' memory is booked: 32 views for each player (F1751). That changes how many seats fit in `MemoryLimit.AMeshThatABurst...`, whose mark for F283 now misses on 6 shifts of 24, where it missed on none and 0.7.0's on 2 of 16.
+Each miss was one match short of a seat. The far player's 85 of 300 did not change.
+
+## An idle client of 0.7.0
+
+Such a client sets its clock by any 30 heads that come without a lead, as their arrival less its round trip. Where the others send every tick it is held back while idle, so its next inputs are a window late (**F1820**).
+With one input in 0.75 s, all 27 were 8 ticks late. No mend in the relay was found that keeps the rule. These were judged by reading its code, and none was built.
+
+| Option | Why not |
+|---|---|
+| Charge a silence only when a late input ends it | An idle player may still play any open tick. A cheat would watch in silence, and undo one death in every ten seconds. |
+| Charge silences only after the first such input | A cheat still undoes one death a match, and an honest player's first stall puts it back where it is now. |
+| Give the true time in the frame | It reads only the head and the lead, and takes a lead only once, for an input that it has newly sent. |
+| Show one true head in 30 | A head never falls, so the screen would then stand still for a window, and show open ticks meanwhile. |
+| Add the window to its round trip, in the answers to probes | It takes the median of five, which may be seconds apart. The false figure would also reach its statistics and its choice of path. |
+
+So the rule stays. Such a game should ship today's library, or submit an input for every tick.
 
 ## What went wrong
 
 **Heads were a clock.** A client with no fresh lead sets its clock by heads, and held-back ones put it a window late. The story above showed it: after its round trip grew by 330 ms, the player kept no input in some second on 8 seeds of 40.
 Believing stale leads sooner did not mend it. Taking off each frame's own lateness did not either. The culprit was the test for a slipped match clock, which took a late head after a silence for a slip.
 The client now reckons a window earlier when its last input was late and the head is near the confirmed tick. Clients of 0.7.0 cannot (**F1750**): in the worst of four seconds they keep about 35 inputs of 128, where they kept 104, and this one keeps 98.
-One that has sent nothing for a while should likewise send its first round trip of inputs at the window's edge. That is by reading, and was not run.
 
 **Heads were an order.** The checkers took a frame with a greater head for a later one, and convicted 16 seeds of 40. A player's verdicts bound the match's head at each of its frames, so that bound now orders them.
 Used for everybody, it lost three of the checker's own tests. So it applies only where an upper bound on the debt allows it, and an input that was submitted after a verdict still proves its head later.

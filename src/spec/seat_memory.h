@@ -51,11 +51,13 @@ inline std::uint64_t seat_bytes(const Game& game, std::size_t group_size) {
   // Three to step in, three checkpoints, and for each standby a base and what is on its way there.
   const std::uint64_t copies = 6 + 2 * (group_size - 1);
   const std::uint64_t audiences = table.view_scope == TW_SCOPE_EVERYONE ? 1 : table.players_max;
+  // Any player may be held back, and then has views of its own.
+  const std::uint64_t views = kViewsKept * audiences + std::uint64_t{kFramesRemembered} * table.players_max;
   // Two packed states, and the ticks.
   const std::uint64_t for_clients =
       table.shares_world == 0 ? 0 : 3 * state + 2 * recent_tick_bytes_max(table);
   return kBesideStates + game.process_bytes() + for_clients + history + copies * state +
-         kViewsKept * audiences * table.view_bytes;
+         views * table.view_bytes;
 }
 
 /// Beside that, for a match whose ledger foresees so many bytes of events. An authority has three ledgers:
