@@ -93,6 +93,14 @@ TEST_OVER_SEEDS(MemoryLimit, AMeshThatABurstHasFilledSeatsEveryMatchAgainAfterTh
   }
 }
 
+TEST(MemoryLimit, F1751ASeatIsBookedForTheViewsOfPlayersWhoAreHeldBack) {
+  const Stage small(prop_region({.view_bytes = 1000, .state_bytes = 9000}, 3));
+  const Stage large(prop_region({.view_bytes = 9000, .state_bytes = 9000}, 3));
+  // The ring that all share, and one for each player.
+  const std::uint64_t views = std::uint64_t{kFramesRemembered} * (1 + large.game->table().players_max);
+  EXPECT_GE(seat_bytes(*large.game, 3) - seat_bytes(*small.game, 3), views * 8000);
+}
+
 TEST(MemoryLimit, HoldsForPinnedMatchesToo) {
   SmallMachines mesh(3);
   request::Create pinned = mesh.lobby(1);
