@@ -158,6 +158,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [tried-again-raw-sends.md](tried-again-raw-sends.md) | The same for raw sends |
 | [tried-again-explanations.md](tried-again-explanations.md) | The same for explanations, and creation ids on failing disks |
 | [tried-again-fair-window.md](tried-again-fair-window.md) | The same for the fair window |
+| [checks-changed-for-the-region.md](checks-changed-for-the-region.md) | Ten loosened stories counted again, and a narrowed promise that was a regression |
 | [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
 | [card.md](card.md) | Delivering players' packets as a network card would |
 | [fleet-one-command.md](fleet-one-command.md) | A fleet as one command on each machine, and one region on 20 real ones |

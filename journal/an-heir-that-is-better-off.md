@@ -51,3 +51,27 @@ Packets were 0.90 and 0.97 of health. Its own players waited up to 4.3 s, and no
 - A thread's relief from overload is reported as `placement`, and the terms count it as needless.
 - An ailing relay's standbys leave by lot, a quarter each half second, so a few are left after 13 s.
 - No reason to move was deleted, and `handoff.cpp` is longer than it was.
+
+## It broke the promised second (F1831, F1850)
+
+[A review](checks-changed-for-the-region.md) found that a line which loses a fifth was left too late beside full or jittery standbys. A second person found that, on a backbone with 30 ms of jitter, every line is unsteady, so a choked link was never left.
+The promise comes before the launch's terms. A line that was steady lately and now loses with no long queue is broken, and may go to any heir that has cores to offer. And a log that does not commit may go to an unsteady heir.
+
+| Seeds over a second, and the worst | Before these rules | With them | Mended |
+|---|---|---|---|
+| Full standbys, far | 0 of 60, 611 ms | 3, 1,060 | 0, 677 |
+| The same with views of 12 KB | 0 of 6, 460 | 5, 1,664 | 0, 440 |
+| Jittery standbys, near | 0 of 60, 861 | 4, 1,186 | 0, 962 |
+| Jittery standbys, far | 1 of 60, 1,081 | 16, 1,654 | 1, 1,067 |
+| Real relays, a link choked to 0.3 Mbit/s beside that backbone: two runs' longest gaps | 883, 787 | 1,325, 3,490 | 1,111, 981 |
+| The same with a shallow buffer: frames a second, one run | 58 | 26 | 39 |
+
+So the choked link is mended only in part. These failed, by `BusyMachines.WhoseLinesQueueByTurns...`, which allows no flight:
+
+| Try | Flights there | The choked link's gaps |
+|---|---|---|
+| Any line that loses is broken, steady before or not | 10 | |
+| The same, if its queue is under 100 ms | 9 | |
+| An unsteady heir after any player's wait of 600 ms | 4 | |
+| After 400 ms without a commit; 500 | 4; 2 | 885, 1,070; 1,037, 1,105 |
+| After 600 ms without one, whatever the loss | 0 | 1,146, 1,104 |

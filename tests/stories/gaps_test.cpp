@@ -43,7 +43,7 @@ TEST(BadLine, F1831NorDoesItBesideStandbysThatAreFullOrJitter) {
     story.run_for(6s);
     for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
   }
-  EXPECT_LT(to_ms(longest), 2500);
+  EXPECT_LT(to_ms(longest), 1200);
   KNOWN_BUG("F1831") EXPECT_LT(to_ms(longest), 1000);
 }
 
