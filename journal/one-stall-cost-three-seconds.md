@@ -59,7 +59,8 @@ exchange rose from 73% to 87%, and sending fell from 10.4% to 5.6%. The pieces o
 ## F1552: pinning for each batch
 
 An unpinned thread pinned itself for each hand-over, and freed itself afterwards, so that it could wake on another core if its own was taken. Nothing ordinary can take a core from a thread in real time.
-Such a thread now stays pinned for as long as it wakes within 200 µs. `sched_setaffinity` and `sched_getaffinity` fell from 1.7% of the relay to nothing.
+Such a thread [stayed pinned](tried/stay-pinned-through-sleeps.patch) for as long as it woke within 200 µs, and `sched_setaffinity` and `sched_getaffinity` fell from 1.7% of the relay to nothing.
+**That was taken out again** (F1840). A full relay that shared four cores with other real-time threads had 84 to 87% of its frames on time, against 90 to 97% without it.
 
 Out of real time they are still 2%. Staying pinned there risks a wait of a whole slice each time that it proves wrong, so that was not built. Threads that are confined to one core, as in all our measures of a paid core, never paid this.
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "game/calls.h"
+#include "game_host/core_hold.h"
 
 namespace tw {
 namespace {
@@ -232,21 +233,19 @@ class ProcessHost::Tenant final : public Slot {
 /// wake each of the two on a core where the other is not, and whose caches are cold.
 class ProcessHost::Core {
  public:
-  explicit Core(ProcessHost& host) : host_(host) {}
+  Core() = default;
   Core(const Core&) = delete;
-  ~Core() {
-    if (!host_.keeps_core_) host_.hold_.release();
-  }
+  ~Core() { hold_.release(); }
 
   const ChildProcess::Schedule& lend() {
     if (schedule_) return *schedule_;
     const bool real_time = sched_getscheduler(0) == SCHED_FIFO;
-    schedule_ = {host_.hold_.take(), real_time, real_time ? 0 : getpriority(PRIO_PROCESS, 0)};
+    schedule_ = {hold_.take(), real_time, real_time ? 0 : getpriority(PRIO_PROCESS, 0)};
     return *schedule_;
   }
 
  private:
-  ProcessHost& host_;
+  CoreHold hold_;
   std::optional<ChildProcess::Schedule> schedule_;
 };
 
@@ -254,11 +253,6 @@ ProcessHost::ProcessHost(std::function<void()> on_wait, std::size_t children_max
     : on_wait_(std::move(on_wait)), children_max_(children_max), now_(read_clock()) {}
 
 ProcessHost::~ProcessHost() = default;
-
-void ProcessHost::keep_core(bool keeps) {
-  keeps_core_ = keeps;
-  if (!keeps) hold_.release();
-}
 
 std::unique_ptr<GameHost::Slot> ProcessHost::open(const Game& game, Group group) {
   TW_CHECK(game.build() != nullptr);
@@ -342,7 +336,7 @@ Duration ProcessHost::share_of(const Child& child) {
 
 void ProcessHost::run() {
   now_ = read_clock();
-  Core core(*this);
+  Core core;
   for (std::span<Child*> left = busy_; !left.empty();) {
     Family& family = left.front()->family;
     const auto is_kin = [&](const Child* child) { return &child->family == &family; };
@@ -429,7 +423,7 @@ void ProcessHost::await(Tenant& tenant) {
     std::ranges::find(tenant.child->jobs, &tenant, &Child::Job::tenant)->tenant = nullptr;
     tenant.reply({Fate::kLost});
   }
-  for (Core core(*this); tenant.receiver != nullptr;) {
+  for (Core core; tenant.receiver != nullptr;) {
     attend(*tenant.child, now_ + kHoldMax, core);
     if (tenant.receiver != nullptr) tell_of_wait(began);
   }

@@ -8,7 +8,6 @@
 
 #include "game/game_host.h"
 #include "game_host/child_process.h"
-#include "game_host/core_hold.h"
 
 namespace tw {
 
@@ -39,9 +38,6 @@ class ProcessHost final : public GameHost {
   [[nodiscard]] double processes_for_seats() const override {
     return 0.75 * static_cast<double>(children_max_);
   }
-
-  /// Whether the calling thread stays pinned between runs, to the core that it last lent to its children.
-  void keep_core(bool keeps);
 
   [[nodiscard]] const Counters& counters();
 
@@ -81,8 +77,6 @@ class ProcessHost final : public GameHost {
   std::function<void()> on_wait_;
   std::size_t children_max_;
   std::size_t children_ = 0;
-  CoreHold hold_;
-  bool keeps_core_ = false;
   std::map<const Spawner*, std::unique_ptr<Family>> families_;
   std::vector<Child*> busy_;
   std::vector<Child*> chain_;
