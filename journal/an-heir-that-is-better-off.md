@@ -75,3 +75,9 @@ So the choked link is mended only in part. These failed, by `BusyMachines.WhoseL
 | An unsteady heir after any player's wait of 600 ms | 4 | |
 | After 400 ms without a commit; 500 | 4; 2 | 885, 1,070; 1,037, 1,105 |
 | After 600 ms without one, whatever the loss | 0 | 1,146, 1,104 |
+
+## A line that goes bad at the heir
+
+On seed 1808 of the simulator a match moved for its line, and a second later its new authority's line gained 185 ms. The match's memory said that this trouble had come along, so it stayed, and a player did not play for 4.7 s.
+My first guess was the new rule for starving players. Without that rule the run was the same to the byte. A trace of each decision showed a queued line, a steady heir with room, and only the memory in the way.
+The relays' own probes now overrule the memory, if they find the trouble here and not at the heir. The run is unchanged until the match leaves, 0.23 s after that fault began. Handoffs in 2,000 seeds went from 987 to 1,015.
