@@ -86,3 +86,8 @@ The client now reckons a window earlier when its last input was late and the hea
 Used for everybody, it lost three of the checker's own tests. So it applies only where an upper bound on the debt allows it, and an input that was submitted after a verdict still proves its head later.
 
 **The first cheat was no cheat.** Its runs of inputs ended in the writer's spare zeros, so it was refused as too far ahead and gained nothing in every test. A gain of exactly zero, where the allowance should have given some, gave it away.
+
+## A successor may have had the input first
+
+The checker dates a held-back frame by the player's next accepted input, which would have let it see further. On seed 542 that input was accepted after a handoff, by a successor that had had it as a standby.
+So a verdict was dated too early, and a frame that had left 16 ms before it was convicted. Across a change of authority the checker now allows the whole window.

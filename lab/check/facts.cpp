@@ -35,12 +35,12 @@ class DiaryReader {
     const HeldBack held_back(facts_, player_);
     for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) {
       frame.untimed = stay_.untimed;
-      frame.made_by = held_back.made_by(frame.tick);
+      frame.made_by = held_back.made_by(frame.epoch, frame.tick);
       frame.viewers = 1U << player_;
     }
     for (InputFact& input : inputs_) {
       if (const auto& frame = input.judged_with ? input.judged_with : input.next_frame)
-        input.told_by = held_back.made_by(frame->head);
+        input.told_by = held_back.made_by(frame->epoch, frame->head);
     }
     commands_.finish();
     facts_.stays.push_back(stay_);

@@ -26,6 +26,8 @@ HeldBack::HeldBack(const Facts& facts, PlayerIndex player)
       last.repaid_by = std::min(repaid_by, tick + 1 + 2 * allowance_);
     }
     last.stamp = stamp;
+    const auto& frame = input.judged_with ? input.judged_with : input.next_frame;
+    last.told_in = frame ? std::optional(frame->epoch) : std::nullopt;
     accepted_.push_back(last);
   }
 }
@@ -42,11 +44,13 @@ bool HeldBack::may_be_overdrawn(Tick head) const {
          (!accepted_.empty() && accepted_.back().repaid_by - head > allowance_ / 2);
 }
 
-/// Once an input for a later tick has been taken, the player is shown at least that one.
-Tick HeldBack::made_by(Tick head) const {
+/// Once an input for a later tick has been taken, the player is shown at least that one. But a successor may
+/// have had it before the frame's own authority did.
+Tick HeldBack::made_by(Epoch epoch, Tick head) const {
   if (!may_be_overdrawn(head)) return head;
   const auto next = first_after(head);
-  return next == accepted_.end() ? head + window_ : std::clamp(next->taken_by - 1, head, head + window_);
+  if (next == accepted_.end() || next->told_in != epoch) return head + window_;
+  return std::clamp(next->taken_by - 1, head, head + window_);
 }
 
 }  // namespace tw::check

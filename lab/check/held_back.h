@@ -16,13 +16,14 @@ class HeldBack {
   HeldBack(const Facts& facts, PlayerIndex player);
 
   /// The newest head that the match can have had when it made that player a frame with this one.
-  [[nodiscard]] Tick made_by(Tick head) const;
+  [[nodiscard]] Tick made_by(Epoch epoch, Tick head) const;
 
  private:
   struct Accepted {
     Tick stamp;
     Tick taken_by;   ///< It and all before it had come before this tick was due.
     Tick repaid_by;  ///< The player's debt, at the most.
+    std::optional<Epoch> told_in;
   };
 
   [[nodiscard]] std::vector<Accepted>::const_iterator first_after(Tick tick) const;
