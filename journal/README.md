@@ -47,6 +47,7 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [second-game.md](second-game.md) | What writing a second game from the docs showed |
 | [simd-in-the-sdk.md](simd-in-the-sdk.md) | Vectors in games with a heap |
 | [fair-window.md](fair-window.md) | Showing a late player no tick that it can still play |
+| [a-feed-for-the-game.md](a-feed-for-the-game.md) | A design, not built, by which a game could tell its backend |
 | [F1770-who-lagged.md](F1770-who-lagged.md) | What a result says of who lagged, and why |
 
 ## Clients and the wire
@@ -158,6 +159,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [tried-again-raw-sends.md](tried-again-raw-sends.md) | The same for raw sends |
 | [tried-again-explanations.md](tried-again-explanations.md) | The same for explanations, and creation ids on failing disks |
 | [tried-again-fair-window.md](tried-again-fair-window.md) | The same for the fair window |
+| [tried-again-reading-and-trunks.md](tried-again-reading-and-trunks.md) | The same for reading, trunks and pinning |
+| [tried-again-moves.md](tried-again-moves.md) | The same for moves, and what keeps a region from holding |
 | [checks-changed-for-the-region.md](checks-changed-for-the-region.md) | Ten loosened stories counted again, and a narrowed promise that was a regression |
 | [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
 | [card.md](card.md) | Delivering players' packets as a network card would |

@@ -10,7 +10,7 @@ The smallest cluster that answers is still `region.toml`'s 20 machines of 8 core
 
 ## The answers
 
-**No region held, so the launch was not tried.** Two clusters of Zen 4s took 53 core-hours, with one round trip of 20 ms and untrained builds. Each figure is one run. Every result was read back.
+**No region held, so the launch was not tried.** The first two clusters, of Zen 4s, took 53 core-hours, with one round trip of 20 ms and untrained builds. Each figure is one run. Every result was read back.
 
 **1. The relay is no slower than 0.7.0's, and no faster.** At half the load with no faults, for 25 s, one after the other:
 
@@ -26,7 +26,7 @@ So the last estimate was wrong about the machines. But our own rules moved 18 ti
 **2. A full, sound machine** gave 42% of its cores to its seven match threads, 6% to games, 30% to bots and about 10% to its tunnel. No function had over 4% of the match threads' time.
 Each of those threads slept 2,000 to 2,800 times a second. Hosts took about 20% at half load and 10% at full load, so I guessed that they charge for waking. That is not shown.
 
-**3. The moves are mostly mended. The overload is not.**
+**3. Stricter rules stopped most moves, until [they had to be eased](#with-the-promised-second-restored). The overload stayed.**
 
 | | Full load, 71acd346 | Full load, 98fe0472† | Half load, 98fe0472 |
 |---|---|---|---|
@@ -51,3 +51,20 @@ Its heirs fill, their tunnels queue, and they shed too. [A match now leaves only
 
 **The bill** is 72% of the cores at 458 matches a machine, with a tenth more taken by hosts and a quarter of the frames not sent. It must be under 60% with all of them. At half load it is 47%, as it was for 0.7.0.
 With half of the machine-seconds gray, no rule that spares two thirds of a neighbourhood can empty every gray machine. These hosts cannot pass the terms, whatever the relays do.
+
+## With the promised second restored
+
+98fe0472's rules [broke the promised second](an-heir-that-is-better-off.md#it-broke-the-promised-second-f1831-f1850), so a match may again leave a broken or stuck line for any heir. Did the needless moves come back? A third cluster, of Zen 3s, ran 0aa5f055 at half load for 16 core-hours.
+
+| Half load | 33d6e13d, Zen 3 | 98fe0472, Zen 4 | 0aa5f055, Zen 3 |
+|---|---|---|---|
+| Gray machine-seconds | 14% | 47% | 20% |
+| Needless moves | 572, all `placement` | 5 | **482**, of which 477 `line` |
+| Matches that moved over twice for a fault | 532 | 2 | 30 |
+| Waits of a second on sound machines | 3 | 4 | **30** |
+| Resumptions that broke the promise | None | None | **10**, of up to 1.5 s |
+| The longest wait on a gray machine's own wires | 50 s | 15 s | 46 s |
+| Packets after a fault, over health | Up to 1.42 | Up to 0.99 | Up to 1.03 |
+
+**They did, or these machines' tunnels lose more.** One run cannot tell which. And the figure of 5 was flattered: with half of the machines gray, few moves were between two sound ones. Of the 50 moves that the report lists, 39 left one machine within ten seconds.
+A machine's bad second and a line that stays broken still look the same for as long as the promise lets a match wait. [A second person's reading](tried-again-moves.md) of the earlier records has the other causes, by weight.

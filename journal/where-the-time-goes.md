@@ -102,3 +102,26 @@ The largest run since is [one region](one-region.md), a thirteenth of the launch
 
 A creation took 0.21 s at the median and 5.5 s at p99, and an ending 1.8 and 3.0. A wired player's verdict took 79 and 534 ms beyond the round trips.
 The machines were busy, and only regrouping had a long tail. So each needs less to do, and the lab's own 47 cores are part of that.
+
+## After the second speed work
+
+a3e0c0ba's trained build and 0.7.0 ran in turn, six times each, on two EPYC machines whose speeds swung twofold. 29 of the 60 runs were void: 14 of the new build's, and 15 of 0.7.0's. [The manual](../docs/performance.md#what-to-plan-for) has all the others.
+
+| Matches a paid core | Its median over 0.7.0's best | After the first work | The goal | Runs that held; 0.7.0's | Gap at p99, ms |
+|---|---|---|---|---|---|
+| Sockets | 1.11 | 1.09 | 1.4 | 2 of 3; 3 of 3 | 188 to 251 |
+| AF_XDP | 1.10 | 1.08 | 2 | 2 of 3; 2 of 2 | 174 to 207 |
+| `card` | 1.24 | 1.16 | 2 | 1 of 4; 4 of 5 | 190 to 986 |
+| Crates | 1.04 | 1.17 | 1.75 | 1 of 3; 0 of 3 | 204 to 233 |
+| Breach | 1.37 | 1.40 | 1.5 | 2 of 3; 2 of 2 | 127 to 147 |
+
+**Nothing moved beyond the runs' spread, and every goal is still missed.** [The tick's profile is flat](a-tick-by-its-stalls.md), and [the kernel's too](one-stall-cost-three-seconds.md).
+Two runs on `card` had only 73 and 96% of frames on time, with nothing taken by the host. That machine's speed had just doubled, so it may have admitted in a fast spell and played in a slow one. A regression is not ruled out: 71acd346 was not run beside it.
+
+Four void runs had violations. Only their first lines were kept, since those machines return no files.
+
+| Build | Taken by the host | Violation | What it looks like |
+|---|---|---|---|
+| 0.7.0, twice | 19 and 25% | 161 and 21, of which those shown were `fairness` | That release has no such rule |
+| a3e0c0ba, Crates on AF_XDP | 17% | An input that was delivered 141 ms after its tick was due lost that tick | [F343](violations-on-starved-hosts.md) |
+| 0.7.0, Crates on AF_XDP | 5% | "head 1553 of epoch 1 lacks player 5's seq 1539 at tick 1551, which was already acknowledged" | F1860, **not traced**. The checker's rule for that had just changed, and 0.7.0 had never shown it |
