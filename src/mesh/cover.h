@@ -12,7 +12,7 @@ namespace tw {
 /// What a thread's work may come to with a lost site's.
 inline constexpr double kBusyLimit = 0.72;
 /// The most that it can be: for light matches, on a thread that runs in real time.
-inline constexpr double kBusyLimitInRealTime = 0.76;
+inline constexpr double kBusyLimitInRealTime = 0.82;
 /// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
 /// instead.
 inline constexpr double kBusyOpen = 0.5;
