@@ -85,7 +85,21 @@ A run on a86f02eb found [F1200](F1200-a-deferred-input-was-stepped.md).
 
 ## Seeds
 
-Each is `tidewater-lab sim --seed N`, with its option, at the commit that [the manual](../docs/verification.md#what-still-fails) gives. In all four that lost a tick the heir had restarted (F641), and 721007617 and 721014060 were
+These fresh seeds ran at commit 5cd91f36, or 33b580d1 for the last three columns. None lost an acknowledged input, a saved result or a recording, or forked a history.
+
+| | Plain | `--entries` | `--joined` | `--world` |
+|---|---|---|---|---|
+| First seed | 720000000 | 721000000 | 722000000 | 723000000 |
+| Seeds | 50,000 | 20,000 | 20,000 | 20,000 |
+| **Failed** | **4** | **8** | **2** | **7** |
+| A timely input lost its tick (F641) | 2 | | | 2 |
+| Convicted wrongly, by checks that are now mended | | 2 | | |
+| Resumed after 1.0 to 1.9 s (K21) | 1 | 2 | 2 | 2 |
+| Resumed after 7.3 s, on a very bad line (K21) | | | | 1 |
+| Too few frames after the healing (K29) | | 4 | | |
+| Too much traffic then (K29) | 1 | | | 2 |
+
+Each below is `tidewater-lab sim --seed N`, with its option. In all four that lost a tick the heir had restarted (F641), and 721007617 and 721014060 were
 the auditor's mistakes: see [F1211](F1211-timely-inputs-that-nobody-had-traced.md). The rest were not traced to a cause.
 
 ```

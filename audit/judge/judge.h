@@ -1,4 +1,4 @@
-// Holds a record to the promises. docs/audit.md lists the checks by the names used here.
+// Holds a record to the promises. audit/README.md lists the checks by the names used here.
 #pragma once
 
 #include <map>
