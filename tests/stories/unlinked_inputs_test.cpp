@@ -61,6 +61,32 @@ TEST(UnlinkedInputs, F641KeepTheirTicksAtAnHeirThatTheirPlayerCannotHear) {
   }
 }
 
+TEST(UnlinkedInputs, F1861OfANewTicketAreOpenedByAStandbyThatHasNotHeardOfIt) {
+  for (const int reissues : {1, 2}) {
+    UnlinkedStage stage;
+    const Node authority = stage.seat(stage.match, 0);
+    const Node behind = stage.seat(stage.match, 1);
+    stage.guests[0].runs = false;
+    fault::cut(stage, authority, behind, 1500ms, fault::Way::kOutOnly);
+    Reply reply;
+    for (std::uint8_t number = 1; number <= reissues; ++number) {
+      reply = stage.ask(authority,
+                        request::Order{stage.match, {.key = {number}, .kind = BackendOrder::Kind::kReissue}});
+    }
+    const Guest& guest = stage.guests.emplace_back(stage, std::get<reply::Applied>(reply).ticket.value());
+    fault::cut(stage, behind, guest.node(), 2s, fault::Way::kOutOnly);
+    stage.run_for(100ms);
+    fault::isolate(stage, guest.node(), 500ms, fault::From::kAll, fault::Way::kInOnly);
+    stage.run_for(500ms);
+
+    ASSERT_THAT(stage.unlinked, testing::Contains(testing::Truly([&](const Datagram& datagram) {
+                  return node_of(datagram.to) == behind;
+                })));
+    const auto status = std::get<reply::Status>(stage.ask(behind, request::Status{}));
+    for (const auto& shard : status.shards) EXPECT_EQ(shard.counters.bad_datagrams, 0) << reissues;
+  }
+}
+
 TEST(UnlinkedInputs, AreNotSentInHealthOrForABlipAndFewInATakeover) {
   UnlinkedStage stage;
   stage.run_for(30s);

@@ -30,7 +30,7 @@ UnlinkedInputs::UnlinkedInputs(ShardContext& context, MatchTable& matches, Ingre
                                std::uint64_t salt)
     : context_(context), matches_(matches), ingress_(ingress), needed_(kUnlinkedRate, kUnlinkedShare, salt) {}
 
-/// As with a Hello, a forgery costs one try for each secret, and takes nothing from those who need the
+/// As with a Hello, a forgery costs two tries for each secret, and takes nothing from those who need the
 /// budget.
 void UnlinkedInputs::receive(const Received& datagram) {
   ShardCounters& counters = context_.counters;
@@ -38,24 +38,29 @@ void UnlinkedInputs::receive(const Received& datagram) {
   if (!header || header->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
   const LocalMatch* const local = matches_.find(header->match);
   if (local == nullptr || !local->seat) return;
-  const bool is_twin = std::ranges::any_of(local->links, [&](const Link* link) {
-    return link->proven && link->hello.player == header->player &&
-           link->hello.connection == header->connection;
-  });
+  TicketNumber known = local->seat->pass(header->player).ticket;
+  bool is_twin = false;
+  for (const Link* const link : local->links) {
+    if (link->hello.player != header->player || link->hello.connection != header->connection) continue;
+    is_twin |= link->proven;
+    known = std::max(known, link->ticket);
+  }
   if (is_twin && !twins_.take(kUnlinkedRate, datagram.arrival)) return void(++counters.duplicate_datagrams);
 
   const Mesh& mesh = context_.mesh();
-  const TicketNumber ticket = local->seat->pass(header->player).ticket;
-  for (const std::optional<Secret>& secret : {std::optional(mesh.secret), mesh.other_secret}) {
-    if (!secret) continue;
-    const Secret key = player_key(*secret, header->match, header->player, ticket);
-    const std::optional<Bytes> message = open_unlinked(datagram.bytes, key);
-    if (!message) continue;
-    if (!is_twin && !needed_.take(key, datagram.arrival)) return void(++counters.throttled_datagrams);
-    const between::Up up{header->match,      header->player,   ticket,
-                         header->connection, Ingress::kNoLink, *message};
-    pass_on(*local, up);
-    return ingress_.receive_unproven(up, datagram.arrival);
+  // A player can have a new ticket before this seat has learned that its order was committed.
+  for (const TicketNumber ticket : {known, static_cast<TicketNumber>(known + 1)}) {
+    for (const std::optional<Secret>& secret : {std::optional(mesh.secret), mesh.other_secret}) {
+      if (!secret) continue;
+      const Secret key = player_key(*secret, header->match, header->player, ticket);
+      const std::optional<Bytes> message = open_unlinked(datagram.bytes, key);
+      if (!message) continue;
+      if (!is_twin && !needed_.take(key, datagram.arrival)) return void(++counters.throttled_datagrams);
+      const between::Up up{header->match,      header->player,   ticket,
+                           header->connection, Ingress::kNoLink, *message};
+      pass_on(*local, up);
+      return ingress_.receive_unproven(up, datagram.arrival);
+    }
   }
   ++counters.bad_datagrams;
 }
