@@ -16,3 +16,8 @@ What is left: a standby that is two orders behind for one place, and has no link
 
 The fourth seed, 800014050, is at the window's edge. The heir had restarted, so it could not read the linked copy, which came 148 ms late. The unlinked copy came 3 ms after it, and was rightly refused.
 The auditor dates an input by its first copy, readable or not, so that it can see F641 at all. I left it that strict.
+
+## A false conviction in the same sweep (F1862)
+
+Seeds 800040702 and 800044499 convicted a relay of showing a late player its own tick. Both play at 30 Hz, and had a pause of 1.7 s. Lateness is free until a second after play resumes, and a pause lasts up to 52 ticks.
+The checker allowed 2 s from the successor's first head, which is too little under about 60 Hz. It now allows a window, those 52 ticks and a second. That is 121 ticks for 120 at 60 Hz, looser below that, and stricter above.

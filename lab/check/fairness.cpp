@@ -8,9 +8,6 @@
 namespace tw::check {
 namespace {
 
-/// Lateness is free for a second from a new authority's start, which its first frame may follow or precede.
-constexpr std::int64_t kExcusedSeconds = 2;
-
 /// The ticks around each change of authority.
 class Changes {
  public:
@@ -18,7 +15,9 @@ class Changes {
     std::map<Epoch, std::pair<Tick, Tick>> heads;
     for (const Sight& frame : facts.provisional)
       heads.try_emplace(frame.epoch, frame.tick, frame.tick).first->second.second = frame.tick;
-    const std::int64_t margin = kExcusedSeconds * facts.tick_rate();
+    // Lateness is free until a second after the pause. A first frame may be held back by a window, from a
+    // head that has yet to play through that pause.
+    const std::int64_t margin = facts.window() + kOutageTicksMax + facts.tick_rate();
     Tick last_seen;
     for (const auto& [epoch, seen] : heads) {
       // The inherited log may end as far back as a clock can run ahead of its commits.
