@@ -24,5 +24,17 @@ TEST(TheResult, WaitsForNoSeatThatLeftInADrain) {
   EXPECT_TRUE(match.result().value().checked);
 }
 
+TEST(TheResult, F1851WaitsOnlyBrieflyForASecondStandby) {
+  Story story;
+  MatchPlan plan = wired(2);
+  plan.sites = {"a", "b", "c"};
+  Fixture& match = story.play(plan);
+  fault::kill_games(story, 2, 3s);
+  match.end();
+  EXPECT_TRUE(story.run_until([&] { return match.players[0]->experience().saw_final; }, 700ms));
+  story.conclude();
+  EXPECT_TRUE(match.result().value().checked);
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kAskPeriod = 30ms;
 /// From when the final tick is sealed. A standby on checkpoints has two seconds of play to replay.
 constexpr Duration kAnswerPatience = 1s;
+/// From when the answers so far make the result checked. One more could only dissent, and players are
+/// waiting.
+constexpr Duration kDissentPatience = 250ms;
 
 /// A seat may still speak of an ending that was never committed.
 bool tells_the_outcome(const Ledger& ledger, const checkpoint::Verified& said) {
@@ -31,7 +34,8 @@ void Verification::review(Instant now) {
   weigh_testimony();
   if (!ledger.ending() || referee_.aborted()) return;
 
-  if (ledger.awaits_result()) give_up_at_ = std::min(give_up_at_, now + kAnswerPatience);
+  if (ledger.awaits_result())
+    give_up_at_ = std::min(give_up_at_, now + (is_borne_out() ? kDissentPatience : kAnswerPatience));
   const bool awaited = std::ranges::any_of(leader_.standbys(), [&](const Leader::Standby& standby) {
     return !standby.peer->is_silent() && standby.is_heard(leader_.quorum_heard_at()) &&
            !has_answered(standby.id);
@@ -55,6 +59,15 @@ void Verification::weigh_testimony() {
     if (tells_the_outcome(referee_.ledger(), said) && said.after < said.through)
       referee_.note_outcome(*said.outcome);
   }
+}
+
+bool Verification::is_borne_out() const {
+  const Ledger& ledger = referee_.ledger();
+  const auto has_replayed_the_end = [&](const CommittedState::Testimony& each) {
+    return tells_the_outcome(ledger, each.said) && each.said.after < each.said.through;
+  };
+  return ledger.checked() + 1 >= ledger.sealed() &&
+         std::ranges::any_of(state_.testimony(), has_replayed_the_end);
 }
 
 bool Verification::has_answered(SeatId seat) const {

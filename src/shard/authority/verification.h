@@ -18,6 +18,8 @@ class Verification {
   void review(Instant now);
 
  private:
+  /// Others have replayed every tick, and told an outcome.
+  [[nodiscard]] bool is_borne_out() const;
   [[nodiscard]] bool has_answered(SeatId seat) const;
   void ask(Tick final_tick);
   void weigh_testimony();
