@@ -134,6 +134,8 @@ void MockShards::lead(Match& match, RelayId successor) {
   if (match.authority() != kNoRelay) tell(match, report::NotLeading{match.whereabouts.match});
   std::iter_swap(seats.begin(), std::ranges::find(seats, successor));
   ++match.whereabouts.epoch;
+  match.moved_at = world_.now();
+  match.was_sent_here = false;
   if (const auto& view = relays_.at(successor).view) match.far = is_far(match.spec, *view);
   match.reported_at = kLongAgo;
 }
@@ -157,10 +159,13 @@ void MockShards::place(Match& match) {
   const std::size_t seated = seats.size();
   const auto placing = [&] {
     const bool lost_a_seat = !std::all_of(seats.begin() + 1, seats.end(), willing);
-    return Placing{*host.view,  match.whereabouts.match,
-                   match.spec,  standbys,
-                   {},          world_.now(),
-                   lost_a_seat, &host.recruits[host.view->me().port_for(match.whereabouts.match)]};
+    Placing where{*host.view,  match.whereabouts.match,
+                  match.spec,  standbys,
+                  {},          world_.now(),
+                  lost_a_seat, &host.recruits[host.view->me().port_for(match.whereabouts.match)]};
+    where.tenure = world_.now() - match.moved_at;
+    where.was_sent_here = match.was_sent_here;
+    return where;
   };
   const auto seat = [&](std::optional<RelayId> id) {
     if (!id || !willing(*id)) return false;
@@ -179,7 +184,9 @@ void MockShards::place(Match& match) {
   }
   if (seat(successor)) {
     ++match.handoffs;
-    return lead(match, *successor);
+    lead(match, *successor);
+    match.was_sent_here = true;
+    return;
   }
 
   std::vector<RelayId> kept = rank_standbys(placing());

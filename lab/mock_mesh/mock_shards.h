@@ -26,7 +26,9 @@ class MockShards {
     int handoffs = 0;
     int takeovers = 0;
     std::optional<MatchDate> ended{};
-    bool far = false;  ///< It is led from beyond the region of its best site.
+    bool far = false;              ///< It is led from beyond the region of its best site.
+    Instant moved_at = joined_at;  ///< Until it first does, about when it was born.
+    bool was_sent_here = false;
 
     [[nodiscard]] RelayId authority() const { return whereabouts.seats.front(); }
   };

@@ -78,14 +78,14 @@ Entrant draw_entrant(Dice& dice, const Place& near) {
 }
 
 MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
-  const Place& home = layout.sites[dice.below(layout.sites.size())].place;
+  const Layout::Site& home = layout.sites[dice.below(layout.sites.size())];
   MatchPlan plan;
   if (layout.sites[0].entries > 0) plan.entries = {"a"};
   const bool crowded = layout.rules.further_pages() > 0;
   const bool largest_inputs = dice.chance(crowded ? 0.5 : 0.05);
   plan.entrants.resize(crowded ? layout.rules.players_max : one_of(dice, {1U, 2U, 2U, 2U, 3U, 3U, 6U}));
   for (Entrant& entrant : plan.entrants) {
-    entrant = draw_entrant(dice, home);
+    entrant = draw_entrant(dice, home.place);
     entrant.habits.fills_inputs = largest_inputs;
     if (largest_inputs) entrant.habits.input_bytes_max = TW_INPUT_BYTES_MAX;
     if (!layout.rules.shares_world) continue;
@@ -100,6 +100,9 @@ MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
                                                  layout.rules.tick_rate / 1000);
   }
   if (dice.chance(0.1)) plan.pin = "a";
+  // Every other match prefers the last relay of its players' site.
+  if (const int relays = home.relays - home.entries; plan.entrants.size() % 2 == 0)
+    plan.prefer = fmt::format("{}{}", static_cast<char>('a' + (&home - layout.sites.data())), relays);
   draw_player_lines(dice, layout, plan);
   return plan;
 }

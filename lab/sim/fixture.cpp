@@ -57,6 +57,8 @@ void Fixture::request() {
   }
   create.reference = "simulated";
   create.sites = plan_.sites;
+  create.prefer = plan_.prefer;
+  create.ways_in = {plan_.entries.begin(), plan_.entries.end()};
   create.record = plan_.record;
   if (plan_.key) create.once = request::Create::Once{{*plan_.key}};
   Machine& asked = plan_.via ? *world_.machines[*plan_.via] : any_machine();

@@ -67,6 +67,7 @@ struct MatchPlan {
   std::optional<std::uint8_t> key{};   ///< The backend goes on repeating its request, with this key.
   std::optional<Node>
       via{};  ///< The relay that it asks to create the match. By default any, even a dead one.
+  std::string prefer{};
 };
 
 }  // namespace tw::sim

@@ -84,8 +84,10 @@ void read_players(const JsonObject& match, const MeshView& view, Creation& creat
              has_trips ? read_round_trips(player, mesh, creation.ignored_sites, misfit) : MeasuredTrips{},
          .open = open});
     creation.near.push_back(nearest_first(creation.request.players.back().rtt_ms));
-    if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect, misfit));
-        wish && has_trips) {
+    auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect, misfit));
+    if (wish) creation.request.ways_in.insert(wish->named.begin(), wish->named.end());
+    if (!open && (!wish || wish->named.empty())) creation.request.ways_in.emplace();
+    if (wish && has_trips) {
       wish->near = creation.near.back();
       creation.request.entry_sites.insert(control::first_entry_site(*wish, view));
     }

@@ -47,9 +47,11 @@ struct Create {
   std::vector<Player> players;
   std::string pin;  ///< If not empty, a site that leads the match while it is up, whatever its load.
   std::vector<std::string> sites;  ///< If not empty, no other site ever has a seat.
-  std::string prefer;              ///< If not empty, a relay that is asked before the others of its site.
+  std::string prefer;              ///< If not empty, a relay that leads before the others of its site.
   bool record = false;
   std::set<std::string> entry_sites;  ///< Those whose entry relays its players will come in by.
+  /// All that its players' `entries` name, and an empty name for a player who has no such list.
+  std::set<std::string> ways_in;
 
   struct Once {
     CreationKey key{};

@@ -28,6 +28,8 @@ struct Placing {
   /// The part of its thread's cycle, from 0 up to 1, on whose beat the match ticks. Only if matches are
   /// spread over all of that.
   std::optional<std::pair<double, double>> beat{};
+  Duration tenure{};           ///< For how long we have led it.
+  bool was_sent_here = false;  ///< By choice: it was not born here, and fled no trouble.
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.
@@ -47,9 +49,9 @@ std::vector<RelayId> rank_standbys(const Placing& placing);
 /// seats should be put in the order of rank_standbys(). Only enough matches are told so to end the excess.
 bool heir_is_overbooked(const Placing& placing, RelayId first_heir);
 
-/// A relay, perhaps a standby, that serves these players clearly better than we do, has room, and has
-/// been well for long enough that the match will not flap. Or, while the match's thread is overloaded,
-/// the next best with room. Few matches get an answer at once, so that they do not swamp it.
+/// A relay, perhaps a standby, that the match prefers or that serves its players clearly better than we do,
+/// has room, and has been well for long enough that the match will not flap. Or, while the match's thread is
+/// overloaded, the next best with room. Few matches get an answer at once, so that they do not swamp it.
 std::optional<RelayId> better_authority(const Placing& placing);
 
 /// A relay that would make a clearly better standby than the worst of `standbys`, or that has room to

@@ -71,7 +71,11 @@ bool Placer::our_turn(double share) const {
 double Placer::share_for(const Relay& target, Move move) const {
   const RelayLoad& theirs = view_.of(target).load;
   double matches = theirs.free_millicores / (match_millicores() + 0.001);
-  if (!uses_reserve(move)) matches = std::min<double>(matches, theirs.room);
+  if (move == Move::kWithinSite) {
+    matches = theirs.spare_millicores() / (match_millicores() + 0.001);
+  } else if (!uses_reserve(move)) {
+    matches = std::min<double>(matches, theirs.room);
+  }
   return matches / (2.0 * view_.of(me_).load.leading + 1);
 }
 

@@ -114,7 +114,7 @@ class Placer {
   [[nodiscard]] bool is_misplaced(const Relay& standby) const;
   [[nodiscard]] RelayId least_useful_standby() const;
 
-  enum class Move : std::uint8_t { kPinned, kBetterSite, kRelief, kLinkRelief };
+  enum class Move : std::uint8_t { kPinned, kBetterSite, kWithinSite, kRelief, kLinkRelief };
   [[nodiscard]] bool uses_reserve(Move move) const {
     return move >= Move::kRelief || view_.of(me_).load.pressed;
   }
@@ -123,6 +123,8 @@ class Placer {
   [[nodiscard]] const Relay* leader_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* relief() const;
   [[nodiscard]] std::optional<SiteIndex> home() const;
+  [[nodiscard]] const Relay* preferred_at(SiteIndex site) const;
+  [[nodiscard]] bool keeps_preference(SiteIndex site) const;
 
   [[nodiscard]] int lag_ms(SiteIndex site) const;
   [[nodiscard]] bool clearly_better(SiteIndex site) const;

@@ -11,6 +11,9 @@ constexpr Duration kRespite = 5s;
 constexpr Duration kHomecoming = 4s;
 /// Others may be sending it matches too.
 constexpr double kMatchesOfRoomMin = 2;
+/// Away from its site, a match waits this long for the relay that it prefers before another there will do.
+/// That outlasts a restart, and a first quarantine.
+constexpr Duration kWaitForPreferred = 2min;
 
 }  // namespace
 
@@ -24,7 +27,11 @@ bool Placer::welcomes(const Relay& relay, Move move) const {
   // When links are the limit, every relay may be pressed. One that has room is better off all the same.
   if (move == Move::kLinkRelief)
     return condition.load.free_millicores > kMatchesOfRoomMin * match_millicores();
-  return placing_.now >= condition.pressed_at + kRespite && (uses_reserve(move) || condition.load.room > 0);
+  if (placing_.now < condition.pressed_at + kRespite) return false;
+  // Its `room` also counts what others could inherit from the site, which such a move leaves as it is.
+  if (move == Move::kWithinSite)
+    return condition.load.spare_millicores() > kMatchesOfRoomMin * match_millicores();
+  return uses_reserve(move) || condition.load.room > 0;
 }
 
 /// A group has one seat on a site, so if it has one there already, it is that relay or none. Only a pin takes
@@ -81,17 +88,45 @@ std::optional<SiteIndex> Placer::home() const {
   return site;
 }
 
+/// By name, since a joined relay comes back with another id.
+const Relay* Placer::preferred_at(SiteIndex site) const {
+  const std::vector<const Relay*>& relays = view_.site_relays[site];
+  const auto found = std::ranges::find(relays, placing_.spec.preferred_relay, &Relay::name);
+  return found != relays.end() ? *found : nullptr;
+}
+
+/// Outside the match's cell it would gain a peer for each seat. One that the mesh has forgotten may come
+/// back. And a match that has settled for a mate of it stays there.
+bool Placer::keeps_preference(SiteIndex site) const {
+  if (placing_.spec.preferred_relay.empty() || (site == me_.site && placing_.was_sent_here)) return false;
+  const Relay* const preferred = preferred_at(site);
+  return preferred == nullptr || (preferred != &me_ && cell_.has(preferred->id));
+}
+
 /// A match that cannot be at home stays where it is. Any site on the way would be one more move, and after
-/// each fault nearby another would seem the best.
+/// each fault nearby another would seem the best. So would a mate of the relay that it prefers.
 const Relay* Placer::better_authority() const {
   const std::optional<SiteIndex> site = home();
-  const bool pinned = site && mesh_.sites[*site].name == placing_.spec.pinned_site;
-  if (pinned && site == me_.site)
-    return view_.shedding.ailing && our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
-  const Move move = pinned ? Move::kPinned : Move::kBetterSite;
-  const Relay* const leader = site && clearly_better(*site) ? leader_at(*site, move) : nullptr;
-  if (leader == nullptr) return relief();
-  return our_turn(pinned ? 1 : share_for(*leader, move)) ? leader : nullptr;
+  if (!site) return relief();
+  const bool pinned = mesh_.sites[*site].name == placing_.spec.pinned_site;
+  const bool is_at_site = site == me_.site;
+  if (pinned && is_at_site && view_.shedding.ailing)
+    return our_turn(1) ? leader_at(me_.site, Move::kPinned) : nullptr;
+
+  const Move move = is_at_site ? Move::kWithinSite : pinned ? Move::kPinned : Move::kBetterSite;
+  const auto in_turn = [&](const Relay* leader) {
+    return our_turn(move == Move::kPinned ? 1 : share_for(*leader, move)) ? leader : nullptr;
+  };
+  const bool prefers = keeps_preference(*site);
+  // A handoff needs a steady line, so without one it would be seated in vain.
+  if (const Relay* const preferred = prefers ? preferred_at(*site) : nullptr;
+      preferred != nullptr && welcomes(*preferred, move) &&
+      view_.of(*preferred).load.symptoms.usual_line_pct == 0)
+    return in_turn(preferred);
+  if (pinned && is_at_site) return nullptr;
+  const bool waits = prefers && !pinned && placing_.tenure < kWaitForPreferred;
+  const Relay* const leader = !waits && clearly_better(*site) ? leader_at(*site, move) : nullptr;
+  return leader != nullptr ? in_turn(leader) : relief();
 }
 
 }  // namespace tw::placer

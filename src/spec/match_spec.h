@@ -49,6 +49,7 @@ struct MatchSpec {
   std::uint32_t empty_timeout_s = kUsualEmptyTimeoutS;
   std::optional<CreationKey> key{};  ///< Of the request that it was founded for, which may get another match.
   std::uint8_t seats_when_born = 0;  ///< The size of its whole group then, if it has `allowed_sites`.
+  std::string preferred_relay{};  ///< If not empty, the one at its pin or its best site that is to lead it.
 
   [[nodiscard]] bool allows(const std::string& site) const {
     return allowed_sites.empty() || std::ranges::count(allowed_sites, site) != 0;
@@ -60,6 +61,7 @@ struct MatchSpec {
     marked_part(io, 2, empty_timeout_s != kUsualEmptyTimeoutS, empty_timeout_s, kUsualEmptyTimeoutS);
     marked_part(io, 3, key.has_value(), key);
     marked_part(io, 7, seats_when_born != 0, seats_when_born);
+    marked_part(io, 8, !preferred_relay.empty(), preferred_relay);
     io.require(player_names.size() == setup.players.size());
   }
 };

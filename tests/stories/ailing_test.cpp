@@ -214,6 +214,26 @@ TEST(AnAilingRelay, KeepsAMatchWhosePlayersCanReachNoOther) {
   fleet.finish();
 }
 
+TEST(AnAilingRelay, FoundsAMatchThatPrefersItOnlyIfItsPlayersAreToComeByItsMachine) {
+  Fleet fleet;
+  fleet.steal({2}, kNever, 0.25);
+  fleet.run_for(kEscape);
+  ASSERT_THAT(fleet.ailing(), ElementsAre(2));
+  MatchPlan plan = fleet.plan_at(1);
+  plan.prefer = "b1";
+  plan.entries = {"b1", "a2"};
+  EXPECT_NE(fleet.play(plan).roll().authorities().begin()->second, 2);
+
+  plan.entries = {"b1"};
+  const Fixture& match = fleet.host(plan);
+  ASSERT_TRUE(fleet.run_until([&] { return match.is_created(); }, 5s));
+  EXPECT_EQ(match.authority(), 2);
+  // These can reach other entry relays after all.
+  fleet.run_for(kEscape);
+  EXPECT_NE(match.authority(), 2);
+  fleet.finish();
+}
+
 TEST(AnAilingRelay, KeepsTheMatchesThatOutstayedItsSymptoms) {
   Fleet fleet(region());
   MatchPlan plan = fleet.plan_at(1);

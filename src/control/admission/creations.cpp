@@ -29,6 +29,14 @@ bool is_guest_at(SiteIndex site, const Lobby& lobby, const MeshView& view) {
          !view.cells->share_a_region(*own, site);
 }
 
+/// Players who come by an ailing machine would take its trouble along to any other, and add a trunk to it.
+/// But not that of its clock.
+bool is_shunned(const Relay& relay, const Lobby& lobby, const MeshView& view) {
+  const RelayLoad& load = view.of(relay).load;
+  const bool is_needed = lobby.is_captive && relay.name == lobby.preferred_relay;
+  return load.is_ailing() && (!is_needed || load.symptoms.ailment == Ailment::kClock);
+}
+
 /// Whether most relays of some site in the match's region are unsure of their room. Any site counts, since
 /// the others must cover it.
 bool is_unsettled(const Lobby& lobby, const MeshView& view) {
@@ -116,7 +124,7 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
   for (const Relay* relay : view.site_relays[*site]) {
     const RelayCondition& condition = view.of(*relay);
     if (!condition.can_host(creation.lobby.spec.game) || creation.tried.contains(relay->id)) continue;
-    if (condition.load.is_ailing() != ailing) continue;
+    if (is_shunned(*relay, creation.lobby, view) != ailing) continue;
     if (guest && (condition.load.no_guests || creation.refusals_abroad == kRefusalsTelling)) {
       creation.met_full = true;
       continue;
@@ -138,7 +146,8 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
   return winner;
 }
 
-/// An ailing relay founds only a match that no other may: one pinned to its site, or limited to such sites.
+/// A relay that is shunned founds only a match that no other may: one pinned to its site, or limited to such
+/// sites.
 const Relay* Creations::choose(Creation& creation) {
   for (const bool ailing : {false, true}) {
     if (const Relay* pinned = choose_at(creation.lobby.spec.pinned_site, creation, ailing)) return pinned;

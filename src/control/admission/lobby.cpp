@@ -127,6 +127,19 @@ std::string own_site(const Lobby& lobby, const MeshView& view) {
   return {};
 }
 
+void note_preference(const request::Create& request, const Mesh& mesh, Lobby& lobby) {
+  const auto preferred = std::ranges::find(mesh.relays, request.prefer, &Relay::name);
+  if (preferred == mesh.relays.end() || preferred->entry || lobby.sites.empty()) return;
+  if (mesh.sites[preferred->site].name != (request.pin.empty() ? lobby.sites.front().site : request.pin))
+    return;
+  lobby.spec.preferred_relay = request.prefer;
+  const auto is_on_its_machine = [&](const std::string& name) {
+    const auto way = std::ranges::find(mesh.relays, name, &Relay::name);
+    return way != mesh.relays.end() && way->shares_machine(*preferred);
+  };
+  lobby.is_captive = !request.ways_in.empty() && std::ranges::all_of(request.ways_in, is_on_its_machine);
+}
+
 }  // namespace
 
 Lobby lobby_of(const request::Create& request, const MeshView& view) {
@@ -151,6 +164,7 @@ Lobby lobby_of(const request::Create& request, const MeshView& view) {
   }
   lobby.entry_sites.assign(request.entry_sites.begin(), request.entry_sites.end());
   spec.pinned_site = request.pin;
+  note_preference(request, *view.mesh, lobby);
   return lobby;
 }
 

@@ -23,7 +23,8 @@ struct Lobby {
   /// the match is a guest.
   std::string own_site;
   std::vector<std::string> entry_sites;
-  std::string preferred_relay;
+  std::string preferred_relay;  ///< At any site. The spec has it only if that is the match's home.
+  bool is_captive = false;      ///< Its players are all to come in by that relay's machine.
   bool record = false;
 };
 

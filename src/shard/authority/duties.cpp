@@ -58,6 +58,8 @@ void Duties::begin_serving(const Accession& accession, Instant now) {
   if (accession.kind == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
     membership_.note_troubled(accession.predecessor, now);
     unannounced_ = true;
+  } else if (accession.kind == Kind::kInherited && group_.release().cause == seat::Release::Cause::kHandoff) {
+    membership_.note_sent_here();
   }
   report_whereabouts(now);
 }

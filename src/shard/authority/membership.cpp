@@ -157,6 +157,8 @@ Placing Membership::placing(Instant now, Grade worst) {
   if (troubled_.relay != kNoRelay) avoiding_.push_back(troubled_.relay);
   Placing where{*context_.view, charter_.id,        charter_.spec, staying_, avoiding_, now,
                 !lost_.empty(), &context_.recruits, kNoRelay,      refusers_};
+  where.tenure = now - began_;
+  where.was_sent_here = was_sent_here_;
   if (context_.beat_loads.uses_every_beat()) {
     const auto beat = static_cast<double>(beat_in_cycle(clock_.due(clock_.tick_at(now))));
     where.beat = {beat / kBeatsPerCycle, (beat + 1) / kBeatsPerCycle};

@@ -24,6 +24,7 @@ class Membership {
         group_(group),
         leader_(leader),
         clock_(clock),
+        began_(now),
         heard_until_(now),
         whole_at_(now),
         unborn_(group.epoch() == Epoch{1} && group_size(context.mesh(), charter.spec) > 1) {}
@@ -35,6 +36,8 @@ class Membership {
   void hear_reply(RelayId from, const between::Reply& reply, Instant now);
   /// The match has left this relay for its trouble. For a while it gets a seat only if no other can.
   void note_troubled(RelayId relay, Instant now);
+  /// The match was handed to us by choice.
+  void note_sent_here() { was_sent_here_ = true; }
   [[nodiscard]] bool avoids(RelayId relay) const {
     return relay == troubled_.relay || std::ranges::count(avoided_, relay, &Timed::relay) != 0;
   }
@@ -70,6 +73,9 @@ class Membership {
 
   [[nodiscard]] bool is_pinned_here() const {
     return context_.mesh().sites[context_.view->me().site].name == charter_.spec.pinned_site;
+  }
+  [[nodiscard]] bool is_preferred_here() const {
+    return context_.view->me().name == charter_.spec.preferred_relay;
   }
 
  private:
@@ -176,6 +182,8 @@ class Membership {
   const Group& group_;
   Leader& leader_;
   const MatchClock& clock_;
+  Instant began_;
+  bool was_sent_here_ = false;
   Instant heard_until_;
   Instant whole_at_;  ///< When the group last was, or else when this authority took office.
   bool unborn_;
