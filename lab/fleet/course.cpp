@@ -1,5 +1,7 @@
 #include "lab/fleet/course.h"
 
+#include <ranges>
+
 #include "crypto/keys.h"
 #include "net/clock.h"
 
@@ -32,6 +34,14 @@ bool failed_alone(const Circumstances& around, RelayNumber relay, Instant wait_b
     failed |= is_its_failure && !was_replaced;
   }
   return failed;
+}
+
+/// Those that are told as one are alike in that, unless a fault missed its time. Then one convicts them all.
+bool failed_alone(const Circumstances& around, RelayNumber relay, const Standstill& standstill) {
+  const Instant first = standstill.wait.from;
+  return std::ranges::any_of(around.strikes, [&](const Strike& strike) {
+    return failed_alone(around, relay, std::clamp(strike.from, first, first + standstill.spread));
+  });
 }
 
 std::vector<Standstill> standstills_of(const MatchRecord& record, const Experience& player) {
@@ -149,29 +159,35 @@ void Course::judge(const Circumstances& around, Figures& figures) const {
 }
 
 std::vector<check::Violation> Course::late_resumptions(const Circumstances& around) const {
+  std::multimap<std::pair<std::string_view, std::uint32_t>, const Succession*> by_epoch;
+  for (const Succession& one : successions) by_epoch.insert({{one.match, one.epoch}, &one});
+  const auto successions_to = [&](const auto& wait) {
+    const auto [first, end] = by_epoch.equal_range({wait.match, wait.epoch});
+    return std::ranges::subrange(first, end) | std::views::values;
+  };
   std::vector<check::Violation> late;
   for (const Changeover& change : changeovers) {
     if (change.gap <= kResumeMax || change.far_flung) continue;
-    const auto was_owed = [&](const Succession& succession) {
-      return succession.epoch == change.epoch && succession.match == change.match && !succession.handoff &&
-             failed_alone(around, succession.predecessor, change.at - change.gap);
+    const auto was_owed = [&](const Succession* succession) {
+      return !succession->handoff && failed_alone(around, succession->predecessor, change.at - change.gap);
     };
-    if (std::ranges::none_of(successions, was_owed)) continue;
+    if (std::ranges::none_of(successions_to(change), was_owed)) continue;
     late.push_back({check::Promise::kSavedAndResumed, parse_match_id(change.match).value_or(MatchId{}),
                     fmt::format("after the authority failed, a wired player waited {} ms for epoch {}",
                                 to_ms(change.gap), change.epoch)});
   }
   for (const Standstill& standstill : standstills) {
-    const auto succession = std::ranges::find_if(successions, [&](const Succession& one) {
-      return one.epoch == standstill.epoch && one.match == standstill.match;
-    });
-    if (succession == successions.end() && standstill.epoch != 1) continue;
-    const RelayNumber authority = standstill.epoch == 1 ? standstill.first_authority : succession->successor;
-    if (!failed_alone(around, authority, standstill.wait.from)) continue;
-    late.push_back(
+    const auto began = successions_to(standstill);
+    if (began.empty() && standstill.epoch != 1) continue;
+    const RelayNumber authority =
+        standstill.epoch == 1 ? standstill.first_authority : began.front()->successor;
+    if (!failed_alone(around, authority, standstill)) continue;
+    late.insert(
+        late.end(), standstill.count,
         {check::Promise::kSavedAndResumed, parse_match_id(standstill.match).value_or(MatchId{}),
-         fmt::format("after the authority of epoch {} failed, a wired player waited {} ms for no other",
-                     standstill.epoch, to_ms(standstill.wait.length()))});
+         fmt::format("after the authority of epoch {} failed, a wired player waited {}{} ms for no other",
+                     standstill.epoch, standstill.count > 1 ? "up to " : "",
+                     to_ms(standstill.wait.length()))});
   }
   return late;
 }

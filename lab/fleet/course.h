@@ -50,6 +50,7 @@ struct Departure {
 struct Origin {
   RelayNumber first_authority = 0;
   City players{};
+  RelayNumber preferred = first_authority;  ///< By its request, if that names one.
 };
 
 /// The longest waits of a match's wired players when its frames came with a new epoch.
@@ -70,6 +71,10 @@ struct Standstill {
   std::uint32_t epoch = 0;
   Interval wait;
   RelayNumber first_authority = 0;
+  /// In a summary that was cut, it may stand for several, of which the last began so much later. It is then
+  /// as long as the longest.
+  std::uint64_t count = 1;
+  Duration spread{};
 };
 
 /// The matches of one relay that lost a seat at one other in one period, and have since become whole.

@@ -5,6 +5,7 @@
 #include "lab/fleet/feeds.h"
 #include "lab/history/files.h"
 #include "lab/report/experience.h"
+#include "lab/trial/api_forms.h"
 #include "net/clock.h"
 
 namespace tw::lab::fleet {
@@ -71,6 +72,9 @@ Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   const std::vector<Experience> wired = wired_players_of(record, around_.scenario);
   find_stalls(record, wired, tally);
   tally.course.add(record, wired, around_.timed, unix_offset_);
+  if (const std::optional<RelayNumber> preferred = preferred_by(around_.scenario, record.lineup)) {
+    for (auto& [match, origin] : tally.course.origins) origin.preferred = *preferred;
+  }
   const std::uint64_t player_ms = to_ms(tally.figures.match_time) * record.lineup.players.size();
   tally.course.remote = {local_.at(record.readings.at(0).seats.at(0)) ? 0 : player_ms, player_ms};
   if (first_saved(record.answers) == nullptr) tally.unsaved.push_back(describe(record));

@@ -53,6 +53,10 @@ Grayness::Grayness(const Circumstances& around, const Tally& all)
   }
 }
 
+bool Grayness::excuses(const Stall& stall, std::size_t part) const {
+  return stall.wait().length() - overlap(of_part(part), stall.wait()) < kResumeMax;
+}
+
 std::optional<Instant> Grayness::gray_since(RelayNumber relay, Instant at) const {
   std::optional<Instant> since;
   for (const Interval& spell : of_relay(relay)) {

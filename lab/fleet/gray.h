@@ -15,6 +15,8 @@ class Grayness {
   /// From each stall of 50 ms, 5 s with a fifth stolen, or slow fault, until kGrayAfter later.
   [[nodiscard]] const Intervals& of_part(std::size_t part) const { return by_part_.at(part); }
   [[nodiscard]] const Intervals& of_relay(RelayNumber relay) const { return by_relay_.at(relay); }
+  /// Only the players' own machine excuses a wait of a second, and only for as long as it was gray.
+  [[nodiscard]] bool excuses(const Stall& stall, std::size_t part) const;
   /// When the spell began in which the relay was gray then, if it was.
   [[nodiscard]] std::optional<Instant> gray_since(RelayNumber relay, Instant at) const;
   /// Or the fault that struck it, until 2 s after its end.

@@ -8,6 +8,7 @@
 #include "lab/fleet/busy_sign.h"
 #include "lab/fleet/host_meter.h"
 #include "lab/fleet/slowdown.h"
+#include "lab/fleet/summary.h"
 #include "lab/mesh/local_mesh.h"
 #include "lab/wire/wire.h"
 #include "net/clock.h"
@@ -186,7 +187,7 @@ class Machine {
     record_.stalls = tally.hosts[options_.number].stalls;
     tally.hosts[options_.number] = record_;
     std::ranges::copy(mishaps_, std::back_inserter(tally.totals.mishaps));
-    save_tally(tally, options_.out / kSummaryName);
+    save_summary(tally, scenario_, options_.out / kSummaryName);
     for (const std::string& mishap : tally.totals.mishaps) *options_.log << mishap << '\n';
     *options_.log << "Waiting for the other machines to finish.\n" << std::flush;
     if (!sign_.await_all(hosts_, net::now() + kStragglersMax))

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "lab/fleet/bill.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/launcher_faults.h"
@@ -84,7 +86,9 @@ Json stalls_json(const Tally& all) {
     stalls["by_second"].push_back(
         {{"unix_s", second}, {"matches", sum.matches}, {"longest_ms", sum.longest_ms}});
   }
-  for (const Stall& stall : all.worst_stalls) stalls["worst"].push_back(to_json(stall));
+  constexpr std::size_t kWorstMax = 20'000;
+  for (const Stall& stall : all.worst_stalls | std::views::take(kWorstMax))
+    stalls["worst"].push_back(to_json(stall));
   return stalls;
 }
 
@@ -113,6 +117,8 @@ void print(const Json& report, const Tally& all, std::ostream& log) {
     if (figures.is_object()) figures.erase("listed");
     log << fmt::format("{:<14}{}\n", key, api::to_text(figures));
   }
+  for (const auto& [what, parts] : report.at("cut").items())
+    log << fmt::format("To fit, {} summaries have {}.\n", parts.size(), what);
   log << fmt::format("{} parts. The longest stall was {:.0f} ms. {} violations.\n", all.parts.size(),
                      all.worst_stalls.empty() ? 0 : all.worst_stalls.front().ms, all.violations.size());
   log << (report.at("held") == true ? "The service level held.\n" : "The service level did not hold:\n");
@@ -160,6 +166,10 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
                    {"late_ms", lab::to_json(all.bots.late_ms)},
                    {"dropped", all.bots.dropped},
                    {"cpu_seconds", to_seconds(all.bots.cpu_time)}};
+  report["cut"] = Json::object();
+  for (const Tally& part : each) {
+    for (const std::string& what : part.cuts.what) report["cut"][what].push_back(*part.parts.begin());
+  }
   report["machines"] = machines_json(each);
   report["bill"] = bill_json(report["machines"], all);
   report["launch"] = judge_launch(around, all, each, report);

@@ -22,13 +22,13 @@ std::string cause_of(const Succession& move, const Course& course) {
   return last == nullptr || last->why.empty() ? "unknown" : last->why;
 }
 
-/// To the relay that led it first, or from elsewhere to that one's site or its players'.
+/// To the relay that it prefers or that led it first, or from elsewhere to the latter's site or its players'.
 bool leads_home(const Succession& move, const Scenario& scenario, const Course& course) {
   const auto found = course.origins.find(move.match);
   if (found == course.origins.end()) return false;
   const Origin& origin = found->second;
   const City to = scenario.city_of(move.successor);
-  return move.successor == origin.first_authority ||
+  return move.successor == origin.preferred || move.successor == origin.first_authority ||
          (to != scenario.city_of(move.predecessor) &&
           (to == origin.players || to == scenario.city_of(origin.first_authority)));
 }

@@ -80,9 +80,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_un
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departure, relay, epoch, why)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Regrouping, matches, last_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, first_authority, players)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, first_authority, players, preferred)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stint, from, until, matches)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authority)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authority, count, spread)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority, gap, verdict_gap, frame_gap,
                                    far_flung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
@@ -95,17 +95,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CausedFault, fault, relay, during)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Complaint, count, first)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, name, wired, away_share, faults, stalls, stolen_ms, core_ms,
                                    seconds, complaints)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cuts, what, waits, waits_on_gray, waits_by_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
                                    course, stalls_by_second, worst_stalls, players_datagrams, hosts, stints,
-                                   requests_ms)
+                                   requests_ms, cuts)
 
 namespace {
 
-constexpr int kFormatVersion = 11;
+constexpr int kFormatVersion = 12;
 
-void rank(std::vector<Stall>& worst, const Stall& stall) {
-  worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
-  if (worst.size() > Tally::kListedMax && worst.back().ms < in_ms(kResumeMax)) worst.pop_back();
+/// Both have the longest first.
+void rank(std::vector<Stall>& worst, std::span<const Stall> more) {
+  const auto middle = worst.insert(worst.end(), more.begin(), more.end());
+  std::ranges::inplace_merge(worst, middle, std::greater{}, &Stall::ms);
+  while (worst.size() > Tally::kListedMax && worst.back().ms < in_ms(kResumeMax)) worst.pop_back();
 }
 
 void operator+=(StallSum& sum, const StallSum& other) {
@@ -142,7 +145,7 @@ void Tally::add(Stall stall) {
   stall.unix_s = std::round(1000 * stall.unix_s) / 1000;
   stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] +=
       {1, stall.ms, stall.ms >= in_ms(kResumeMax) ? 1U : 0U};
-  rank(worst_stalls, stall);
+  rank(worst_stalls, {&stall, 1});
 }
 
 void Tally::operator+=(const Tally& other) {
@@ -162,7 +165,7 @@ void Tally::operator+=(const Tally& other) {
   unchecked += other.unchecked;
   for (const auto& [second, sum] : other.stalls_by_second) stalls_by_second[second] += sum;
   for (const auto& [second, pulse] : other.pulses) pulses[second] += pulse;
-  for (const Stall& stall : other.worst_stalls) rank(worst_stalls, stall);
+  rank(worst_stalls, other.worst_stalls);
 }
 
 api::Json to_json(const Stall& stall) {
@@ -215,8 +218,12 @@ nlohmann::json json_of(const Tally& tally) {
 
 }  // namespace
 
+std::string pack_tally(const Tally& tally, const std::filesystem::path& path) {
+  return packed_for(path, json_of(tally));
+}
+
 void save_tally(const Tally& tally, const std::filesystem::path& path) {
-  write_whole_file(path, packed_for(path, json_of(tally)));
+  write_whole_file(path, pack_tally(tally, path));
 }
 
 Tally load_tally(const std::filesystem::path& path) {

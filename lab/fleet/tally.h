@@ -19,6 +19,11 @@ struct Stall {
   std::vector<std::string> first_seats;
   /// How much shorter it is without the time for which bots were not run, and so sent nothing to be judged.
   double bots_ms = 0;
+
+  [[nodiscard]] Interval wait() const {
+    const Instant from{from_ms(1000 * unix_s)};
+    return {from, from + from_ms(ms)};
+  }
 };
 
 /// A match whose result was never read.
@@ -55,6 +60,16 @@ struct Stint {
   std::uint64_t matches = 0;
 };
 
+/// What a machine left out of its summary, so that it could be fetched.
+struct Cuts {
+  std::vector<std::string> what;
+  /// Of the waits of a second that are not listed: all, those that its being gray excuses, and those that its
+  /// own host's stalls explain.
+  std::uint64_t waits = 0;
+  std::uint64_t waits_on_gray = 0;
+  std::uint64_t waits_by_host = 0;
+};
+
 /// All that one match or one part has found. Tallies add up.
 struct Tally {
   static constexpr std::size_t kListedMax = 200;
@@ -71,12 +86,13 @@ struct Tally {
   check::Counts unchecked;
   std::map<std::int64_t, StallSum> stalls_by_second;
   std::map<std::int64_t, Pulse> pulses;  ///< By second of Unix time, as are the stalls.
-  std::vector<Stall> worst_stalls;       ///< The longest first, and all of a second or more.
+  std::vector<Stall> worst_stalls;       ///< The longest first: all of a second or more, but for `cuts`.
   std::vector<Unsaved> unsaved;
   PlayersDatagrams players_datagrams;
   std::map<std::size_t, HostRecord> hosts;  ///< By part.
   std::map<std::string, Stint> stints;      ///< By phase. They do not add up.
   std::map<std::string, Distribution> requests_ms;
+  Cuts cuts;  ///< They do not add up.
 
   void add(const check::Findings& findings);
   void add(Stall stall);
@@ -90,6 +106,8 @@ api::Json to_json(const Pulse& pulse);
 /// As JSON, which is put in columns and compressed if the name ends in .zst. Reading throws, with the path
 /// and the cause.
 void save_tally(const Tally& tally, const std::filesystem::path& path);
+/// What that would write.
+std::string pack_tally(const Tally& tally, const std::filesystem::path& path);
 Tally load_tally(const std::filesystem::path& path);
 
 }  // namespace tw::lab::fleet

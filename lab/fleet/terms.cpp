@@ -110,7 +110,6 @@ class Judge {
     return {{"pct", pct}, {"listed", spells}};
   }
 
-  /// Only the players' own machine excuses a wait, and only for as long as it was gray.
   Json waits() {
     std::uint64_t count = 0;
     for (const auto& [second, sum] : all_.stalls_by_second) count += sum.of_a_second;
@@ -119,11 +118,10 @@ class Judge {
     Json listed = Json::array();
     for (const Tally& part : parts_) {
       const std::size_t number = *part.parts.begin();
+      on_gray += part.cuts.waits_on_gray;
       for (const Stall& stall : part.worst_stalls) {
         if (stall.ms < in_ms(kResumeMax)) break;
-        const Instant from{from_ms(1000 * stall.unix_s)};
-        const Interval wait{from, from + from_ms(stall.ms)};
-        if (wait.length() - overlap(gray_.of_part(number), wait) < kResumeMax) {
+        if (gray_.excuses(stall, number)) {
           ++on_gray;
           longest_on_gray_ms = std::max(longest_on_gray_ms, stall.ms);
         } else if (listed.size() < Tally::kListedMax) {

@@ -28,38 +28,34 @@ Duration stolen_in(const HostRecord& host, const Interval& interval) {
   return from_ms(sum_ms);
 }
 
-/// The longest that one machine stood still during the wait: the players' own, or that of one of the first
-/// seats.
-Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally& all) {
-  const Instant from{from_ms(1000 * stall.unix_s)};
-  const Interval wait{from, from + from_ms(stall.ms)};
-  Duration longest{};
-  for (const auto& [part, host] : all.hosts) {
-    if (part != players_part && std::ranges::count(stall.first_seats, host.name) == 0) continue;
-    longest = std::max(longest, stalls_in(host, wait, kLongStallMin));
-  }
-  return longest;
-}
-
 /// Those in which the bots themselves were not run are listed, but not excused.
 api::Json long_waits(const Tally& all, const std::vector<Tally>& parts) {
   api::Json by_hosts = api::Json::array();
   api::Json by_bots = api::Json::array();
+  std::uint64_t explained = 0;
+  std::uint64_t unlisted = 0;
   for (const Tally& part : parts) {
+    explained += part.cuts.waits_by_host;
+    unlisted += part.cuts.waits;
     for (const Stall& stall : part.worst_stalls) {
       if (stall.ms < in_ms(kResumeMax)) break;
       const Duration stood = host_stall_in(stall, *part.parts.begin(), all);
       if (from_ms(stall.ms) - stood < kResumeMax) {
-        by_hosts.emplace_back(to_json(stall))["host_stall_ms"] = to_ms(stood);
-      } else if (from_ms(stall.ms - stall.bots_ms) < kResumeMax) {
+        ++explained;
+        if (by_hosts.size() < Tally::kListedMax)
+          by_hosts.emplace_back(to_json(stall))["host_stall_ms"] = to_ms(stood);
+      } else if (from_ms(stall.ms - stall.bots_ms) < kResumeMax && by_bots.size() < Tally::kListedMax) {
         by_bots.push_back(to_json(stall));
       }
     }
   }
   std::uint64_t count = 0;
   for (const auto& [second, sum] : all.stalls_by_second) count += sum.of_a_second;
-  return {
-      {"unexplained", count - by_hosts.size()}, {"by_host_stalls", by_hosts}, {"by_bots_stalls", by_bots}};
+  return {{"unexplained", count - explained},
+          {"explained", explained},
+          {"judged_by_own_host_alone", unlisted},
+          {"by_host_stalls", by_hosts},
+          {"by_bots_stalls", by_bots}};
 }
 
 /// From when each relay's cells count as struck. Relays do not say what their cells are, and would be no
@@ -142,6 +138,15 @@ std::size_t most_partners(const Course& course, Instant by) {
 }
 
 }  // namespace
+
+Duration host_stall_in(const Stall& stall, std::size_t players_part, const Tally& all) {
+  Duration longest{};
+  for (const auto& [part, host] : all.hosts) {
+    if (part != players_part && std::ranges::count(stall.first_seats, host.name) == 0) continue;
+    longest = std::max(longest, stalls_in(host, stall.wait(), kLongStallMin));
+  }
+  return longest;
+}
 
 api::Json judge_launch(const Circumstances& around, const Tally& all, const std::vector<Tally>& parts,
                        const api::Json& report) {

@@ -16,23 +16,28 @@ EndReason parse_reason(const std::string& name) {
   throw std::runtime_error("a result has the unknown reason " + name);
 }
 
-/// A match that is to be away from a relay goes to the next of its site, or if it is alone there to another
-/// site.
-void steer(const Scenario& scenario, RelayNumber beside, bool away, api::Json& request) {
-  const SiteNumber home = scenario.relays[beside].site;
-  std::vector<RelayNumber> mates = scenario.relays_at(home);
-  std::erase_if(mates, [&](RelayNumber relay) { return scenario.relays[relay].entry; });
-  if (!away || mates.size() > 1) {
-    const auto place = static_cast<std::size_t>(std::ranges::find(mates, beside) - mates.begin());
-    request["prefer"] = scenario.relays[mates[(place + (away ? 1 : 0)) % mates.size()]].name;
+/// A match that is to be away from a relay that is alone at its site goes to another site.
+void steer(const Scenario& scenario, RelayNumber beside, const Lineup& lineup, api::Json& request) {
+  if (const std::optional<RelayNumber> preferred = preferred_by(scenario, lineup)) {
+    request["prefer"] = scenario.relays[*preferred].name;
     return;
   }
   for (SiteNumber site = 0; site < scenario.sites.size(); ++site) {
-    if (site != home) request["sites"].push_back(scenario.site_name(site));
+    if (site != scenario.relays[beside].site) request["sites"].push_back(scenario.site_name(site));
   }
 }
 
 }  // namespace
+
+std::optional<RelayNumber> preferred_by(const Scenario& scenario, const Lineup& lineup) {
+  const std::optional<RelayNumber> beside = scenario.find_relay(scenario.matches.preferred_relay);
+  if (!beside || !lineup.away) return beside;
+  std::vector<RelayNumber> mates = scenario.relays_at(scenario.relays[*beside].site);
+  std::erase_if(mates, [&](RelayNumber relay) { return scenario.relays[relay].entry; });
+  if (mates.size() < 2) return std::nullopt;
+  const auto place = static_cast<std::size_t>(std::ranges::find(mates, *beside) - mates.begin());
+  return mates[(place + 1) % mates.size()];
+}
 
 bool ends_by_itself(const Scenario& scenario) {
   return scenario.matches.game.empty() && !scenario.matches.setup;
@@ -59,7 +64,7 @@ api::Json creation_request(const Scenario& scenario, const MatchRecord& record) 
                     {"setup", text_of(record.setup.blob)}};
   if (scenario.matches.pin) request["pin"] = scenario.site_name(*scenario.matches.pin);
   if (const auto beside = scenario.find_relay(scenario.matches.preferred_relay))
-    steer(scenario, *beside, record.lineup.away, request);
+    steer(scenario, *beside, record.lineup, request);
   if (scenario.matches.record) request["record"] = true;
   api::Json& players = request["players"];
   for (const Entrant& player : record.lineup.players) {

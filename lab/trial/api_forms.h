@@ -10,6 +10,8 @@ namespace tw::lab {
 bool ends_by_itself(const Scenario& scenario);
 
 GameSetup setup_for(const Scenario& scenario, const Lineup& lineup);
+/// The relay beside the players, or for a match that is to be away the next of its site.
+std::optional<RelayNumber> preferred_by(const Scenario& scenario, const Lineup& lineup);
 api::Json creation_request(const Scenario& scenario, const MatchRecord& record);
 
 std::vector<RelayNumber> seats_in(const Scenario& scenario, const api::Json& reply);

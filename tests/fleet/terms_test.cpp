@@ -3,6 +3,8 @@
 #include <sstream>
 
 #include "lab/fleet/machine.h"
+#include "lab/fleet/summary.h"
+#include "lab/shaping/dice.h"
 #include "tests/base/scratch.h"
 
 namespace tw::lab::fleet {
@@ -68,8 +70,10 @@ class Terms : public testing::Test {
 
   api::Json missed() {
     std::vector<std::filesystem::path> paths;
-    for (const Tally& part : parts)
-      save_tally(part, paths.emplace_back(scratch.path / std::to_string(paths.size())));
+    for (const Tally& part : parts) {
+      paths.push_back(scratch.path / fmt::format("{}.zst", paths.size()));
+      save_summary(part, scenario, paths.back(), summary_bytes);
+    }
     report = merge(scenario, paths, {}, scratch.path, printed);
     EXPECT_EQ(at("/terms/held"), at("/terms/missed").empty());
     return at("/terms/missed");
@@ -83,6 +87,7 @@ class Terms : public testing::Test {
   Scenario scenario = parse_scenario(kFourSites, "s.toml", Geography::modelled());
   std::vector<Tally> parts;
   std::uint32_t moves = 0;
+  std::size_t summary_bytes = kSummaryBytesMax;
   api::Json report;
   std::ostringstream printed;
 };
@@ -151,6 +156,52 @@ TEST_F(Terms, AMatchMayLeaveAGrayMachineAndGoHomeWhichTheOldVerdictForbids) {
             api::Json::parse(R"({"from_unsound": {"takeover": 1}, "home": {"placement": 1}})"));
   EXPECT_THAT(printed.str(), HasSubstr("allows for no gray machine, it did not hold"));
   EXPECT_THAT(printed.str(), HasSubstr("By the launch's terms, it held"));
+}
+
+TEST_F(Terms, AMatchThatWasBornElsewhereMayGoToTheRelayThatItPrefers) {
+  parts[0].course.origins["m"] = {kLondon, scenario.city_of(kLondon)};
+  move(10s, kLondon, kParis, "placement");
+  EXPECT_THAT(missed(), ElementsAre("moves between sound machines but to go home: 1"));
+  parts[0].course.origins["m"].preferred = kParis;
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(Terms, ASummaryThatIsCutToFitKeepsEveryCount) {
+  Dice dice(1);
+  Tally& part = parts[kLondon];
+  for (Duration at = 0s; at < 300s; at += 40s) stall(kLondon, at, 3s);
+  for (int nth = 0; nth < 6000; ++nth) {
+    const Instant at = kT0 + dice.between(0s, 300s);
+    const Duration wait = dice.between(1001ms, 5s);
+    const std::size_t match = dice.below(40);
+    part.add(Stall{in_ms(wait), to_seconds(at.time_since_epoch()), std::to_string(match)});
+    part.course.standstills.push_back({std::to_string(match), 1, {at, at + wait}, match % 4});
+    if (nth < 500) part.add(check::Findings{.violations = {{.evidence = std::to_string(dice.next())}}});
+  }
+  const auto counts = [&] {
+    return api::Json::array({missed(), at("/launch/missed"), at("/terms/waits/on_gray"),
+                             at("/terms/waits/longest_on_gray_ms"), at("/launch/long_waits/explained")});
+  };
+  const api::Json whole = counts();
+  ASSERT_GT(at("/violations").size(), 600);
+  EXPECT_THAT(at("/cut"), IsEmpty());
+
+  summary_bytes = 20'000;
+  EXPECT_EQ(counts(), whole);
+  EXPECT_LE(std::filesystem::file_size(scratch.path / "1.zst"), summary_bytes);
+  EXPECT_THAT(printed.str(), HasSubstr("To fit, 1 summaries have only examples"));
+}
+
+TEST_F(Terms, ASummaryThatCannotListItsMovesDoesNotHold) {
+  Dice dice(1);
+  stall(kLondon, 10s);
+  for (int nth = 0; nth < 2000; ++nth)
+    parts[kParis].course.successions.push_back(
+        {std::to_string(dice.next()), 2, kT0 + 11s, kLondon, false, kParis});
+  EXPECT_THAT(missed(), IsEmpty());
+  summary_bytes = 10'000;
+  EXPECT_THAT(missed(), ElementsAre(HasSubstr("part 2 could not list all its 2000 moves")));
+  EXPECT_LE(std::filesystem::file_size(scratch.path / "2.zst"), summary_bytes);
 }
 
 TEST_F(Terms, NoOtherMoveBetweenSoundMachinesHolds) {
