@@ -41,8 +41,7 @@ struct Annex {
   EventFeed events;
 
   // Whoever sets one of these three, or has `events` hold frames, sets Row::needs_care.
-  std::optional<Path> detour;   ///< For the next frame alone.
-  Instant overdue_at = kNever;  ///< Set while its trunk has no room for it.
+  std::optional<Path> detour;  ///< For the next frame alone.
   /// Its clock says that ours has stood still, and so our lease may be over. It gets no frame until this
   /// record, which was written afterwards, has committed. Nobody else waits on one player's word.
   LogIndex vouching_record;

@@ -120,9 +120,8 @@ class Egress final : public Downlink {
     return path.go_between != kNoRelay ? peer_for(path.go_between, match)
                                        : couriers.next_hop({path.via, path.port});
   }
-  [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match, bool overdue) override {
-    const Peer next = first_hop(path, match);
-    return overdue ? trunks.admits_overdue_frames(next) : trunks.admits(next, Traffic::kFrames);
+  [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match, Duration waited) override {
+    return trunks.admits_frames(first_hop(path, match), waited);
   }
   void add_to_bundle(const Path& path, ByteView shared, ByteView own, Instant not_after);
   void send_admitted(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);

@@ -24,9 +24,8 @@ constexpr std::uint32_t kNumberMask = TrunkReceipt::kNumberMask;
 
 /// Under a rate, frames may run this far ahead of it, which leaves nothing for the classes after them.
 constexpr Duration kFramesAhead = 40ms;
-/// Those that have waited may run further, and so go first. Or the matches whose ticks come just after
-/// another's would find no room at any of them.
-constexpr Duration kOverdueAhead = 100ms;
+/// With no queue. A full link thins frames as far.
+constexpr Duration kSkippedMax = 100ms;
 /// A longer queue may be on the receiver's way in, which all its peers would be repeating themselves into.
 constexpr Duration kQueueForSpareMax = 60ms;
 constexpr Duration kBasePeriod = 30s;
@@ -50,9 +49,12 @@ bool Flow::admits(Traffic traffic, Instant now) {
          controller_.ready_at() < now + kFramesAhead;
 }
 
-bool Flow::admits_overdue_frames(Instant now) {
+/// The rate is a guess. Behind a queue that comes and goes by itself, each trial begins from what the last
+/// one left, until hundreds of players share the least rate. So it holds nobody back for much longer than the
+/// queue that it is there to shorten. If that queue is ours, it grows until they wait long enough.
+bool Flow::admits_frames(Duration waited, Instant now) {
   return admits(Traffic::kFrames, now) ||
-         (!controller_.is_stalled() && controller_.ready_at() < now + kOverdueAhead);
+         (!controller_.is_stalled() && waited >= kSkippedMax + figures().queueing);
 }
 
 bool Flow::needs_receipt() const {

@@ -61,7 +61,7 @@ class Flow {
   Flow();
 
   [[nodiscard]] bool admits(Traffic traffic, Instant now);
-  [[nodiscard]] bool admits_overdue_frames(Instant now);
+  [[nodiscard]] bool admits_frames(Duration waited, Instant now);
   /// A datagram left.
   void charge(std::size_t bytes, Instant now) { last_mark_ = controller_.sent(bytes, now); }
   /// So much has gone since the last request for a receipt that another is worth a datagram of its own.

@@ -66,9 +66,11 @@ void Publisher::send_frames(Tick due, Tick head, Sessions::To to) {
       awaits_conclusion(head) ? std::max(pace_.stride, kStrideAtTheEnd) : pace_.stride;
   sealed_ = referee_.gate().committed().sealed;
   frame_due_ = due + stride;
-  owed_from_ = owed_from_ == Tick{} ? frame_due_ : owed_from_ + (frame_due_ - owed_from_) / turns;
   const std::size_t bytes = sessions_.publish(
       {head, stride, context_.one_path, lease_end, line_is_poor_, turns}, to, now, time_for_views(now));
+  // A match whose trunks had no room keeps its place in the link's queue, or the two waits would multiply.
+  if (bytes != 0)
+    owed_from_ = owed_from_ == Tick{} ? frame_due_ : owed_from_ + (frame_due_ - owed_from_) / turns;
   if (sessions_.ran_out_of_time()) rests_until_ = context_.host.now() + kViewsRest;
   if (to == Sessions::To::kAll) pace_.sent(bytes * turns);
   context_.egress.frame_bytes += bytes;
