@@ -65,9 +65,13 @@ int main(int argc, char** argv) {
                  "The CPU time of a game's step. With any, relays are also made to share a core")
       ->check(CLI::Range(0, 1000));
   app.add_option("--program", plan.program, "Another build's tidewater program")->check(CLI::ExistingFile);
-  app.add_option("--upgrade-from", plan.upgrade_from,
-                 "An older tidewater program, to start with and roll from")
-      ->check(CLI::ExistingFile);
+  CLI::Option* const older = app.add_option("--upgrade-from", plan.upgrade_from,
+                                            "An older tidewater program, to start with and roll from")
+                                 ->check(CLI::ExistingFile);
+  app.add_flag("--go-back", plan.goes_back, "Then roll back to that program")->needs(older);
+  app.add_option("--raise-to", plan.raise_to,
+                 "Then raise the mesh file's version to this, after rolling forward again if need be")
+      ->needs(older);
   app.add_flag("--throng", throng,
                "Also send each shard 30,000 junk datagrams a second, as many as a busy one gets");
   app.add_flag("--keep-all", keep_all, "Write the record of every match, not only of those with a finding");

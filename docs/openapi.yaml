@@ -660,6 +660,10 @@ components:
         id: *count
         site: {type: string}
         version: {type: string}
+        mesh_version:
+          description: "The `version` of the mesh file that it writes, and the newest that its release reads."
+          type: object
+          properties: {writes: *count, reads_up_to: *count}
         run: {type: string, description: "Changes at each restart."}
         now_us: *count
         uptime_us: *count

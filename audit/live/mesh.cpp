@@ -51,6 +51,7 @@ Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder, c
       tokens_{fresh_secret(), fresh_secret(), fresh_secret()},
       game_options_(older_program.empty() ? "" : kOlderAbi),
       program_(program),
+      older_program_(older_program),
       programs_(shape.processes(), older_program.empty() ? program : older_program),
       pids_(shape.processes()) {
   for (uint32_t relay = 0; relay < shape.processes(); ++relay) {
@@ -78,6 +79,7 @@ void Mesh::publish_file(const std::vector<uint32_t>& without) {
   const fs::path draft = folder_ / "draft.toml";
   std::ofstream file(draft);
   fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write);
+  if (version_ != 0) file << fmt::format("version = {}\n", version_);
   if (retention_ != kNever) file << fmt::format("retention_days = {:.9f}\n", retention_ / 86400.0s);
   if (expired_through_ != 0) file << fmt::format("expired_through = {}\n", expired_through_);
   file << fmt::format("seats = {}\n{}[[games]]\npath = '{}'\noptions = '{}'\n", shape_.seats, keys_text(),
@@ -131,8 +133,13 @@ void Mesh::set_retention(Time period) {
   publish_file();
 }
 
-void Mesh::upgrade(uint32_t relay) {
-  programs_[relay] = program_;
+void Mesh::set_version(uint32_t version) {
+  version_ = version;
+  publish_file();
+}
+
+void Mesh::install(uint32_t relay, Release release) {
+  programs_[relay] = release == Release::kNewer ? program_ : older_program_;
 }
 
 void Mesh::confine(uint32_t relay, const cpu_set_t& cpus) const {

@@ -20,6 +20,8 @@ inline constexpr std::array<const char*, 4> kDiskNames = {"kept", "empty", "old"
 // The steps by which the secret and the backend's token are replaced, in order.
 enum class Keys : uint8_t { kOld, kNewAdded, kSwapped, kOldRemoved };
 
+enum class Release : uint8_t { kOlder, kNewer };
+
 // Call it from one thread only: a relay dies with the thread that started it.
 class Mesh {
  public:
@@ -53,8 +55,9 @@ class Mesh {
 
   void set_keys(Keys keys);
   void set_retention(Time period);
+  void set_version(uint32_t version);
   // It takes effect at the relay's next start.
-  void upgrade(uint32_t relay);
+  void install(uint32_t relay, Release release);
 
   void confine(uint32_t relay, const cpu_set_t& cpus) const;
   void set_disk_full(uint32_t relay, bool full) const;
@@ -77,7 +80,9 @@ class Mesh {
   std::string game_options_;
   Time retention_ = kNever;
   int64_t expired_through_ = 0;
+  uint32_t version_ = 0;  // 0 leaves the line out.
   std::string program_;
+  std::string older_program_;
   std::vector<std::string> programs_;
   std::vector<uint32_t> ids_;  // The relay's number plus one, modulo kRelaysMax.
   std::vector<pid_t> pids_;    // 0 while a relay is down.

@@ -29,17 +29,31 @@ void watch_for_overflows(const std::stop_token& stop, const Network& network,
 
 using Note = std::function<void(const Episode&)>;
 
+std::vector<std::function<Episode()>> steps_of_upgrade(const Plan& plan, Saboteur& saboteur) {
+  std::vector<std::function<Episode()>> steps;
+  const auto roll = [&](Release release) {
+    for (uint32_t relay = 0; relay < plan.shape.processes(); ++relay)
+      steps.emplace_back([&saboteur, relay, release] { return saboteur.roll(relay, release); });
+  };
+  if (!plan.upgrade_from.empty()) roll(Release::kNewer);
+  if (plan.goes_back) roll(Release::kOlder);
+  if (plan.goes_back && plan.raise_to != 0) roll(Release::kNewer);
+  if (plan.raise_to != 0) steps.emplace_back([&] { return saboteur.raise_version(plan.raise_to); });
+  return steps;
+}
+
 // After every second episode comes one more, aimed at leases. An upgrade goes a relay at a time between them.
 void make_trouble(const Plan& plan, Saboteur& saboteur, Backend& backend, Rotation& rotation, Record& record,
                   const Note& note) {
-  const uint32_t upgrades = plan.upgrade_from.empty() ? 0 : plan.shape.relays();
+  const std::vector<std::function<Episode()>> steps = steps_of_upgrade(plan, saboteur);
+  const auto upgrades = static_cast<uint32_t>(steps.size());
   const auto after_calm = [&](auto act) {
     std::this_thread::sleep_for(kCalm);
     rotation.confirm();
     note(act());
   };
   for (uint32_t turn = 0; turn < std::max(plan.episodes, upgrades); ++turn) {
-    if (turn < upgrades) after_calm([&] { return saboteur.upgrade(turn); });
+    if (turn < upgrades) after_calm(steps[turn]);
     if (turn < upgrades) record.upgraded_at = now();
     if (turn >= plan.episodes) continue;
     after_calm([&] { return saboteur.strike([&] { rotation.advance(); }); });

@@ -15,6 +15,8 @@ struct Plan {
   uint32_t episodes = 10;
   std::string program;           // The relays' program, if not the one built with the audit.
   std::string upgrade_from;      // The program that the relays begin with, if not this release's.
+  bool goes_back = false;        // Then they return to it, one by one.
+  uint32_t raise_to = 0;         // The mesh file's `version` once all run this release, if it is raised.
   std::filesystem::path folder;  // Must be empty or absent. Gets the mesh file, disks and logs.
 };
 

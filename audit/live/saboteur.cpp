@@ -131,12 +131,26 @@ Episode Saboteur::remove_authority(const std::string& match, bool by_drain) {
   return conclude(episode);
 }
 
-Episode Saboteur::upgrade(uint32_t relay) {
+Episode Saboteur::roll(uint32_t relay, Release release) {
   Episode episode = begin(shape_.site_of(relay));
   episode.faults = 1;
-  mesh_.upgrade(relay);
+  mesh_.install(relay, release);
   drain({relay}, episode).undo();
-  episode.what += ", and upgrade it";
+  episode.what += release == Release::kNewer ? ", and upgrade it" : ", and take it back";
+  return conclude(episode);
+}
+
+Episode Saboteur::raise_version(uint32_t version) {
+  Episode episode{.what = fmt::format("raise the mesh file's version to {}", version)};
+  episode.began = now();
+  mesh_.set_version(version);
+  std::this_thread::sleep_for(1s);
+  for (uint32_t relay = 0; relay < api_.relays(); ++relay) {
+    const Answer answer = api_.get(relay, "/v1/status");
+    const auto status = nlohmann::json::parse(answer.body, nullptr, false);
+    if (!status.is_object() || status.value("/mesh_version/writes"_json_pointer, 0U) != version)
+      throw std::runtime_error(fmt::format("{} does not write version {}", relay_name(relay), version));
+  }
   return conclude(episode);
 }
 

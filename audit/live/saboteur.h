@@ -35,8 +35,10 @@ class Saboteur {
   // drain.
   Episode stun_authority(const std::string& match);
   Episode remove_authority(const std::string& match, bool by_drain);
-  // Drains a relay, and starts this release on its disk.
-  Episode upgrade(uint32_t relay);
+  // Drains a relay, and starts that release on its disk.
+  Episode roll(uint32_t relay, Release release);
+  // Raises the mesh file's version. Throws unless every relay comes to write it.
+  Episode raise_version(uint32_t version);
   // Restarts a relay at once, on a disk that is empty or as it was at `back_up`.
   Episode swap_disk(uint32_t relay, Disk disk);
   void back_up(uint32_t relay) const;

@@ -158,9 +158,15 @@ void MockMesh::start(RelayId id) {
   TW_CHECK(!its.plane);
   its.mesh = mesh_;
   const ControlPlane::Settings settings{id, derive({}, "mock", dice_.next()), its.disk.lineage};
+  std::shared_ptr<const Mesh> first = joining::first_mesh_of(id, mesh_);
+  if (its.reads != first->readable) {
+    const auto of_its_release = std::make_shared<Mesh>(*first);
+    of_its_release->readable = its.reads;
+    first = of_its_release;
+  }
   // Each on a beat of its own.
-  its.plane = std::make_unique<ControlPlane>(settings, joining::first_mesh_of(id, mesh_), its.games, host,
-                                             now() - dice_.between(0ms, 25ms));
+  its.plane =
+      std::make_unique<ControlPlane>(settings, first, its.games, host, now() - dice_.between(0ms, 25ms));
   shards_.obey(id, 1, order::UseView{its.plane->view()});
   visit(host, now(), [](ControlPlane&) {});
 }
@@ -180,6 +186,12 @@ void MockMesh::drop_expiry_check() {
 void MockMesh::rewrite_founded(bool founded) {
   auto mesh = std::make_shared<Mesh>(*mesh_);
   mesh->founded = founded;
+  mesh_ = std::move(mesh);
+}
+
+void MockMesh::rewrite_line(Format line) {
+  auto mesh = std::make_shared<Mesh>(*mesh_);
+  mesh->line = line;
   mesh_ = std::move(mesh);
 }
 

@@ -47,6 +47,7 @@ class MockMesh {
     std::unique_ptr<ControlPlane> plane;  ///< Null while it is down.
     std::shared_ptr<const Mesh> mesh;
     GameList games;
+    Formats reads = kOurFormats;  ///< By the release that it runs from its next start.
     /// For builds that it has fetched. If unset, loading never ends.
     std::function<LoadedGame(const Bytes& image, const std::string& options)> load;
     MemoryStore disk;
@@ -102,6 +103,7 @@ class MockMesh {
   /// Leaves the plain date in that line.
   void drop_expiry_check();
   void rewrite_founded(bool founded);
+  void rewrite_line(Format line);
   std::optional<Refusal> offer_mesh(RelayId id, bool given_up = false);
   /// The relay must take it.
   void reload(RelayId id);

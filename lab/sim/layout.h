@@ -43,6 +43,7 @@ struct Layout {
   WitnessRules rules;
   /// If set, it is played in place of Witness. Only a story's own clients can play it, and no Fixture.
   std::shared_ptr<const Game> game{};
+  Formats reads = kOurFormats;  ///< A story can give its relays a later release's.
 };
 
 struct Entrant {

@@ -21,7 +21,7 @@ constexpr Duration kLeaseMax = 2s;
 constexpr std::size_t kEarlyAppendsMax = 64;
 
 std::shared_ptr<const Mesh> mesh_of(const Layout& layout, const Secret& secret) {
-  Mesh mesh{secret, layout.seats};
+  Mesh mesh{.secret = secret, .seats = layout.seats, .readable = layout.reads};
   for (const Layout::Site& site : layout.sites) {
     const std::string name(1, static_cast<char>('a' + mesh.sites.size()));
     for (int i = 1; i <= site.relays; ++i) {

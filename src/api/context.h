@@ -89,6 +89,8 @@ struct Context {
   std::shared_ptr<const Certificate> gateway_certificate{};
   /// From any of the API's threads. It must not block.
   std::function<void(std::string_view line)> log = [](std::string_view /*line*/) {};
+  /// The builds that it has from other relays. See control/builds/common_build.h.
+  std::function<GameList()> fetched = [] { return GameList{}; };
 
   /// For Mesh::api_settings: the digests of the tokens, the places and the fingerprint.
   [[nodiscard]] Bytes shared_settings() const;

@@ -9,6 +9,7 @@
 #include "api/http.h"
 #include "api/json_reader.h"
 #include "api/round_trips.h"
+#include "control/builds/common_build.h"
 
 namespace tw::api {
 namespace {
@@ -132,11 +133,13 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   Creation creation{.game = choose_game(match, context.games, bearer, misfit)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
-  if (creation.game) request.game = to_hex(creation.game->version());
   request.seed =
       match.integer("seed", std::numeric_limits<std::uint64_t>::max()).value_or(entropy % kDrawnSeedsEnd);
   request.setup = match.blob("setup", TW_MATCH_SETUP_BYTES_MAX);
   request.sites = read_sites(match, mesh, misfit);
+  if (creation.game && match.text("game", kNameBytesMax) != to_hex(creation.game->version()))
+    creation.game = control::common_build(creation.game, context.fetched(), *view, request.sites);
+  if (creation.game) request.game = to_hex(creation.game->version());
   const std::string pin = match.text("pin", kNameBytesMax);
   request.pin = id_of_site(pin, mesh);
   if (!pin.empty() && mesh.site_labelled(pin) == nullptr) {

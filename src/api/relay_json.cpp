@@ -189,6 +189,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"id", status.self.id},
           {"site", status.self.site},
           {"version", TIDEWATER_VERSION},
+          {"mesh_version", {{"writes", context.mesh.format}, {"reads_up_to", context.mesh.readable.newest}}},
           {"run", context.run},
           {"now_us", to_us(status.now.time_since_epoch())},
           {"uptime_us", to_us(status.uptime)},

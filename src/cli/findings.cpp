@@ -198,6 +198,16 @@ void check_founded(const MeshFile& file, const std::vector<Json>& statuses, Find
   }
 }
 
+void check_version(const MeshFile& file, const Json& status, Findings& findings) {
+  const int writes = status.value("/mesh_version/writes"_json_pointer, int{kFirstFormat});
+  if (writes < file.version) {
+    findings.insert(fmt::format("{} writes version {} until every relay is up and reads version {}",
+                                name_of(status), writes, file.version));
+  } else if (writes > file.version) {
+    findings.insert(fmt::format("the mesh writes version {0}, so put `version = {0}` in this file", writes));
+  }
+}
+
 void check_games(const std::vector<Json>& statuses, Findings& findings) {
   for (const Json& status : statuses) {
     if (status.at("games") == statuses.front().at("games")) continue;
@@ -260,6 +270,7 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
     check_standby(file, status, findings);
     check_complaints(status, findings);
     check_stranded(status, findings);
+    check_version(file, status, findings);
     check_certificate(file, status, findings);
   }
   if (!statuses.empty()) check_joined(statuses.front(), findings);

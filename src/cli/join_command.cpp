@@ -101,7 +101,8 @@ class JoinedRelay {
                  .certificate = read_certificate(),
                  .network = [this] { return network_of(relay_.io()); },
                  .view = [this] { return relay_.view(); },
-                 .log = log_for_api},
+                 .log = log_for_api,
+                 .fetched = [this] { return relay_.games(); }},
         relay_(settings_of(self_, watcher), std::make_shared<const Mesh>(mesh), {}),
         supervision_(relay_, watcher) {
     relay_.set_join_addresses(addresses_.listed());

@@ -32,7 +32,7 @@ class RunningRelay {
       : path_(std::move(path)),
         name_(std::move(name)),
         file_(std::move(file)),
-        context_(context_of(file_, first_mesh())),
+        context_(context_of(file_, first_mesh(), {})),
         hosted_(context_.games),
         relay_(settings_of(*file_.find(name_), watcher), mesh_of(context_), hosted_),
         supervision_(relay_, watcher),
@@ -95,7 +95,7 @@ class RunningRelay {
   }
 
   /// Loads all that the file names, so that nothing can fail once the relay has taken it.
-  [[nodiscard]] api::Context context_of(const MeshFile& file, Mesh mesh) const {
+  [[nodiscard]] api::Context context_of(const MeshFile& file, Mesh mesh, const GameList& hosted) const {
     for (const std::string& exposure : exposures_of(file, path_))
       spdlog::warn("mesh_file_exposed cause={}", api::to_text(exposure));
     const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
@@ -109,6 +109,11 @@ class RunningRelay {
                          .mesh_file = file.fingerprint(),
                          .view = [this] { return relay_.view(); },
                          .log = log_for_api};
+    context.fetched = [this, own = with_retired(context.games, hosted)] {
+      GameList games = relay_.games();
+      std::erase_if(games, [&](const auto& game) { return std::ranges::count(own, game) != 0; });
+      return games;
+    };
     if (const std::optional<GatewayEntry>& gateway = file.find(name_)->gateway) {
       context.gateway = [this] { return gateway_->figures(); };
       if (gateway->tls) context.gateway_certificate = certificate_of(*gateway);
@@ -148,7 +153,7 @@ class RunningRelay {
 
   /// All of the file, or else it throws and has changed nothing.
   void take_up(MeshFile file) {
-    api::Context context = context_of(file, resolver_.locate(file, context_.mesh));
+    api::Context context = context_of(file, resolver_.locate(file, context_.mesh), hosted_);
     if (const auto objection = objection_to_site_ids(context.mesh, Roster::of(context_.mesh)))
       throw std::runtime_error(*objection);
     if (const auto key = key_needing_restart(file_, file, name_)) {

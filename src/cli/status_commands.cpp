@@ -73,6 +73,10 @@ void print_summary(const api::Json& status) {
   const std::string io_refusal = status.value("io_refusal", "");
   fmt::print("  network  {}{}{}\n", text(status, "io"),
              io_refusal.empty() ? "" : ", NOT USING AF_XDP: ", io_refusal);
+  if (const auto formats = status.find("mesh_version"); formats != status.end()) {
+    fmt::print("  mesh     writes version {}, and reads up to {}\n", count(*formats, "writes"),
+               count(*formats, "reads_up_to"));
+  }
   if (!text(status, "reload_refusal").empty())
     fmt::print("  reload   REFUSED: {}\n", text(status, "reload_refusal"));
   for (const api::Json& game : status.at("games")) {

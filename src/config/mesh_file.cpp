@@ -53,6 +53,7 @@ Mesh MeshFile::mesh() const {
   mesh.expired_through_s = expired_through;
   mesh.expiry_check = expiry_check;
   mesh.founded = founded;
+  mesh.line = version;
   mesh.hide_seats = hide_seats;
   mesh.limits_tokens =
       std::ranges::any_of(tokens, [](const ScopedToken& each) { return !each.games.empty(); });
@@ -83,6 +84,7 @@ Mesh MeshFile::mesh() const {
 std::string MeshFile::fingerprint() const {
   const Mesh shared = mesh();
   Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s, expired_through);
+  if (version != kFirstFormat) chain = derive(chain, "version", version);
   if (hide_seats) chain = derive(chain, "hide seats", *hide_seats);
   if (expiry_check != 0 || founded) chain = derive(chain, "past", expiry_check, founded);
   if (signing_key) chain = derive(chain, "signing key", *signing_key);

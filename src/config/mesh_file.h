@@ -13,7 +13,6 @@
 
 namespace tw {
 
-inline constexpr int kMeshFileVersion = 1;
 inline constexpr std::size_t kRelayThreadsMax = 64;
 inline constexpr std::uint32_t kRecordingsMibDefault = 4096;
 
@@ -128,6 +127,7 @@ struct MeshFile {
   std::filesystem::path signing_key_file{};
   std::map<std::string, std::string> site_ids{};  ///< By name, of those sites whose `id` is written out.
   std::optional<bool> hide_seats{};
+  Format version = kOurFormats.newest;  ///< Mesh::line.
 
   bool operator==(const MeshFile&) const = default;
 

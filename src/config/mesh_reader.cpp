@@ -362,13 +362,14 @@ void read_expiry_line(const TomlTable& top, MeshFile& file) {
 
 MeshFile read_mesh(const TomlTable& top) {
   // Before the keys, since a later format may have others.
-  if (top.integer("version", 1, 1'000'000, kMeshFileVersion) != kMeshFileVersion) {
-    top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
-  }
+  const std::int64_t version = top.integer("version", 1, 1'000'000, kFirstFormat);
+  if (version > kOurFormats.newest)
+    top.fail("version", fmt::format("is newer than {}, which this release reads", kOurFormats.newest));
   top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
                   "token_file", "tokens", "seats", "retention_days", "expired_through", "founded", "games",
                   "sites", "relays", "origins", "signing_key", "signing_key_file", "hide_seats"});
   MeshFile file;
+  file.version = static_cast<Format>(version);
   read_secrets(top, file);
   read_signing_key(top, file);
   read_tokens(top, file);

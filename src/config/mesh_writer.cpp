@@ -92,7 +92,7 @@ bool write_and_close(int descriptor, std::string_view text) {
 std::string to_toml(const MeshFile& file) {
   TomlText out;
   out.line("# A Tidewater mesh. Every relay gets the same copy. If it holds secrets, keep it mode 0600.");
-  out.put("version", std::int64_t{kMeshFileVersion});
+  out.put("version", std::int64_t{file.version});
   out.put_secret("secret", to_hex(file.secret), file.secret_file);
   if (file.other_secret) out.put_secret("other_secret", to_hex(*file.other_secret), file.other_secret_file);
   if (file.signing_key) out.put_secret("signing_key", to_hex(*file.signing_key), file.signing_key_file);

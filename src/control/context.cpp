@@ -9,13 +9,22 @@ namespace {
 
 constexpr std::uint8_t kResultVersion = 1;
 
+std::shared_ptr<const Mesh> with_formats(std::shared_ptr<const Mesh> mesh, Format recorded,
+                                         Formats readable) {
+  if (mesh->format >= recorded && mesh->readable == readable) return mesh;
+  const auto amended = std::make_shared<Mesh>(*mesh);
+  amended->format = std::max(mesh->format, recorded);
+  amended->readable = readable;
+  return amended;
+}
+
 }  // namespace
 
-Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> first_mesh,
+Context::Context(const ControlPlane::Settings& settings, const std::shared_ptr<const Mesh>& first_mesh,
                  GameList first_games, ControlHost& its_host, Instant start)
     : self(settings.self),
       host(its_host),
-      mesh(std::move(first_mesh)),
+      mesh(with_formats(first_mesh, settings.lineage.format, first_mesh->readable)),
       games(std::move(first_games)),
       homes(*mesh),
       custody(self, settings.lineage, *mesh, Random(derive(settings.seed, "stints"))()),
@@ -27,6 +36,10 @@ Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const M
   TW_CHECK(mesh->find(self) != nullptr);
   calendar.set_own({mesh->retention_s, mesh->expired_through_s}, now);
   calendar.recall(settings.lineage.expiry.noted_on_s(), now);
+}
+
+void Context::take_mesh(std::shared_ptr<const Mesh> next) {
+  mesh = with_formats(std::move(next), custody.format(), mesh->readable);
 }
 
 void Context::send(RelayId to, const Message& message) {

@@ -32,9 +32,11 @@ class Context {
 
   using Then = std::function<void(store::Answer)>;
 
-  Context(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> first_mesh,
+  Context(const ControlPlane::Settings& settings, const std::shared_ptr<const Mesh>& first_mesh,
           GameList first_games, ControlHost& its_host, Instant start);
 
+  /// With the formats that we write and read, which no file decides.
+  void take_mesh(std::shared_ptr<const Mesh> next);
   /// One for ourselves waits in `to_self`.
   void send(RelayId to, const Message& message);
   /// Outside the trunks.

@@ -107,6 +107,7 @@ std::optional<Refusal> ControlPlane::objection_to(const Mesh& mesh, Instant now,
     return Refusal{fmt::format("relay \"{}\" runs {} threads, and needs a restart to run {}", before.name,
                                before.threads, after->threads)};
   }
+  if (auto why = parts_->format_line.objection_to(mesh)) return Refusal{*std::move(why)};
   if (auto why = parts_->directory.rotation().objection_to(mesh, *parts_->context.mesh, now);
       why && !given_up)
     return Refusal{*std::move(why)};

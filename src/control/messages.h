@@ -20,8 +20,7 @@
 
 namespace tw::control {
 
-/// Goes before each message. A release adds messages at the end of the variant, and raises this only
-/// when it changes one.
+/// Goes before each message. Raising it would part two releases: see spec/format.h instead.
 inline constexpr std::uint8_t kMessageVersion = 2;
 
 /// Pairs an answer with its question. Each run of a relay counts from a random start.
@@ -71,11 +70,15 @@ struct Beacon {
   std::vector<RelayId> last_ways_back{};         ///< See Context.
   DrainEnd drain_end = DrainEnd::kNone;          ///< See RelayCondition.
   bool rehoming = false;                         ///< See recording::Mender.
+  Format format = kFirstFormat;                  ///< What it writes. See FormatLine.
+  Formats reads{};
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,
        calendar, disk, standing, own_site, thread_standbys, games_in_play, last_ways_back);
     marked_flag(io, 1, rehoming);
+    format_part(io, format);
+    formats_part(io, reads);
     io(drain_end);
     io.require(threads > 0 && drain_end <= DrainEnd::kFailed);
   }

@@ -60,7 +60,7 @@ void Parts::beat() {
   capacity_.report_quiet_ports(watch.ports);
   watch.set_own(own_load(), capacity_.costs(), capacity_.standbys(), capacity_.stalls());
   watch.beat();
-  if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
+  if (format_line.review() || watch.mesh_is_outdated()) reload(context.mesh, context.games);
   const bool relays_changed = watch.view_is_outdated();
   if (relays_changed || context.now >= published_at_ + kViewPeriod) publish();
   if (relays_changed) leads_.remind_stand_ins();
@@ -68,7 +68,7 @@ void Parts::beat() {
     context.mesh_is_partial = false;
     publish();
   }
-  if (!ready && !context.mesh_is_partial && watch.has_tried_everyone() && builds.has_those_of_the_mesh()) {
+  if (!ready && !context.mesh_is_partial && watch.has_tried_everyone() && builds.is_ready()) {
     const std::vector<RelayCondition>& relays = watch.view()->relays;
     ready = relays.size() == 1 || std::ranges::count(relays, true, &RelayCondition::up) > 1;
   }
@@ -118,7 +118,7 @@ void Parts::order_all(const Order& order) {
 
 void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   const std::uint64_t old_layout = context.homes.layout();
-  context.mesh = watch.as_run(directory.with_members(std::move(mesh)));
+  context.take_mesh(watch.as_run(directory.with_members(std::move(mesh))));
   context.games = builds.with_needed(std::move(games));
   context.homes = Homes(*context.mesh);
   context.custody.take_up(*context.mesh);

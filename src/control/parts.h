@@ -13,6 +13,7 @@
 #include "control/link_prober.h"
 #include "control/peers/activity_log.h"
 #include "control/peers/foreign_versions.h"
+#include "control/peers/format_line.h"
 #include "control/peers/inspections.h"
 #include "control/peers/mesh_stop.h"
 #include "control/peers/self_check.h"
@@ -32,9 +33,9 @@ namespace tw::control {
 /// Only routes: each event goes to the part whose job it is.
 class Parts {
  public:
-  Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
+  Parts(const ControlPlane::Settings& settings, const std::shared_ptr<const Mesh>& mesh, GameList games,
         ControlHost& host, Instant now)
-      : context(settings, std::move(mesh), std::move(games), host, now),
+      : context(settings, mesh, std::move(games), host, now),
         first_wall_clock_(settings.wall_clock),
         started_at_(now),
         beat_at_(now) {
@@ -58,6 +59,7 @@ class Parts {
   Context context;
   Watch watch{context};
   ForeignVersions foreign_versions{context, watch};
+  FormatLine format_line{context, watch};
   Directory directory{context, watch};
   Recorder recorder{context, watch};
   Builds builds{context, watch};

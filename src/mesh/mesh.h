@@ -16,6 +16,7 @@
 #include "game/game.h"
 #include "mesh/load.h"
 #include "mesh/signing.h"
+#include "spec/format.h"
 
 namespace tw {
 
@@ -112,6 +113,9 @@ struct Mesh {
   std::optional<bool> hide_seats{};
   std::uint32_t expiry_check = 0;  ///< The digits after the date in `expired_through`. See Expiry.
   bool founded = false;  ///< It has stored results, so empty folders are not those of a first start.
+  Format line = kOurFormats.oldest;    ///< The file's `version`. See control::FormatLine.
+  Format format = kOurFormats.oldest;  ///< What this relay writes. Its control plane sets it.
+  Formats readable = kOurFormats;      ///< By this relay's release.
 
   [[nodiscard]] PublicKey public_key() const {
     return told_public_key ? *told_public_key : public_key_of(signing_key);
@@ -180,6 +184,7 @@ struct RelayCondition {
   /// Its site by its own mesh file, if it is found by name: it may have moved before we have reloaded.
   std::string own_site{};
   std::shared_ptr<const std::vector<std::uint32_t>> thread_standbys{};  ///< Null if it has not said.
+  std::optional<Formats> reads{};                                       ///< Nothing if it has not said.
 
   [[nodiscard]] bool well() const { return up && !draining; }
   [[nodiscard]] bool offers(const GameVersion& game) const {

@@ -14,6 +14,7 @@
 //   build 5aaf3b25...           each of Lineage::builds
 //   used 9c41d07e...            each of Lineage::secrets
 //   had entries                 if Lineage::fronted
+//   version 2                   Lineage::format, unless it is the first
 //   dropped 3                   each of Departures::dropped
 //   left 2                      Departures::going_back_from, if any, as a roster is written
 #include "relay/layout_record.h"
@@ -81,7 +82,8 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   if (word != "layout" || format != 2 || known == kPasts.end()) return std::nullopt;
   Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()),
                   .refilling = disk != "whole",
-                  .stranded = disk == "stranded"};
+                  .stranded = disk == "stranded",
+                  .format = kFirstFormat};
   if (words >> word && word == "expired") words >> lineage.expiry.through_s >> word;
   if (word == "retention") words >> lineage.expiry.retention_s >> word;
   lineage.joined = word == "joined";
@@ -100,6 +102,11 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   lineage.current = rosters.front();
   lineage.former = {rosters.begin() + 1, rosters.end()};
   for (std::string digits; words >> word;) {
+    if (unsigned version = 0; word == "version") {
+      if (!(words >> version) || version > UINT8_MAX) return std::nullopt;
+      lineage.format = static_cast<Format>(version);
+      continue;
+    }
     if (std::uint16_t id = 0; word == "dropped") {
       if (!(words >> id)) return std::nullopt;
       lineage.departures.dropped.insert(RelayId{id});
@@ -179,6 +186,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   text += "end\n";
   for (const GameVersion& version : lineage.builds) text += fmt::format("build {}\n", to_hex(version));
   for (const Secret& name : lineage.secrets) text += fmt::format("used {}\n", to_hex(name));
+  if (lineage.format != kFirstFormat) text += fmt::format("version {}\n", lineage.format);
   if (lineage.fronted) text += "had entries\n";
   for (const RelayId id : lineage.departures.dropped)
     text += fmt::format("dropped {}\n", static_cast<unsigned>(id));

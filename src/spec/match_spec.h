@@ -9,6 +9,7 @@
 #include "game/game.h"
 #include "protocol/account.h"
 #include "spec/backend_order.h"
+#include "spec/format.h"
 #include "spec/lag_figures.h"
 #include "spec/marked_parts.h"
 #include "spec/match_date.h"
@@ -50,6 +51,7 @@ struct MatchSpec {
   std::optional<CreationKey> key{};  ///< Of the request that it was founded for, which may get another match.
   std::uint8_t seats_when_born = 0;  ///< The size of its whole group then, if it has `allowed_sites`.
   std::string preferred_relay{};  ///< If not empty, the one at its pin or its best site that is to lead it.
+  Format format = kFirstFormat;   ///< What its founder wrote. Its log, snapshots and result keep to that.
 
   [[nodiscard]] bool allows(const std::string& site) const {
     return allowed_sites.empty() || std::ranges::count(allowed_sites, site) != 0;
@@ -62,6 +64,7 @@ struct MatchSpec {
     marked_part(io, 3, key.has_value(), key);
     marked_part(io, 7, seats_when_born != 0, seats_when_born);
     marked_part(io, 8, !preferred_relay.empty(), preferred_relay);
+    format_part(io, format);
     io.require(player_names.size() == setup.players.size());
   }
 };

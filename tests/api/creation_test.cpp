@@ -82,6 +82,32 @@ TEST(Creation, ChoosesAGameByNameOrVersion) {
   EXPECT_EQ(chosen(to_hex(context.games[1]->version())), context.games[1]);
 }
 
+TEST(Creation, TakesTheBuildThatMoreSitesOfferUnlessTheBackendOrTheClientsNeedTheFirst) {
+  tw_game table = brawl::table();
+  table.tick_rate = 30;
+  Context context = test_context();
+  const auto first = context.games[0];
+  const auto chosen = [&](const std::shared_ptr<const Game>& common, const std::string& game) {
+    const auto mesh = std::make_shared<Mesh>(context.mesh);
+    mesh->games = {first->version()};
+    const auto view = std::make_shared<MeshView>(mesh, RelayId{1});
+    for (RelayCondition& relay : view->relays)
+      relay.games = std::make_shared<const std::vector<GameVersion>>(1, common->version());
+    context.view = [view] { return view; };
+    context.fetched = [&] { return GameList{common}; };
+    return read_creation(match_with(R"("game": ")" + game + '"'), context, 0).game;
+  };
+  const auto common = adopt_game(table).game;
+  EXPECT_EQ(chosen(common, "skyline-brawl"), common);
+  EXPECT_EQ(chosen(common, to_hex(first->version())), first);
+  tw_game other_clients = table;
+  ++other_clients.dialect;
+  EXPECT_EQ(chosen(adopt_game(other_clients).game, "skyline-brawl"), first);
+  tw_game other_game = table;
+  other_game.name = "chess";
+  EXPECT_EQ(chosen(adopt_game(other_game).game, "skyline-brawl"), first);
+}
+
 TEST(Creation, NamesEachMistake) {
   const std::string player = R"({"rtt_ms": {"paris": 1}})";
   const std::vector<std::pair<std::string, std::string>> mistakes{

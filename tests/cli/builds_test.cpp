@@ -44,6 +44,28 @@ TEST_F(OverwrittenModule, LosesNoMatchAsEveryRelayRestarts) {
   EXPECT_EQ(finish(match_).at("diverged"), false);
 }
 
+/// As an upgrade does to the bundled game. With no match running, no relay has another's build.
+TEST_F(OverwrittenModule, IsPlayedOnlyOnceEnoughSitesHaveIt) {
+  overwrite(brawl_);
+  const Json old_build = finish(match_).at("game");
+  for (const std::string& relay : all_) {
+    ASSERT_TRUE(eventually([&] {
+      return std::ranges::all_of(all_, [&](const std::string& each) {
+        const Json status = client(each).status().body;
+        return status.at("leading") == 0 && status.at("standing_by") == 0;
+      });
+    }));
+    relays_.at(relay).signal(SIGTERM);
+    ASSERT_TRUE(eventually([&] { return relays_.at(relay).ending().has_value(); }));
+    relays_.erase(relay);
+    start_relays();
+    const api::Answer created = client(relay).create(lobby_near("paris"));
+    ASSERT_TRUE(created.ok()) << relay << created.body;
+    EXPECT_EQ(created.body.at("game") == old_build, relay != all_.back()) << relay;
+    EXPECT_EQ(finish(created.body.at("match")).at("game"), created.body.at("game"));
+  }
+}
+
 /// Each relay then has only its own disk's word for the old build.
 TEST_F(OverwrittenModule, LosesNoneThoughTheSigningKeyChangesToo) {
   overwrite(brawl_);

@@ -81,6 +81,22 @@ TEST_P(Upgrade, ServesTheResultsFeedAndRecordingsThatTheReleaseStored) {
   EXPECT_THAT(ended, testing::UnorderedElementsAre(matches[2], matches[3]));
 }
 
+using GoingBack = Program;
+
+TEST_F(GoingBack, IsRefusedOnAFolderThatALaterVersionHasWritten) {
+  start_relays();
+  const fs::path layout = file_.find("paris-1")->data / "layout";
+  ASSERT_TRUE(eventually([&] { return fs::exists(layout); }));
+  relays_.at("paris-1").signal(SIGKILL);
+  ASSERT_TRUE(eventually([&] { return relays_.at("paris-1").ending().has_value(); }));
+  std::ofstream(layout, std::ios::app) << "version " << kOurFormats.newest + 1 << '\n';
+  const std::string before = contents(layout);
+  const Outcome outcome = run({"relay", "--name", "paris-1"});
+  EXPECT_EQ(outcome.ending, kFailure);
+  EXPECT_THAT(outcome.output, HasSubstr("which this release does not read"));
+  EXPECT_EQ(contents(layout), before);
+}
+
 // The commit was published between two releases, and its results.db is version 4.
 INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "e3251b80", "0.6.0", "0.7.0"),
                          [](const auto& test) {

@@ -44,6 +44,13 @@ class LayoutFile : public testing::Test {
   const LayoutRecord record_{scratch_.path};
 };
 
+TEST_F(LayoutFile, KeepsTheVersionThatTheRelayHasWritten) {
+  const Mesh mesh = sites_from(6);
+  EXPECT_EQ(record_.read(mesh).format, kOurFormats.oldest);
+  ASSERT_TRUE(record_.write({.current = Roster::of(mesh), .format = 2}));
+  EXPECT_EQ(record_.read(mesh).format, 2);
+}
+
 TEST_F(LayoutFile, IsFoundInTheOldFolderOfARelayThatWasRenamedWithItsSite) {
   Mesh mesh = sites_from(6);
   const std::filesystem::path old_folder = scratch_.path / "site-8";

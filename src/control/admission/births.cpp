@@ -190,6 +190,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
   if (found.guest) guests_.add(match, std::move(found.entry_sites));
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
+  found.spec.format = context_.mesh->format;
   found.spec.ways_back = listed_fallbacks(match, *watch_.view());
   context_.host.order(*port, order::Found{match, std::move(found.spec)});
   context_.send(from, answer);

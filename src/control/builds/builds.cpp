@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "control/builds/common_build.h"
 
 namespace tw::control {
 namespace {
@@ -164,13 +165,31 @@ void Builds::begin_next() {
   }
 }
 
-bool Builds::has_those_of_the_mesh() const {
+std::set<GameVersion> Builds::commoner_builds() const {
+  const MeshView& view = *watch_.view();
+  std::size_t fewest = view.mesh->group_size();
+  for (const GameVersion& version : context_.mesh->games)
+    fewest = std::min(fewest, sites_offering(version, view));
+  if (fewest == view.mesh->group_size()) return {};
+  std::set<GameVersion> builds = filed_builds(view);
+  std::erase_if(builds, [&](const GameVersion& version) {
+    return find(version) != nullptr || sites_offering(version, view) < fewest;
+  });
+  return builds;
+}
+
+bool Builds::is_ready() const {
+  const auto has_failed = [&](const GameVersion& version) {
+    return wanted_.contains(version) && wanted_.at(version).failures > 0;
+  };
+  if (!std::ranges::all_of(commoner_builds(), has_failed)) return false;
   return std::ranges::all_of(context_.mesh->games,
                              [&](const GameVersion& version) { return find(version) != nullptr; });
 }
 
 void Builds::beat() {
   for (const GameVersion& version : context_.mesh->games) want(version);
+  for (const GameVersion& version : commoner_builds()) want(version);
   if (!fetch_ && !loading_ && !context_.draining) begin_next();
   if (fetch_) read_on();
 }

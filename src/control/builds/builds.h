@@ -32,8 +32,9 @@ class Builds {
   /// The games of a new mesh file, and then those that we have fetched or have seats of.
   [[nodiscard]] GameList with_needed(GameList games) const;
 
-  /// Whether we have every one of Mesh::games. A joined relay has to fetch them.
-  [[nodiscard]] bool has_those_of_the_mesh() const;
+  /// We have every one of Mesh::games, which a joined relay has to fetch. If few sites have those, we have
+  /// tried to fetch the others' too: see common_build.h.
+  [[nodiscard]] bool is_ready() const;
 
   void beat();
 
@@ -49,6 +50,9 @@ class Builds {
   /// before.
   [[nodiscard]] std::vector<const Relay*> sources_of(const GameVersion& version) const;
   [[nodiscard]] bool is_idle(const GameVersion& version) const;
+  /// While too few sites have a build of our file: those of other relays' files that no fewer have, and we
+  /// lack.
+  [[nodiscard]] std::set<GameVersion> commoner_builds() const;
   void begin_next();
   void read_on();
   void fail(const GameVersion& version, std::string_view why);

@@ -40,6 +40,7 @@ void Custody::give_up_for(const Mesh& next) {
   const Lineage before = std::exchange(lineage_, given_up_for(next, lineage_));
   lineage_.joined = before.joined;
   lineage_.fronted = before.fronted;
+  lineage_.format = before.format;
   lineage_.builds = before.builds;
   lineage_.secrets = before.secrets;
   lineage_.departures = before.departures;

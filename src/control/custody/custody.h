@@ -123,6 +123,10 @@ class Custody {
   void note_fronted() { unwritten_ |= !std::exchange(lineage_.fronted, true); }
   [[nodiscard]] bool is_fronted() const { return lineage_.fronted; }
 
+  /// Sets Lineage::format.
+  void note_format(Format format) { unwritten_ |= std::exchange(lineage_.format, format) != format; }
+  [[nodiscard]] Format format() const { return lineage_.format; }
+
   /// As Expiry::advance().
   void note_expiry(std::int64_t date_s, std::uint32_t retention_s) {
     unwritten_ |= lineage_.expiry.advance(date_s, retention_s);

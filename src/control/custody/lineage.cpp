@@ -65,6 +65,7 @@ std::string still_only_on(const Names& names) {
 }  // namespace
 
 bool Lineage::take_up(const Mesh& mesh, RelayId self) {
+  format = std::max(format, mesh.format);
   for (const GameVersion& version : mesh.games) {
     std::erase(builds, version);
     builds.push_back(version);

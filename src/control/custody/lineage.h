@@ -45,8 +45,9 @@ struct Lineage {
   Departures departures{};
   /// Not stored. Each has the record written, so that its deletion overrules the guards of no later reload.
   std::uint64_t reloads = 0;
-  bool old_marks = false;  ///< Not stored. As in store::Summary.
-  bool fronted = false;    ///< An entry relay has joined the mesh, however long ago.
+  bool old_marks = false;              ///< Not stored. As in store::Summary.
+  bool fronted = false;                ///< An entry relay has joined the mesh, however long ago.
+  Format format = kOurFormats.oldest;  ///< The newest that this relay has written.
 
   /// Returns whether the roster has changed.
   bool take_up(const Mesh& mesh, RelayId self);

@@ -72,6 +72,7 @@ void Directory::receive(ByteView datagram, const Address& from) {
             if (farewell.relay != context_.self) members_.note(farewell);
           },
           [](joining::NumberTaken&) {},
+          [&](joining::Refused& refused) { on(*envelope, refused); },
           [&](auto& answered) {
             if (takes_answer_to(envelope->question)) on(std::move(answered));
           },
@@ -83,6 +84,7 @@ void Directory::on(const Envelope& asked, const joining::Application& applicatio
   // We may be about to learn that we were removed. It will ask again.
   if (context_.listing_in_doubt || context_.custody.is_going_back()) return;
   const Relay& relay = application.member.relay;
+  if (refuses_release(asked, relay.trunk_address, application.reads)) return;
   const Mesh& mesh = *context_.mesh;
   std::optional<std::string> objection =
       joining::Member(application.member).apply_to(joining::listed_part_of(mesh));
@@ -117,7 +119,7 @@ void Directory::on(const Envelope& asked, const joining::Poll& poll) {
   const auto* const member = std::get_if<joining::Member>(&poll.from);
   const Relay* const asker =
       member != nullptr ? &member->relay : view.mesh->find(std::get<RelayId>(poll.from));
-  if (asker == nullptr) return;
+  if (asker == nullptr || refuses_release(asked, asker->trunk_address, poll.reads)) return;
   if (member != nullptr) {
     members_.hear_of(*member, context_.now);
     if (context_.removed) return answer(asked, asker->trunk_address, joining::Removed{});
@@ -158,6 +160,19 @@ void Directory::on(const Envelope& asked, const joining::Missed& missed) {
 void Directory::on(const Envelope& asked, const joining::ListingCheck& check) {
   if (context_.mesh->find(check.from) == nullptr)
     answer(asked, check.trunk_address, removal_.denial_of(check));
+  refuses_release(asked, check.trunk_address, check.reads);
+}
+
+/// It cannot open our trunks, and so can learn why only here.
+bool Directory::refuses_release(const Envelope& asked, const Address& to, Formats reads) {
+  const Format format = context_.mesh->format;
+  if (reads.has(format)) return false;
+  answer(asked, to,
+         joining::Refused{fmt::format("the mesh writes version {}, and this relay's release reads only {}",
+                                      format,
+                                      format > reads.newest ? fmt::format("up to {}", reads.newest)
+                                                            : fmt::format("from {} on", reads.oldest))});
+  return true;
 }
 
 /// With the asker's secret, which may be the only one of a rotation that it has yet.
@@ -253,15 +268,19 @@ bool Directory::is_told(RelayId id) const {
   return std::ranges::count(told_[Page::number_for(id)], id) != 0;
 }
 
-void Directory::on(const joining::Refused& refused) {
-  if (!is_joined(context_.self)) return;
-  dismissal_ = refused.why;
+void Directory::on(const Envelope& envelope, const joining::Refused& refused) {
+  if (is_joined(context_.self)) {
+    if (takes_answer_to(envelope.question)) dismissal_ = refused.why;
+  } else if (envelope.question == context_.run && std::exchange(refusal_, refused.why) != refused.why) {
+    context_.host.log(ControlHost::Severity::kWarning, fmt::format("version_mismatch why={:?}", refused.why));
+  }
 }
 
 /// Anybody could have sent it, so it counts only once the listed relays must have forgotten us.
 void Directory::on(const joining::Bounce& bounced) {
   if (is_joined(context_.self)) secrets_.note_refused();
-  if (context_.now > followed_at_ + kJoinedForgottenAfter) on(joining::Refused{bounced.why});
+  if (is_joined(context_.self) && context_.now > followed_at_ + kJoinedForgottenAfter)
+    dismissal_ = bounced.why;
   retired_ = bounced.retirement &&
              secrets_equal(*bounced.retirement, joining::proof_of_retirement(context_.mesh->secret));
   if (std::exchange(refusal_, bounced.why) == bounced.why) return;
@@ -353,7 +372,7 @@ const Relay* Directory::draw_relay() {
 }
 
 void Directory::poll(const Relay* source) {
-  joining::Poll asking{.from = context_.self, .pages = told_digests()};
+  joining::Poll asking{.from = context_.self, .pages = told_digests(), .reads = context_.mesh->readable};
   if (is_joined(context_.self)) {
     asking.from = context_.as_member();
     asking.terms = terms_digest();

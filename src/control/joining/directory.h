@@ -52,10 +52,11 @@ class Directory {
   void on(const joining::Envelope& asked, const joining::Poll& poll);
   void on(const joining::Envelope& asked, const joining::Missed& missed);
   void on(const joining::Envelope& asked, const joining::ListingCheck& check);
+  void on(const joining::Envelope& envelope, const joining::Refused& refused);
+  bool refuses_release(const joining::Envelope& asked, const Address& to, Formats reads);
   void on(joining::SignedTerms told);
   void on(const joining::Removed& removed);
   void on(const joining::Page& page);
-  void on(const joining::Refused& refused);
   void on(const joining::Bounce& bounced);
   void tell_terms(const joining::Envelope& asked, const Address& to, const Secret& signing_key,
                   std::uint64_t challenge);

@@ -41,8 +41,12 @@ using PageDigests = std::array<std::uint32_t, kPages>;
 /// To a listed relay, before a start. The answer is SignedTerms, a Refused or a NumberTaken.
 struct Application {
   Member member;
+  Formats reads = kOurFormats;
 
-  void fields(auto& io) { io(member); }
+  void fields(auto& io) {
+    io(member);
+    formats_part(io, reads);
+  }
 };
 
 struct Introduction {
@@ -66,10 +70,12 @@ struct Poll {
   PageDigests pages{};
   PublicKey trusted{};          ///< Terms count only with this key's signature.
   std::uint64_t challenge = 0;  ///< Which must cover this too, so that older Terms cannot be replayed.
+  Formats reads = kOurFormats;
 
   void fields(auto& io) {
     io(from, Fixed<8>(terms), pages, trusted);
     if (std::holds_alternative<Member>(from)) io(Fixed<8>(challenge));
+    formats_part(io, reads);
   }
 };
 
@@ -96,6 +102,7 @@ struct Terms {
     io(secret_name, other_secret_name, mesh.told_public_key, mesh.seats, mesh.sites, mesh.relays,
        mesh.retention_s, mesh.expired_through_s, mesh.games, mesh.api_settings, mesh.hide_seats);
     marked_flag(io, 1, mesh.limits_tokens);
+    format_part(io, mesh.format);
     RelayId last = kNoRelay;
     for (const Relay& relay : mesh.relays)
       io.require(std::exchange(last, relay.id) < relay.id && !is_joined(relay.id) &&
@@ -167,13 +174,18 @@ struct Missed {
   }
 };
 
-/// From a listed relay to one that leaves its probes unanswered. The answer, if any, is an Unlisted.
+/// From a listed relay to one that leaves its probes unanswered. The answer, if any, is an Unlisted or a
+/// Refused.
 struct ListingCheck {
   RelayId from{};
   Address trunk_address;
   std::int64_t clock_us = 0;
+  Formats reads = kOurFormats;
 
-  void fields(auto& io) { io(from, trunk_address, clock_us); }
+  void fields(auto& io) {
+    io(from, trunk_address, clock_us);
+    formats_part(io, reads);
+  }
 };
 
 /// The mesh file of `by` lacks the asker.

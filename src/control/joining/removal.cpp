@@ -79,7 +79,7 @@ void Removal::ask() {
   const MeshView& view = *watch_.view();
   const std::span<const Relay> listed = view.mesh->listed();
   const joining::ListingCheck check{context_.self, view.me().trunk_address,
-                                    to_us(context_.now.time_since_epoch())};
+                                    to_us(context_.now.time_since_epoch()), context_.mesh->readable};
   int asked = 0;
   for (std::size_t step = 0; step < listed.size() && asked < kListingChecksAtOnce; ++step) {
     const Relay& relay = listed[turn_++ % listed.size()];

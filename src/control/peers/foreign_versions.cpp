@@ -27,6 +27,10 @@ void ForeignVersions::note_messages(RelayId from, std::uint8_t version) {
   note(from, "control messages", version, kMessageVersion);
 }
 
+void ForeignVersions::note_formats(RelayId from, Formats reads) {
+  if (reads.newest < context_.mesh->format) note(from, "mesh", reads.newest, context_.mesh->format);
+}
+
 void ForeignVersions::note(RelayId from, std::string_view format, unsigned theirs, unsigned ours) {
   // Anyone can send such a datagram, so it says nothing of a relay that we are in touch with.
   const Relay* const relay = context_.mesh->find(from);

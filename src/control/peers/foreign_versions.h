@@ -15,6 +15,8 @@ class ForeignVersions {
   void examine(ByteView datagram);
   /// For an authentic message that does not start with kMessageVersion.
   void note_messages(RelayId from, std::uint8_t version);
+  /// For any probe. We can read a relay that cannot read us.
+  void note_formats(RelayId from, Formats reads);
 
   /// Why a process that goes by the relay's name is refused, in words for an operator. Empty if none is.
   [[nodiscard]] std::string mismatch_of(const Relay& relay) const;

@@ -422,9 +422,10 @@ void Membership::send_invitations(Instant now) {
     const Relay* const relay = context_.mesh().find(invitation.relay);
     if (relay == nullptr) continue;
     const auto age_ms = static_cast<std::uint32_t>(to_ms(std::max(now - charter_.began_at, Duration{})));
-    context_.egress.send(invitation.relay, charter_.id, Traffic::kLog,
-                         between::Invite{charter_.id, group_.self().token, charter_.spec.game,
-                                         context_.mesh().sites[relay->site].name, age_ms, unborn_});
+    context_.egress.send(
+        invitation.relay, charter_.id, Traffic::kLog,
+        between::Invite{charter_.id, group_.self().token, charter_.spec.game,
+                        context_.mesh().sites[relay->site].name, age_ms, unborn_, charter_.spec.format});
   }
 }
 

@@ -39,10 +39,14 @@ struct Invite {
   SeatToken from{};
   GameVersion game{};
   std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
-  std::uint32_t age_ms = 0;  ///< Of the match.
-  bool unborn = false;       ///< See Membership::is_unborn().
+  std::uint32_t age_ms = 0;      ///< Of the match.
+  bool unborn = false;           ///< See Membership::is_unborn().
+  Format format = kFirstFormat;  ///< The match's.
 
-  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site, age_ms, unborn); }
+  void fields(auto& io) {
+    io(match, Fixed<kSeatTokenBytes>(from), game, site, age_ms, unborn);
+    format_part(io, format);
+  }
 };
 
 struct Reply {
