@@ -20,6 +20,7 @@ constexpr std::size_t kTenantsMax = 128;
 /// So its children serve several beats each.
 constexpr Duration kLightJob = 50us;
 constexpr int kBeatsPerLightChild = 4;
+constexpr std::size_t kJobsInMeanPerSlot = 16;
 /// How long one run() waits for one build's children. Those that are not done then go on in the background.
 constexpr Duration kHoldMax = kGameCallTimeMax / 5;
 /// How long a suspect stays alone the first time. It doubles after that.
@@ -91,12 +92,20 @@ struct ProcessHost::Family {
     return forgiven_at > now + kLossesTolerated * kProbation;
   }
 
+  /// A mean over about a second, however many matches there are. One that followed the long first jobs of a
+  /// takeover would have the next inherited matches wait for children that they do not need.
+  void note_job(Duration took) {
+    jobs_in_mean = std::min(jobs_in_mean + 1, kJobsInMeanPerSlot * (1 + joined.size()));
+    job_time += (std::min(took, 4 * kLightJob) - job_time) / static_cast<double>(jobs_in_mean);
+  }
+
   Spawner& spawner;
   std::list<Child> children;
   std::multimap<MatchId, Tenant*> joined;
   Duration forgiven_at{};  ///< Each loss of a shared child adds kProbation.
-  Duration job_time{};     ///< A moving mean, of authorities' jobs.
-  Duration hand_over{};    ///< Likewise, of what a child in a chain takes beyond its jobs.
+  Duration hand_over{};    ///< A moving mean, of what a child in a chain takes beyond its jobs.
+  std::chrono::duration<double, std::nano> job_time{};  ///< Of authorities.
+  std::size_t jobs_in_mean = kJobsInMeanPerSlot;        ///< Few at first, so that a heavy game shows at once.
   Duration failed_at = -kProbation;
   Duration waited_in_vain_at = -kProbation;  ///< For a child to start.
 };
@@ -295,7 +304,7 @@ void ProcessHost::place(Tenant& tenant) {
   const Tenancy tenancy = tenant.is_suspect ? Tenancy::kSuspect : alone ? Tenancy::kAlone : Tenancy::kShared;
   const int beats = family.job_time < kLightJob ? kBeatsPerLightChild : 1;
   // A restoration steps a window of ticks again, so that of a full child takes about two holds.
-  const auto room = std::min<std::size_t>(kTenantsMax, kHoldMax / 5 / (family.job_time + 1ns));
+  const auto room = std::min(kTenantsMax, static_cast<std::size_t>(kHoldMax / 5 / (family.job_time + 1ns)));
   const auto has_room = [&](const Child& child) {
     return !child.is_dismissed && !child.process.is_retired() && child.tenancy == tenancy &&
            (alone ? child.tenants.empty()
@@ -485,9 +494,7 @@ void ProcessHost::take_answers(Child& child, Duration waited, Duration hand_over
     }
     if (is_last) return blame(child);
     if (child.finish_job().is_rehearsal) continue;
-    Duration& mean = child.family.job_time;
-    if (child.group != kOffBeat && !process.is_retired())
-      mean += (std::min(reply.took, 4 * kLightJob) - mean) / 16;
+    if (child.group != kOffBeat && !process.is_retired()) child.family.note_job(reply.took);
     // A shared child's hand-over costs no more for one more match.
     if (reply.alone) reply.took += std::max(waited, Duration{}) + std::exchange(hand_over, {});
     if (tenant == nullptr) continue;

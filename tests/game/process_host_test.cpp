@@ -787,6 +787,33 @@ TEST(ProcessHost, AMatchWhoseSlowCallsReturnIsWaitedForAgain) {
   EXPECT_TRUE(host.open(*game, 0)->may_hang());
 }
 
+/// A takeover's first jobs are long, and the matches that it inherits next would wait for the new child.
+TEST(ProcessHost, F1731AFewLongJobsAmongManyMatchesStartNoChildForTheNextBeat) {
+#ifdef TW_SANITIZED
+  GTEST_SKIP() << "no job is light under a sanitizer";
+#endif
+  const auto game = load_build(VANDAL_MODULE, "1000").game;
+  const auto children_started_after = [&](std::uint32_t light_ticks) {
+    ProcessHost host;
+    std::vector<std::unique_ptr<GameHost::Slot>> seats;
+    for (std::uint8_t id = 1; id <= 200; ++id)
+      seats.push_back(HostedGame(*game, host, GameHost::kOffBeat, MatchId{{id}}).open());
+    Batch light(host);
+    Batch slow(host);
+    for (std::uint64_t seed = 0; seed < 16; ++seed) {
+      light.add(*game, seed);
+      slow.add(*game, seed, "slow 1");
+    }
+    light.play_until(light_ticks);
+    slow.play_until(1);
+    const std::uint64_t before = host.counters().started;
+    EXPECT_TRUE(host.open(*game, 1)->is_ready(GameHost::Patience::kFull));
+    return host.counters().started - before;
+  };
+  EXPECT_EQ(children_started_after(100), 0U);
+  EXPECT_EQ(children_started_after(0), 1U) << "Where all jobs have been long, each beat has its own";
+}
+
 TEST(ProcessHost, TellsOfAWaitThatDragsOn) {
   int told = 0;
   ProcessHost host([&] { ++told; });
