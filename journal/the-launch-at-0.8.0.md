@@ -6,3 +6,11 @@ Each question was written down before its machines were taken.
 
 Trunks, placement, the way of sending and the client have all changed since players' datagrams last crossed a real network. **Does `crossing.toml` still hold at an MTU of 1,500, and does it at twice its load?**
 One machine has no tunnel, and no path that drops what is too large. The scenario's ten machines of 4 cores are the fewest that it runs on.
+
+It ran 5782fb59. **No promise broke,** with 129 matches live and all 12.6 million of the players' datagrams on the network. All 261 results were read back, the longest gap was 335 ms, and no move was needless.
+It missed one term: its hosts were gray for 25% of the time. 99.42% of frames were on time, under the service level's 99.9. The run at twice the load was void, since I started it before two machines had ended the first.
+
+## The second question, for 20 machines
+
+A displaced match now [goes back to the relay that it prefers](../docs/mesh.md), and a wavering queue no longer drives a trunk's rate down. Those were the two heaviest causes in [the last regions](tried-again-moves.md).
+**Does a region now hold, at the launch's load or at half of it?** Only real tunnels have that queue at 40,000 packets a second, and `region.toml`'s 20 machines are the fewest that make a region.
