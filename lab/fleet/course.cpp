@@ -1,7 +1,5 @@
 #include "lab/fleet/course.h"
 
-#include <ranges>
-
 #include "crypto/keys.h"
 #include "net/clock.h"
 
@@ -159,25 +157,21 @@ void Course::judge(const Circumstances& around, Figures& figures) const {
 }
 
 std::vector<check::Violation> Course::late_resumptions(const Circumstances& around) const {
-  std::multimap<std::pair<std::string_view, std::uint32_t>, const Succession*> by_epoch;
-  for (const Succession& one : successions) by_epoch.insert({{one.match, one.epoch}, &one});
-  const auto successions_to = [&](const auto& wait) {
-    const auto [first, end] = by_epoch.equal_range({wait.match, wait.epoch});
-    return std::ranges::subrange(first, end) | std::views::values;
-  };
+  std::map<std::pair<std::string_view, std::uint32_t>, std::vector<const Succession*>> by_epoch;
+  for (const Succession& one : successions) by_epoch[{one.match, one.epoch}].push_back(&one);
   std::vector<check::Violation> late;
   for (const Changeover& change : changeovers) {
     if (change.gap <= kResumeMax || change.far_flung) continue;
     const auto was_owed = [&](const Succession* succession) {
       return !succession->handoff && failed_alone(around, succession->predecessor, change.at - change.gap);
     };
-    if (std::ranges::none_of(successions_to(change), was_owed)) continue;
+    if (std::ranges::none_of(by_epoch[{change.match, change.epoch}], was_owed)) continue;
     late.push_back({check::Promise::kSavedAndResumed, parse_match_id(change.match).value_or(MatchId{}),
                     fmt::format("after the authority failed, a wired player waited {} ms for epoch {}",
                                 to_ms(change.gap), change.epoch)});
   }
   for (const Standstill& standstill : standstills) {
-    const auto began = successions_to(standstill);
+    const auto& began = by_epoch[{standstill.match, standstill.epoch}];
     if (began.empty() && standstill.epoch != 1) continue;
     const RelayNumber authority =
         standstill.epoch == 1 ? standstill.first_authority : began.front()->successor;

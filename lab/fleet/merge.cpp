@@ -1,5 +1,3 @@
-#include <ranges>
-
 #include "lab/fleet/bill.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/launcher_faults.h"
@@ -87,7 +85,7 @@ Json stalls_json(const Tally& all) {
         {{"unix_s", second}, {"matches", sum.matches}, {"longest_ms", sum.longest_ms}});
   }
   constexpr std::size_t kWorstMax = 20'000;
-  for (const Stall& stall : all.worst_stalls | std::views::take(kWorstMax))
+  for (const Stall& stall : std::span(all.worst_stalls).first(std::min(all.worst_stalls.size(), kWorstMax)))
     stalls["worst"].push_back(to_json(stall));
   return stalls;
 }

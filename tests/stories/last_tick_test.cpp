@@ -25,11 +25,15 @@ TEST(TheResult, WaitsForNoSeatThatLeftInADrain) {
 }
 
 TEST(TheResult, F1851WaitsOnlyBrieflyForASecondStandby) {
-  Story story;
+  Layout layout = region();
+  layout.rules.ballast_bytes = 2500;
+  Story story(layout);
   MatchPlan plan = wired(2);
   plan.sites = {"a", "b", "c"};
   Fixture& match = story.play(plan);
-  fault::kill_games(story, 2, 3s);
+  fault::crowd(story, 2, 9s);
+  story.run_for(4s);
+  story.machines[2]->step_cost = 15ms;
   match.end();
   EXPECT_TRUE(story.run_until([&] { return match.players[0]->experience().saw_final; }, 700ms));
   story.conclude();
