@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <random>
 
 #include "tests/base/known_bug.h"
 
@@ -173,6 +174,31 @@ TEST(LinkLimit, F1302DoesNotGiveWayToAnotherSendersQueue) {
       EXPECT_LT(share_in(6s), 0.6);
     }
   }
+}
+
+/// Several TCP flows fill a buffer unevenly. While the relay believes in a limit near its use, it refuses
+/// matches.
+TEST(LinkLimit, F1870FindsNoLimitInAnotherSendersUnevenQueue) {
+  std::mt19937 random(1);
+  Line line;
+  line.run_for(1s);
+  const auto limited_in = [&](Duration span) {
+    Duration limited{};
+    for (Duration time{}; time < span;) {
+      const int steps = 5 + static_cast<int>(random() % 60);
+      const Duration low = 1ms * (random() % 15);
+      const Duration high = 15ms + 1ms * (random() % 16);
+      for (int step = 0; step < steps; ++step, time += 10ms) {
+        line.own_delay = low + (high - low) * step / steps;
+        line.run_for(10ms);
+        if (line.limit.limit() > 0 && line.limit.limit() < 2 * Line::kDemand) limited += 10ms;
+      }
+    }
+    return limited;
+  };
+  limited_in(6s);
+  const Duration limited = limited_in(120s);
+  KNOWN_BUG("F1870") EXPECT_EQ(to_ms(limited), 0);
 }
 
 TEST(LinkLimit, ASlightlyLongerRouteDoesNotKeepALimitThatHasBeenLifted) {
