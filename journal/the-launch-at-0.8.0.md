@@ -14,3 +14,19 @@ It missed one term: its hosts were gray for 25% of the time. 99.42% of frames we
 
 A displaced match now [goes back to the relay that it prefers](../docs/mesh.md), and a wavering queue no longer drives a trunk's rate down. Those were the two heaviest causes in [the last regions](tried-again-moves.md).
 **Does a region now hold, at the launch's load or at half of it?** Only real tunnels have that queue at 40,000 packets a second, and `region.toml`'s 20 machines are the fewest that make a region.
+
+It ran 7a2740b0 on Zen 4s. **Neither held.** Every result was read back, and the only broken promises were slow resumptions.
+
+| | Full load | Half load |
+|---|---|---|
+| Live matches, of those asked for | 7,282 of 9,532 | 4,794 of 4,766 and the surge |
+| Gray machine-seconds; cores that the hosts took, of 160 | 42%; 25 | 59%; 34 |
+| Busy cores | 103 | 76 |
+| Needless moves; of those, for `line` | 3,219; 2,910 | 711; 617 |
+| Waits of a second on sound machines | 2,353 | 678 |
+| Resumptions of over a second | 59 | 274 |
+| The largest summary, kB | 188 | 165 |
+
+## The third question, for 20 machines
+
+The half load is far worse than it was on 0aa5f055, but its hosts were gray three times as long. **Is that the hosts, or the new rules?** Only both builds in turn on the same machines can tell.
