@@ -1,5 +1,7 @@
 #include "mesh/cover.h"
 
+#include <algorithm>
+#include <cmath>
 #include <limits>
 #include <map>
 
@@ -17,6 +19,21 @@ constexpr double kBusySaturated = 0.98;
 constexpr double kReserveCounted = 0.5;
 
 }  // namespace
+
+/// A light match is mostly packets, which get cheaper as a thread fills. A heavy one is mostly its game,
+/// which gets dearer then, and as play goes on. So a thread that filled at once keeps some room until its
+/// matches have been `played` for a while. On a fast machine only its standbys' replay shows a game to be
+/// heavy.
+double busy_limit_in_real_time(double leading, double replay, double played) {
+  constexpr double kLight = 0.008;
+  constexpr double kHeavy = 0.012;
+  constexpr double kHeavyReplay = 0.001;
+  constexpr double kLimitIfHeavy = 0.75;
+  constexpr double kLimitIfHeavyAndNew = 0.65;
+  const double by_tick = (leading - kLight) / (kHeavy - kLight);
+  const double weight = std::clamp(std::max(by_tick, replay / kHeavyReplay), 0.0, 1.0);
+  return std::lerp(kBusyLimitInRealTime, std::lerp(kLimitIfHeavyAndNew, kLimitIfHeavy, played), weight);
+}
 
 Cover::Cover(std::shared_ptr<const MeshView> view, double limit)
     : view_(std::move(view)),

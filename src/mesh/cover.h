@@ -13,6 +13,11 @@ namespace tw {
 inline constexpr double kBusyLimit = 0.72;
 /// The most that it can be: for light matches, on a thread that runs in real time.
 inline constexpr double kBusyLimitInRealTime = 0.82;
+/// That limit, for matches that take `leading` cores to lead at no more than 60 ticks a second, and whose
+/// standbys could each give up `replay`. `played` goes from 0 to 1 as a thread's matches grow older.
+[[nodiscard]] double busy_limit_in_real_time(double leading, double replay, double played);
+/// What polling costs a thread, however few matches it has.
+inline constexpr double kIdleBusy = 0.02;
 /// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
 /// instead.
 inline constexpr double kBusyOpen = 0.5;

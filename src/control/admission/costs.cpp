@@ -3,6 +3,8 @@
 #include <array>
 #include <cmath>
 
+#include "mesh/cover.h"
+
 namespace tw::control {
 namespace {
 

@@ -28,9 +28,6 @@ struct Cost {
 /// A price is what a match would cost a full thread. See journal/false-refusals.md.
 class Costs {
  public:
-  /// What polling costs a thread, however few matches it has.
-  static constexpr double kIdleBusy = 0.02;
-
   explicit Costs(std::size_t threads) : threads_(static_cast<double>(threads)) {}
 
   /// The part of a thread's busy time that it could not give up.

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-tidewater_component(game_check tw_game_host tw_match tw_protocol nlohmann_json::nlohmann_json)
+tidewater_component(game_check tw_game_host tw_match tw_mesh tw_protocol nlohmann_json::nlohmann_json)

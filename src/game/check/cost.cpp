@@ -8,6 +8,7 @@
 #include <limits>
 #include <thread>
 
+#include "game/check/plan.h"
 #include "game/check/stage.h"
 #include "game_host/process_host.h"
 #include "match/first_state.h"
@@ -26,19 +27,6 @@ constexpr std::size_t kCrowdBytesMax = 16 << 20;
 constexpr std::size_t kCrowdTicksMax = 300;
 constexpr int kCrowdPasses = 2;
 constexpr std::size_t kMatchesPerBeat = 6;
-
-// These are fitted to the machine and the trials in docs/performance.md.
-/// A relay's own work for one tick, whatever the game, over a match's three seats.
-constexpr double kRelayUsPerMatch = 18;
-constexpr double kSocketUsPerPlayer = 6;
-constexpr double kXdpUsPerPlayer = 3;
-/// For each microsecond of the authority's first run: its rewinds, the standbys' checkpoints, and the rest
-/// of the relay's work, which the game drives out of the caches.
-constexpr double kGameUsPerUs = 4;
-/// Of the cores of four sites: one site is lost, and admission keeps the rest this busy at most.
-constexpr double kUsableShare = 0.75 * 0.7;
-/// Of the matches that these sums allow, the share that trials have held with some room.
-constexpr double kMeasuredShare = 0.8;
 
 /// Each tick keeps its best time, so that being preempted in one pass does not count.
 class Timings {
@@ -143,22 +131,24 @@ std::string report_cost(const Game& game, const Game& build, const Recording& re
     }
   }
 
-  const double game_us =
-      time_in_a_crowd(build, recording, audiences).value_or(steps.mean_us() + views.mean_us());
-  const auto matches_per_core = [&](double us_per_player) {
-    const auto players = static_cast<double>(recording.setup.players.size());
-    return kMeasuredShare * kUsableShare * 1e6 / table.tick_rate /
-           (kGameUsPerUs * game_us + kRelayUsPerMatch + players * us_per_player);
-  };
+  const TickCost cost{
+      .tick_rate = static_cast<double>(table.tick_rate),
+      .players = recording.setup.players.size(),
+      .views = audiences.size(),
+      .state_bytes = table.state_bytes,
+      .step_us = steps.mean_us(),
+      .tick_us = time_in_a_crowd(build, recording, audiences).value_or(steps.mean_us() + views.mean_us())};
   return fmt::format(
       "step     {:.2f} us on average, {:.2f} us at most\n"
       "views    {:.2f} us a tick, and {} bytes each as a delta over {} ticks\n"
       "tick     {:.1f} us among other matches, with its hash and views, in {}\n"
-      "plan     for about {:.0f} matches per core on sockets, {:.0f} on AF_XDP, so as to outlast the loss of "
+      "plan     for at most {:.0f} matches per core on sockets, {:.0f} on AF_XDP, so as to outlast the loss "
+      "of "
       "one site in four\n",
       steps.mean_us(), steps.max_us(), views.mean_us(), delta_bytes / ticks / audiences.size(),
-      kBaselineAgeTicks, game_us, build.process_bytes() > 0 ? "a process of its own" : "a shared process",
-      matches_per_core(kSocketUsPerPlayer), matches_per_core(kXdpUsPerPlayer));
+      kBaselineAgeTicks, cost.tick_us,
+      build.process_bytes() > 0 ? "a process of its own" : "a shared process",
+      matches_per_core(cost, PacketIo::kSockets), matches_per_core(cost, PacketIo::kXdp));
 }
 
 }  // namespace tw::rehearsal
