@@ -41,7 +41,7 @@ std::string_view deed_of(const AuthorityChange& change) {
 
 std::string_view words_for(Wait::Cause cause) {
   constexpr std::array kCauses{"on its own path",
-                               "when most others waited too, so the relay's line is the likely cause",
+                               "when the relay's line was full, or most others were in trouble too",
                                "when the relay made no frames", "while the authority changed"};
   static_assert(kCauses.size() == static_cast<std::size_t>(Wait::Cause::kLast) + 1);
   return kCauses.at(static_cast<std::size_t>(cause));
@@ -131,7 +131,7 @@ class Findings {
   [[nodiscard]] std::string_view verdict() const {
     if (by_player_) return by_mesh_ ? "both" : "own_path";
     if (by_mesh_) return "mesh";
-    return is_whole_ && is_measured_ ? "fine" : "unknown";
+    return is_whole_ && is_measured_ && !figures_.downlink_uncounted ? "fine" : "unknown";
   }
 
   void weigh_line(bool most_lose) {
@@ -141,10 +141,15 @@ class Findings {
     };
     // An old result does not say who came by another relay, and has 0 for those who did.
     const bool knows_uplink = is_whole_ ? !figures_.was_relayed : figures_.loss_permille != 0;
-    lines_.push_back(fmt::format("Its round trip was {} ms. Loss was {} up and {} down.{}", figures_.rtt_ms,
-                                 percent(knows_uplink, figures_.loss_permille),
-                                 percent(is_whole_, figures_.downlink_loss_permille),
+    const bool knows_downlink = is_whole_ && !figures_.downlink_uncounted;
+    const bool has_floor = !knows_downlink && figures_.downlink_loss_permille != 0;
+    lines_.push_back(fmt::format("Its round trip was {}{} ms. Loss was {} up and {}{} down.{}",
+                                 knows_downlink ? "" : "at least ", figures_.rtt_ms,
+                                 percent(knows_uplink, figures_.loss_permille), has_floor ? "at least " : "",
+                                 percent(knows_downlink || has_floor, figures_.downlink_loss_permille),
                                  figures_.was_relayed ? " Its path led through another relay." : ""));
+    if (figures_.downlink_uncounted)
+      lines_.push_back("Its client did not report light loss or jitter. Those of 0.7 and earlier cannot.");
     by_player_ |= figures_.rtt_ms >= kLongRoundTripMs;
     (most_lose ? by_mesh_ : by_player_) |= is_lossy(figures_);
   }

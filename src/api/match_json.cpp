@@ -62,26 +62,26 @@ Json wait_json(const Wait& wait) {
 }
 
 Json network_json(const PlayerFigures& figures, bool is_whole = true) {
-  return {
-      {"rtt_ms", figures.rtt_ms},
-      {"loss_permille", figures.loss_permille},
-      {"downlink_loss_permille", if_known(is_whole && figures.rtt_ms != 0, figures.downlink_loss_permille)},
-      {"inputs", figures.inputs},
-      {"late_inputs", figures.late_inputs},
-      {"late_ticks", figures.late_ticks},
-      {"moved_inputs", figures.moved_inputs},
-      {"refused_inputs", figures.refused_inputs},
-      {"failover_inputs", if_known(is_whole, figures.failover_inputs)},
-      {"failover_refusals", if_known(is_whole, figures.failover_refusals)},
-      {"skipped_frames", if_known(is_whole, figures.lag.skipped_frames)},
-      {"waits", if_known(is_whole, figures.lag.waits)},
-      {"waited_ms", if_known(is_whole, figures.lag.waited_ms)},
-      {"own_waited_ms", if_known(is_whole, figures.lag.own_waited_ms)},
-      {"longest_wait", wait_json(figures.lag.longest_wait)},
-      {"unmeasured_ticks", if_known(is_whole, figures.unmeasured_ticks)},
-      {"relayed", if_known(is_whole, figures.was_relayed)},
-      {"joins", figures.joins},
-      {"disconnects", figures.disconnects}};
+  return {{"rtt_ms", figures.rtt_ms},
+          {"loss_permille", figures.loss_permille},
+          {"downlink_loss_permille", if_known(is_whole && figures.rtt_ms != 0 && !figures.downlink_uncounted,
+                                              figures.downlink_loss_permille)},
+          {"inputs", figures.inputs},
+          {"late_inputs", figures.late_inputs},
+          {"late_ticks", figures.late_ticks},
+          {"moved_inputs", figures.moved_inputs},
+          {"refused_inputs", figures.refused_inputs},
+          {"failover_inputs", if_known(is_whole, figures.failover_inputs)},
+          {"failover_refusals", if_known(is_whole, figures.failover_refusals)},
+          {"skipped_frames", if_known(is_whole, figures.lag.skipped_frames)},
+          {"waits", if_known(is_whole, figures.lag.waits)},
+          {"waited_ms", if_known(is_whole, figures.lag.waited_ms)},
+          {"own_waited_ms", if_known(is_whole, figures.lag.own_waited_ms)},
+          {"longest_wait", wait_json(figures.lag.longest_wait)},
+          {"unmeasured_ticks", if_known(is_whole, figures.unmeasured_ticks)},
+          {"relayed", if_known(is_whole, figures.was_relayed)},
+          {"joins", figures.joins},
+          {"disconnects", figures.disconnects}};
 }
 
 /// Null unless it is JSON that every backend's parser will take once it is nested in ours.

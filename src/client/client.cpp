@@ -296,6 +296,7 @@ void Client::take_frame(down::Frame& frame, Path& path, Instant arrived) {
   served_at_ = arrived;
   paths_.take_frame(path, frame.body.epoch, arrived);
   play_.note_authority(frame.body.epoch);
+  reports_.take_arrival(frame.body, arrived);
   if (frame.body.has_steps()) {
     const std::optional<down::FrameBody> viewed =
         prediction_ ? prediction_->copy().take_steps(frame.body) : std::nullopt;

@@ -263,7 +263,7 @@ up::Inputs Play::acknowledgement(Instant now) const {
   // From the frame's first piece, or a large frame on a thin line would look like a queue.
   const Duration held = now - frame_at_ + frame_spread_;
   return {.epoch = newest.epoch,
-          .frame = newest.number,
+          .frame = newest.epoch != Epoch{} ? newest.number : up::Inputs::kWillReport,
           .held_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(held), 0, 255)),
           .next_event = match_events_.next(),
           .first_open = inputs_.first()};

@@ -1,8 +1,9 @@
 // Tells the authority what it cannot see for itself: loss on the way down, the frame rate that the game
-// wants, that large confirmed views may be fewer, and that many events may come apart from the frames. A
-// client with none of these to tell sends nothing.
+// wants, how late overtaken frames come, that large confirmed views may be fewer, and that many events may
+// come apart from the frames. A client with none of these to tell sends nothing.
 #pragma once
 
+#include "client/arrival_sampler.h"
 #include "client/paths.h"
 
 namespace tw::client {
@@ -32,6 +33,11 @@ class Reports {
   /// That datagram was one of `count` that make a message.
   void take_piece(std::uint8_t count) { open_.pieces = std::max<std::int32_t>(open_.pieces, count); }
 
+  /// Before it is known whether the frame can be decoded.
+  void take_arrival(const down::FrameBody& body, Instant arrived) {
+    arrivals_.take(body.epoch, body.number, arrived);
+  }
+
   void take_frame(const down::Frame& frame, Instant arrived) {
     const auto& [body, tail] = frame;
     if (tail.events) take_batch(*tail.events, body.confirmed);
@@ -50,6 +56,9 @@ class Reports {
       totals_ = {};
     }
     tell_losses(paths, now);
+    if (const std::optional<up::Arrival> sample = arrivals_.take_sample();
+        sample && paths.primary() != nullptr)
+      paths.primary()->link.send(encode_into(encoded_, up::Message{*sample}), now);
     if (std::exchange(crowded_, false) && now >= apart_at_ && paths.primary() != nullptr) {
       paths.primary()->link.send(encode_into(encoded_, up::Message{up::Receipt{}}), now);
       // Relays up to release 0.6 know only this.
@@ -134,6 +143,7 @@ class Reports {
     return static_cast<std::uint8_t>(std::min(count, 255));
   }
 
+  ArrivalSampler arrivals_;
   Totals totals_;
   Count open_;
   Count closed_;  ///< Full, and waiting for its stragglers.

@@ -114,10 +114,15 @@ struct Metered {
   std::uint32_t received = 0;  ///< This and the next count the player's datagrams.
   std::uint32_t lost = 0;
   std::uint64_t downlink_losses = 0;  ///< In thousandths, one for each of `ticks`.
+  bool is_terse = false;              ///< A client of its own has not said up::Inputs::kWillReport.
 
   Metered operator+(const Metered& more) const {
-    return {round_trips_us + more.round_trips_us, ticks + more.ticks, received + more.received,
-            lost + more.lost, downlink_losses + more.downlink_losses};
+    return {round_trips_us + more.round_trips_us,
+            ticks + more.ticks,
+            received + more.received,
+            lost + more.lost,
+            downlink_losses + more.downlink_losses,
+            is_terse || more.is_terse};
   }
   bool operator==(const Metered&) const = default;
   [[nodiscard]] std::uint32_t rtt_ms() const {
@@ -133,11 +138,13 @@ struct Metered {
         static_cast<std::uint32_t>(std::min<std::uint64_t>(downlink_losses / std::max(ticks, 1U), 1000));
     // A client sends a datagram on each tick, or at least on every few.
     figures.was_relayed = in_full && received + lost < ticks / 8;
+    figures.downlink_uncounted = in_full && is_terse;
   }
 
   void fields(auto& io) {
     io(round_trips_us, ticks, received, lost);
     marked_part(io, 1, downlink_losses != 0, downlink_losses);
+    marked_flag(io, 2, is_terse);
   }
 };
 

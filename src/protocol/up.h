@@ -34,6 +34,10 @@ struct Join {
 /// Sent once a tick from the Standing that accepts the client until the match is over, with or without
 /// inputs. If the player had timed out, this joins it again, in the same generation.
 struct Inputs {
+  /// The `frame` of a client that has had none, if it will send Losses and Arrival. Its first Inputs is
+  /// always such a one, since no frame is sent before it.
+  static constexpr FrameNumber kWillReport{1};
+
   /// Frames should come down this link. Set it on exactly one. If that one falls silent, the authority
   /// uses whichever link it last heard.
   bool primary = false;
@@ -206,8 +210,23 @@ struct Losses {
   void fields(auto& io) { io(epoch, arrived, lost); }
 };
 
-using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
-                             FewerConfirmed, EventsApart, CommandPart, World, Receipt, PiecesHeld, Losses>;
+/// Acknowledgements name only the newest frame, so where frames overtake each other they time the quick ones.
+/// This times one that was picked whatever its luck. It too is only for the match's result.
+struct Arrival {
+  /// One goes this often while frames are being overtaken.
+  static constexpr Duration kPeriod = 250ms;
+
+  Epoch epoch;
+  FrameNumber frame;
+  FrameNumber newest;         ///< When it came.
+  std::uint8_t after_ms = 0;  ///< How long before it that one had come.
+
+  void fields(auto& io) { io(epoch, frame, newest, after_ms); }
+};
+
+using Message =
+    std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink, FewerConfirmed,
+                 EventsApart, CommandPart, World, Receipt, PiecesHeld, Losses, Arrival>;
 
 /// Its own datagram has `test_bytes` too.
 inline Shrink size_test(std::uint16_t bytes, std::uint16_t test_bytes) {

@@ -42,6 +42,9 @@ class FrameStreams {
   bool acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival);
   /// Whether a client that says it holds nothing after `number` should have had more by now.
   [[nodiscard]] bool has_missed_frames(PlayerIndex player, FrameNumber number, Instant arrival) const;
+  /// How long ago that frame was sent, if it is remembered.
+  [[nodiscard]] std::optional<Duration> age_of_frame(PlayerIndex player, FrameNumber number,
+                                                     Instant now) const;
   /// Whether a client has held that frame for longer than our clock says that it has existed.
   [[nodiscard]] bool belies_our_clock(PlayerIndex player, FrameNumber number, Duration held,
                                       Instant arrival) const;

@@ -13,6 +13,9 @@ class LagMeter {
   /// A frame that is this much overdue makes a wait.
   static constexpr Duration kWaitMin = 100ms;
 
+  /// A full line fails its users by turns, so each may have a lull of this long.
+  static constexpr Duration kTroubleLingers = 1s;
+
   /// `paused_since` is when the last authority's last frame was due, or `now` if there was none.
   LagMeter(std::size_t player_count, Instant paused_since, Instant now);
 
@@ -35,11 +38,21 @@ class LagMeter {
     [[nodiscard]] bool begins_with(const Spell& wait) const {
       return from > wait.from - wait.length() / 2 && from < wait.from + wait.length() / 2;
     }
+    /// Whether this trouble, with the lulls on either side of it, covers half of the wait.
+    [[nodiscard]] bool lingers_through(const Spell& wait) const {
+      const Duration both =
+          std::min(until + kTroubleLingers, wait.until) - std::max(from - kTroubleLingers, wait.from);
+      return 2 * both >= wait.length();
+    }
   };
   /// Whether that player was last seen to wait at about the same time.
   [[nodiscard]] bool has_waited_with(PlayerIndex player, const Spell& wait) const;
+  /// Or so shortly before that it may have had the same cause.
+  [[nodiscard]] bool has_waited_around(PlayerIndex player, const Spell& wait) const {
+    return players_[player].last_wait.lingers_through(wait);
+  }
   /// Notes a wait, which began at that tick. One that goes on may be noted again, and counts once.
-  /// It `is_shared` if most of the others had it too.
+  /// It `is_shared` if most of the others were in trouble too, or the relay's link was full.
   void waited(PlayerIndex player, const Spell& wait, Tick since, bool is_shared);
 
   /// Frames were made and not sent to it, for the sake of its own path.

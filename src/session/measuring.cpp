@@ -14,6 +14,39 @@ void Sessions::take_losses(const Origin& origin, const up::Losses& losses) {
   last = losses;
 }
 
+[[gnu::noinline]] void Sessions::take_first_acks(const Origin& origin, const up::Inputs& message) {
+  Row& row = rows_[origin.player];
+  row.streaming = true;
+  row.path = origin.path;
+  if (message.epoch != Epoch{} || message.frame == up::Inputs::kWillReport) return;
+  // At once, if it can be, since a successor could not tell.
+  if (can_log_for(origin.player) && entrant(origin.player).presence == Ledger::Presence::kPresent) {
+    referee_.note(origin.player, entry::Metered{.is_terse = true});
+  } else {
+    row.meter.note_terse_client();
+  }
+}
+
+void Sessions::take_arrival(const Origin& origin, const up::Arrival& arrival) {
+  if (origin.connection != entrant(origin.player).connection || arrival.epoch != epoch_) return;
+  const std::optional<Duration> age = streams_.age_of_frame(origin.player, arrival.frame, origin.arrival);
+  const std::optional<Duration> newest = streams_.age_of_frame(origin.player, arrival.newest, origin.arrival);
+  if (!age || !newest) return;
+  rows_[origin.player].meter.correct_round_trip(referee_.clock().ticks_in(up::Arrival::kPeriod),
+                                                arrival.after_ms * 1ms + *age - *newest);
+}
+
+/// The stream's controller times only news, and so only the datagrams that were quick.
+[[gnu::noinline]] void Sessions::time_old_news(const Origin& origin, const up::Inputs& message) {
+  Row& row = rows_[origin.player];
+  const Duration usual = row.stream.controller.round_trip();
+  const std::optional<Duration> age = streams_.age_of_frame(origin.player, message.frame, origin.arrival);
+  if (!age || usual == Duration{} || origin.path != row.path || message.held_ms == UINT8_MAX ||
+      row.stream.came_by_repeats)
+    return;
+  row.meter.correct_round_trip(1, *age - message.held_ms * 1ms - origin.waited - usual);
+}
+
 Instant Sessions::served_at(PlayerIndex player) const {
   const Row& row = rows_[player];
   return row.acked_at != kLongAgo ? row.acked_at : lag_.expected_since(player);
@@ -33,14 +66,19 @@ Instant Sessions::served_at(PlayerIndex player) const {
 
   int others = 0;
   int alike = 0;
+  int troubled = 0;
   for (PlayerIndex other = 0; other < player_count(); ++other) {
     if (other == player || !rows_[other].streaming) continue;
     ++others;
     const bool still_waits = LagMeter::Spell{served_at(other), until}.begins_with(wait);
     alike += still_waits || lag_.has_waited_with(other, wait) ? 1 : 0;
+    troubled += lag_.has_waited_around(other, wait) || streams_.controller(other).is_worsening() ? 1 : 0;
   }
   const Tick since = std::clamp(clock.tick_at(wait.from), Tick{}, referee_.ledger().head());
-  lag_.waited(player, wait, since, 2 * alike > others);
+  // A full line drops at random, so that some wait while others only queue or lose.
+  const bool is_shared = 2 * alike > others || (troubled >= 2 && 2 * troubled > others) ||
+                         until < downlink_.census.full_at + LagMeter::kTroubleLingers;
+  lag_.waited(player, wait, since, is_shared);
   // The worst of a match is often the last that its authority sees.
   if (lag_.unlogged(player).longest_wait.ms > entrant(player).figures.lag.longest_wait.ms &&
       referee_.has_room())

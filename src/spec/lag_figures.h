@@ -14,7 +14,7 @@ namespace tw {
 struct Wait {
   enum class Cause : std::uint8_t {
     kOwnPath,     ///< Frames were made, and most others had them.
-    kSharedPath,  ///< Frames were made, and most others waited too.
+    kSharedPath,  ///< Frames were made, and most others were in trouble too, or the relay's link was full.
     kStandstill,  ///< The authority made none.
     kChangeOfAuthority,
     kLast = kChangeOfAuthority,

@@ -88,13 +88,15 @@ struct PlayerFigures {
   /// It was present for these, and what was measured in them was lost with an authority.
   std::uint32_t unmeasured_ticks = 0;
   bool was_relayed = false;  ///< It mostly came by another relay, so `loss_permille` says little.
+  /// Its client is of 0.7 or earlier, and told only of heavy loss. So `downlink_loss_permille` is too low.
+  bool downlink_uncounted = false;
 
   void fields(auto& io) {
     io(rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins,
        disconnects);
     // Stored results fix these bytes.
     marked_sparse(io, 0x20, downlink_loss_permille, failover_inputs, failover_refusals, lag, unmeasured_ticks,
-                  was_relayed);
+                  was_relayed, downlink_uncounted);
   }
 };
 

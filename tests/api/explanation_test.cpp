@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "api/match_json.h"
 #include "match/entries.h"
 
 namespace tw::api {
@@ -95,6 +96,22 @@ TEST(Explanation, F1814ARoundTripUnderAMillisecondWasMeasured) {
   // A replay must repeat the result of 0.7, which has 0.
   EXPECT_EQ(near(0, false).rtt_ms, 0U);
   EXPECT_THAT(to_text(explanation_json(match(false), Mesh{})), testing::Not(HasSubstr("Most players")));
+}
+
+TEST(Explanation, F1816GivesOnlyAFloorForTheLossOfAClientThatDoesNotCountIt) {
+  const auto old = [](std::uint32_t permille) {
+    return sound_but([=](PlayerFigures& figures) {
+      figures.downlink_loss_permille = permille;
+      figures.downlink_uncounted = true;
+    });
+  };
+  const MatchResult result = result_of({old(0), old(6), old(63), kSound});
+  EXPECT_THAT(verdicts(result), ElementsAre("unknown", "unknown", "own_path", "fine"));
+  EXPECT_THAT(to_text(explanation_json(result, Mesh{})),
+              testing::AllOf(HasSubstr("was at least 20 ms. Loss was 0.0% up and unknown down"),
+                             HasSubstr("at least 0.6% down"),
+                             HasSubstr("was 20 ms. Loss was 0.0% up and 0.0% down")));
+  EXPECT_TRUE(result_json(result).at("players").at(2).at("network").at("downlink_loss_permille").is_null());
 }
 
 TEST(Explanation, InputsThatAFailoverMadeLateAreNotThePlayers) {

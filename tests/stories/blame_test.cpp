@@ -1,4 +1,5 @@
 // A result says whose fault it was that a player lagged.
+#include "lab/sim/lines.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -55,6 +56,63 @@ TEST(Blame, LightLossTowardAPlayerReadsTrueThroughAFailover) {
   fault::crash(stage, stage.seat(created.match, 0), 5s);
   stage.run_for(30s);
   EXPECT_NEAR(saved_result(stage, created.match).players[0].figures.downlink_loss_permille, 30, 9);
+}
+
+TEST(Blame, F1817TheRoundTripIsTheMeanHoweverMuchDatagramsOvertakeEachOther) {
+  for (const Duration jitter : {12ms, 35ms, 80ms, 150ms}) {
+    Stage stage;
+    const reply::Created created = stage.create(stage.lobby(2));
+    const Guest steady(stage, created.tickets[0], {.access = {.delay = 6ms + jitter / 2}});
+    const Guest jittery(stage, created.tickets[1], {.access = {.delay = 6ms, .jitter = jitter}});
+    stage.run_for(60s);
+
+    const MatchResult result = saved_result(stage, created.match);
+    const double mean_ms = result.players[0].figures.rtt_ms;
+    EXPECT_NEAR(result.players[1].figures.rtt_ms, mean_ms, mean_ms / 10) << to_ms(jitter);
+    EXPECT_LE(result.players[1].figures.loss_permille, 5U) << to_ms(jitter);
+    EXPECT_LE(result.players[1].figures.downlink_loss_permille, 10U) << to_ms(jitter);
+  }
+}
+
+/// Of two matches' players, when their relay's line is cut to 1 Mbit/s for 8 s.
+Lag lag_behind_a_narrow_line(std::size_t sites, std::uint64_t seed) {
+  Stage stage(prop_region({.view_bytes = 512}, sites), seed);
+  const request::Create lobby = stage.lobby(10, {.churn_bytes = 100});
+  const std::array matches{stage.open(lobby), stage.open(lobby)};
+  fault::throttle(stage, stage.seat(matches[0], 0), {1e6, 100ms}, 8s);
+  stage.run_for(12s);
+  Lag sum;
+  for (const MatchId& match : matches) {
+    for (const report::Details::Player& player : live_details(stage, match).players)
+      sum += player.figures.lag;
+  }
+  return sum;
+}
+
+TEST(Blame, F1815ARelaysNarrowLineIsNoPlayersOwn) {
+  // A lone relay has no trunks by which to find its link full, so only the other players show it.
+  for (const std::size_t sites : {5, 1}) {
+    Lag sum;
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) sum += lag_behind_a_narrow_line(sites, seed);
+    EXPECT_GT(sum.waited_ms, 5000U) << sites;
+    EXPECT_LT(sum.own_waited_ms, sum.waited_ms / 25) << sites;
+  }
+}
+
+TEST(Blame, BadLinesOfAFewPlayersStayTheirOwn) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(10));
+  const lab::Link wifi{.delay = 6ms, .jitter = 12ms, .loss_pct = 0.5, .stall_every = 45s, .stall = 110ms};
+  const lab::Link mobile{.delay = 18ms, .jitter = 35ms, .loss_pct = 1.5, .stall_every = 12s, .stall = 220ms};
+  for (const Ticket& ticket : created.tickets)
+    stage.guests.emplace_back(stage, ticket,
+                              Visitor::Line{.access = stage.guests.size() < 3 ? mobile : wifi});
+  stage.run_for(60s);
+
+  Lag sum;
+  for (const auto& player : live_details(stage, created.match).players) sum += player.figures.lag;
+  EXPECT_GT(sum.waited_ms, 2000U);
+  EXPECT_GT(sum.own_waited_ms, sum.waited_ms * 9 / 10);
 }
 
 TEST(Blame, AHealthyPlayerHasNoWaitAndCostsAResultNoByte) {

@@ -258,5 +258,20 @@ TEST(ReleasedClients, LearnTheNewAddressOfTheirRelay) {
   KNOWN_BUG("F21") EXPECT_TRUE(follows_behind_an_entry_relay);
 }
 
+TEST(ReleasedClients, F1816AreNotTakenToHaveLostNothingEvenByASuccessor) {
+  Story story;
+  Fixture& match = story.play(with_a_free_place());
+  ReleasedClient old(story, match, 1, kCleanLine);
+  old.loses_one_in = 30;
+  old.play(300ms);
+  fault::crash(story, match.authority(), kForGood);
+  story.run_for(3s);
+  story.conclude();
+
+  ASSERT_TRUE(match.result());
+  EXPECT_FALSE(match.result()->players[0].figures.downlink_uncounted);
+  EXPECT_TRUE(match.result()->players[1].figures.downlink_uncounted);
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -64,6 +64,13 @@ function stripCard({ head, confirmed }, stretches) {
 const vacancy = (name, { joins }) => (name || joins > 0 ? "kicked" : "place open");
 
 /**
+ * A result of 0.7 or earlier does not say who was relayed, and has 0 for those who were.
+ * @type {(network: Player["network"]) => number | null}
+ */
+const uplinkLoss = ({ rtt_ms, relayed, loss_permille }) =>
+  rtt_ms > 0 && !(relayed ?? loss_permille === 0) ? loss_permille / 10 : null;
+
+/**
  * A round trip is 0 until the authority has timed one.
  * @type {(players: Player[]) => Child}
  */
@@ -98,7 +105,7 @@ const playerCard = (players) =>
           ? toned(present ? "good" : "dim", present ? "present" : open ? vacancy(name, network) : "away")
           : amount(team),
         amount(network.rtt_ms || null, " ms"),
-        amount(network.rtt_ms > 0 && !network.relayed ? network.loss_permille / 10 : null, "%", 1),
+        amount(uplinkLoss(network), "%", 1),
         amount(network.downlink_loss_permille && network.downlink_loss_permille / 10, "%", 1),
         network.waits === 0 ? "–" : amount(network.longest_wait?.ms ?? null, " ms"),
         amount(network.skipped_frames),

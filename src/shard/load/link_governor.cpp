@@ -220,6 +220,7 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
     backbone_.review({totals_.on_trunks, rate_of(&Totals::on_trunks), true, of_bytes}, now);
   const auto is_congested = [](const LinkLimit& link) { return link.is_tight() || link.was_full_lately(); };
   context_.egress.congested = is_congested(limit_) || is_congested(trunks_link());
+  if (limit_.is_tight()) context_.egress.census.full_at = now;
   // A link that fills at once swallows its evidence for a while, and peers must not take that for room.
   const bool may_have_filled =
       frames.matches > 0 && (trunks_heard_.trunks == 0 || trunks_link().queueing() > kQueueAtOneLook);
