@@ -49,7 +49,7 @@ bool HeldBack::may_be_overdrawn(Tick head) const {
 Tick HeldBack::made_by(Epoch epoch, Tick head) const {
   if (!may_be_overdrawn(head)) return head;
   const auto next = first_after(head);
-  if (next == accepted_.end() || next->told_in != epoch) return head + window_;
+  if (next == accepted_.end() || !next->told_in || *next->told_in > epoch) return head + window_;
   return std::clamp(next->taken_by - 1, head, head + window_);
 }
 

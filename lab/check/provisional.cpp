@@ -18,6 +18,8 @@ using Omitted = std::vector<const Landed*>;
 
 /// A timed frame may have been published this much before the time that its recorder worked out.
 constexpr Duration kPublicationSlack = 100ms;
+/// What a core owed when it stood still is done this soon after it runs again.
+constexpr Duration kCatchUpAfterStall = 20ms;
 /// Beyond so many, they are tried only one at a time.
 constexpr int kBorderlinePlayersMax = 7;
 /// Bounds the work on a match whose views cannot be explained.
@@ -291,15 +293,30 @@ bool accuse(Inquiry& inquiry, const Sight& frame, Notebook& notebook) {
   return true;
 }
 
+/// A frame is timed by the kernel that receives it. If the core that was to do that, or to send it, stood
+/// still until about then, it may have been on its way since that stall began.
+Instant left_no_sooner_than(const Facts& facts, const Sight& frame) {
+  if (frame.untimed) return kLongAgo;
+  Instant left = frame.at;
+  for (const history::Trouble& stall : facts.history.setbacks) {
+    if (stall.lapse && std::chrono::abs(frame.at - stall.until) <= kCatchUpAfterStall)
+      left = std::min(left, stall.from);
+  }
+  return left - kPublicationSlack;
+}
+
 /// Returns whether the view was explained, one way or the other.
 bool examine(const Facts& facts, const Timetable& timetable, Replay& replay, const Sight& frame,
              Notebook& notebook) {
   if (replay.view(frame.audience) == frame.view) return true;
   if (replay.steps() > kStepsAtFirst + kStepsPerTick * frame.tick.value) return false;
-  const Instant earliest = frame.untimed ? timetable.earliest(frame) : kLongAgo;
-  Inquiry by_arrival(facts, replay, frame, std::max(frame.at - kPublicationSlack, earliest));
+  const Instant by_its_time = frame.at - kPublicationSlack;
+  const Instant left = left_no_sooner_than(facts, frame);
+  const bool may_have_waited = left < by_its_time;
+  const Instant earliest = may_have_waited ? std::max(left, timetable.earliest(frame)) : left;
+  Inquiry by_arrival(facts, replay, frame, std::max(by_its_time, earliest));
   if (by_arrival.is_innocent()) return true;
-  if (!frame.untimed) return accuse(by_arrival, frame, notebook);
+  if (!may_have_waited) return accuse(by_arrival, frame, notebook);
 
   // It may have waited in a queue, so only what must have happened before it was made can convict it.
   Inquiry by_head(facts, replay, frame, earliest);

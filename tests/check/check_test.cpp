@@ -208,6 +208,31 @@ TEST_F(Deposed, ATimedFrameMayTrailAVerdictBy100MsAndNoLapseAddsToThat) {
   expect_stale();
 }
 
+TEST_F(Deposed, F1860AFrameThatWasTimedAsAStalledCoreWokeMayHaveLeftWhenTheStallBegan) {
+  const Instant woke = time_of(0, last_frame()) = verdict_time() + 400ms;
+  const auto stall = [&](Instant from, Instant until) {
+    match_.setbacks = {{.from = from, .until = until, .lapse = true}};
+  };
+  stall(due(kHead), woke);
+  const Findings findings = check();
+  EXPECT_TRUE(findings.violations.empty());
+  EXPECT_EQ(findings.unchecked.trailing_frames, 1);
+
+  // None of these held it.
+  stall(due(kHead), woke - 30ms);
+  expect_stale();
+  stall(due(kHead), woke + 30ms);
+  expect_stale();
+  stall(verdict_time() + 101ms, woke);
+  expect_stale();
+  match_.setbacks = {{.from = due(kHead), .until = woke}};
+  expect_stale();
+  // Nor was it made before its head was due.
+  stall(due(kHead - 20), woke);
+  verdict_time() = due(kHead - 2);
+  expect_stale();
+}
+
 TEST_F(Deposed, AQueuedFrameIsCountedAndNeverConvicted) {
   cross_a_real_network();
   for (const Duration queued : {Duration{0s}, Duration{300ms}, Duration{20s}}) {
