@@ -179,7 +179,8 @@ void check_stranded(const Json& status, Findings& findings) {
   for (const std::string& awaited : status.at("results").value("awaited", std::vector<std::string>{})) {
     if (std::ranges::count(status.at("peers"), awaited, name_of) > 0) continue;
     findings.insert(fmt::format(
-        "{} cannot catch up without {}, which is not in its mesh file; put it back, or give it up",
+        "{0} cannot catch up without {1}, which is not in its mesh file; put it back, or stop {0} and run "
+        "`tidewater give-up --relay {0}`",
         name_of(status), awaited));
   }
 }

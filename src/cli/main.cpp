@@ -9,6 +9,7 @@
 
 #include "cli/backend_commands.h"
 #include "cli/commands.h"
+#include "cli/data_commands.h"
 #include "cli/output.h"
 #include "cli/recording_commands.h"
 #include "cli/states_command.h"
@@ -164,6 +165,33 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
   leave.add_flag("--give-up-seats", args.give_up_seats,
                  "Do not wait for matches that have fallen silent. Any that is only cut off may be lost");
   leave.callback([&] { drain(args.target, args.flag, args.give_up_seats); });
+}
+
+void add_data_commands(CLI::App& app, Arguments& args) {
+  const auto add = [&](const std::string& name, const std::string& description) -> CLI::App& {
+    CLI::App& command = *app.add_subcommand(name, description);
+    add_mesh_option(command, args.target);
+    command.add_option("--relay", args.target.relay, "A relay whose data folder is on this machine")
+        ->type_name("NAME")
+        ->required();
+    return command;
+  };
+  CLI::App& save = add("backup", "Copy a relay's results and recordings, whether or not it is running");
+  save.add_option("folder", args.file, "The folder to make, which must not exist yet")->required();
+  save.add_flag("--without-recordings", args.flag, "Leave the recordings out");
+  save.callback([&] { back_up(args.target, args.file, args.flag); });
+
+  CLI::App& load = add("restore", "Put a backup into the data folder of a relay that is stopped");
+  load.add_option("folder", args.file, "One that `tidewater backup` made of this relay")->required();
+  load.add_flag("--for-earlier-release", args.flag,
+                "Also replace its recordings and its file `layout`, which that release may not read");
+  load.callback([&] { restore(args.target, args.file, args.flag); });
+
+  CLI::App& consent =
+      add("give-up", "Name the results for which a relay refuses the mesh file, and give them up");
+  add_trust_option(consent, args.target);
+  consent.add_flag("--yes", args.flag, "Do it. Without this, nothing is changed");
+  consent.callback([&] { give_up(args.target, args.flag); });
 }
 
 void add_mesh_commands(CLI::App& app, Arguments& args) {
@@ -343,6 +371,7 @@ int run(int argc, char** argv) {
   Arguments args;
   if (const std::string mesh = environment("TIDEWATER_MESH"); !mesh.empty()) args.target.mesh = mesh;
   add_relay_commands(app, args);
+  add_data_commands(app, args);
   add_mesh_commands(app, args);
   add_match_commands(app, args);
   add_endings_command(app, args);

@@ -40,6 +40,8 @@ namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 3> kPasts{"unknown", "unreadable", "known"};
 constexpr Duration kRetryPeriod = 1s;
+constexpr std::string_view kOrGiveResultsUp = ". To give those results up instead, ";
+constexpr std::string_view kOrGiveExpiryUp = " (but if nothing up to that date has expired in this mesh, ";
 
 /// Up to the first word that is no id.
 std::optional<Roster> read_roster(std::istream& words, const std::function<bool(RelayId)>& wanted) {
@@ -127,13 +129,6 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   return lineage;
 }
 
-/// Not if the file has been deleted, cut to nothing, wiped or replaced by an older one.
-bool has_results(const fs::path& folder) {
-  std::string word;
-  std::ifstream(results_in(folder)) >> std::setw(7) >> word;
-  return word == "SQLite" && !may_be_outdated(results_in(folder));
-}
-
 std::string text_of(const Roster& roster, std::string_view heading = "roster") {
   std::string text = fmt::format("{} {}\n", heading, unsigned{roster.copies});
   for (const Roster::Site& site : roster.sites) {
@@ -163,8 +158,10 @@ Lineage LayoutRecord::read(const Mesh& mesh) const {
   leave_trace();
   const std::optional<Lineage> lineage = parse(mesh);
   if (!lineage || lineage->past == Lineage::Past::kUnreadable) {
-    spdlog::warn("layout_unreadable file={} advice=\"if no other relay has its own, delete it and restart\"",
-                 name());
+    spdlog::warn(
+        "layout_unreadable file={} advice=\"if no other relay has its own, stop this one and run `tidewater "
+        "give-up`\"",
+        name());
   }
   return lineage.value_or(Lineage{.past = Lineage::Past::kUnreadable});
 }
@@ -228,9 +225,15 @@ bool LayoutRecord::is_deleted() const {
   return is_absent() && fs::exists(trace_, error);
 }
 
+bool LayoutRecord::may_have_lost_results() const {
+  std::string word;
+  std::ifstream(results_in(folder_.path())) >> std::setw(7) >> word;
+  return word != "SQLite" || may_be_outdated(results_in(folder_.path()));
+}
+
 bool LayoutRecord::note_lost_results(const Mesh& mesh) const {
   std::error_code error;
-  if (has_results(file_.parent_path()) || !fs::is_regular_file(file_, error)) return true;
+  if (!may_have_lost_results() || !fs::is_regular_file(file_, error)) return true;
   Lineage lineage = read(mesh);
   return std::exchange(lineage.refilling, true) || write(lineage);
 }
@@ -252,23 +255,30 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
   return std::nullopt;
 }
 
-std::string LayoutRecord::refusal_for(std::string_view objection) const {
-  return fmt::format("{}. To give those results up instead, delete {}", objection, name());
+std::string LayoutRecord::way_to_consent(std::string_view relay) const {
+  return fmt::format("run `tidewater give-up --relay {}`, which will delete {}", relay, name());
+}
+
+std::string LayoutRecord::refusal_for(std::string_view objection, std::string_view relay) const {
+  return fmt::format("{}{}{}", objection, kOrGiveResultsUp, way_to_consent(relay));
 }
 
 /// A relay cannot know of its own removal, nor that the mesh caught up with the edits that followed.
-std::string LayoutRecord::refusal_to_start(std::string_view objection) const {
+std::string LayoutRecord::refusal_to_start(std::string_view objection, std::string_view relay) const {
   return fmt::format(
       "the homes have changed since this relay wrote {}. If it was removed from the mesh meanwhile, it has "
       "missed edits: add it with a new `id`, and keep its disk. If it was not, {}{}. For relays that are "
-      "gone "
-      "for good, see \"Removing relays\" in operations.md",
-      name(), objection, doubt_about_entries());
+      "gone for good, run `tidewater give-up --relay {}`",
+      name(), objection, doubt_about_entries(), relay);
 }
 
-std::string LayoutRecord::refusal_for_expiry(std::string_view objection) const {
-  return fmt::format("{} (but if nothing up to that date has expired in this mesh, delete {})", objection,
-                     name());
+std::string LayoutRecord::refusal_for_expiry(std::string_view objection, std::string_view relay) const {
+  return fmt::format("{}{}{})", objection, kOrGiveExpiryUp, way_to_consent(relay));
+}
+
+std::optional<std::string> LayoutRecord::stake_in(std::string_view refusal) {
+  const std::size_t end = std::min(refusal.find(kOrGiveResultsUp), refusal.find(kOrGiveExpiryUp));
+  return end != std::string_view::npos ? std::optional(std::string(refusal.substr(0, end))) : std::nullopt;
 }
 
 std::string LayoutRecord::doubt_about_entries() const {

@@ -1,6 +1,6 @@
 // The file `layout` beside a relay's results, which keeps its Lineage from one run to the next. An operator
-// who deletes it gives up the results that a new mesh file would leave behind. The empty file
-// `layout-written` tells that from a record that was never written, or that went with its folder.
+// who deletes it, by `tidewater give-up`, gives up the results that a new mesh file would leave behind. The
+// empty file `layout-written` tells that from a record that was never written, or that went with its folder.
 // `layout.spare` only holds room: on a full disk the record is written there, and the two change places.
 #pragma once
 
@@ -12,6 +12,10 @@
 
 namespace tw {
 
+inline std::filesystem::path layout_in(const std::filesystem::path& directory) {
+  return directory / "layout";
+}
+
 class LayoutRecord {
  public:
   static constexpr const char* kUnwritable =
@@ -19,7 +23,7 @@ class LayoutRecord {
       "cannot be written in the relay's data folder. Free or mend that disk, and try again";
 
   explicit LayoutRecord(const DataFolder& folder)
-      : folder_(folder), file_(folder.path() / "layout"), trace_(folder.path() / "layout-written") {}
+      : folder_(folder), file_(layout_in(folder.path())), trace_(folder.path() / "layout-written") {}
 
   /// `mesh` tells which relays are entry relays, which the first format does not.
   [[nodiscard]] Lineage read(const Mesh& mesh) const;
@@ -29,6 +33,10 @@ class LayoutRecord {
   [[nodiscard]] std::optional<std::filesystem::path> new_place() const;
   /// By the operator.
   [[nodiscard]] bool is_deleted() const;
+  /// From now on, an absent record is one that was never written.
+  void forget_deletion() const { std::filesystem::remove(trace_); }
+  /// The results have been deleted, cut to nothing, wiped or replaced by older ones.
+  [[nodiscard]] bool may_have_lost_results() const;
   /// Before the store is opened, which makes a file of results if there is none. If any may be gone, the
   /// record stops saying that the disk is whole. Returns false if it should, and cannot be written.
   [[nodiscard]] bool note_lost_results(const Mesh& mesh) const;
@@ -36,9 +44,11 @@ class LayoutRecord {
   [[nodiscard]] std::optional<std::filesystem::path> folder_before_renaming(const Mesh& mesh,
                                                                             RelayId self) const;
   /// Each with the way round it.
-  [[nodiscard]] std::string refusal_for(std::string_view objection) const;
-  [[nodiscard]] std::string refusal_to_start(std::string_view objection) const;
-  [[nodiscard]] std::string refusal_for_expiry(std::string_view objection) const;
+  [[nodiscard]] std::string refusal_for(std::string_view objection, std::string_view relay) const;
+  [[nodiscard]] std::string refusal_to_start(std::string_view objection, std::string_view relay) const;
+  [[nodiscard]] std::string refusal_for_expiry(std::string_view objection, std::string_view relay) const;
+  /// The objection in a refusal of the first or last kind. Nothing for any other text.
+  static std::optional<std::string> stake_in(std::string_view refusal);
   /// To add to an objection at a start. Empty unless the record is of the first format.
   [[nodiscard]] std::string doubt_about_entries() const;
 
@@ -46,7 +56,8 @@ class LayoutRecord {
   [[nodiscard]] std::optional<Lineage> parse(const Mesh& mesh) const;
   [[nodiscard]] bool is_absent() const;
   void leave_trace() const;
-  [[nodiscard]] std::string name() const { return folder_.place() / "layout"; }
+  [[nodiscard]] std::string way_to_consent(std::string_view relay) const;
+  [[nodiscard]] std::string name() const { return layout_in(folder_.place()); }
 
   DataFolder folder_;
   std::filesystem::path file_;

@@ -37,7 +37,7 @@ bool needs_a_file(const Task& task) {
 RecordingStore::RecordingStore(const DataFolder& folder, std::uint64_t budget_bytes, MeasureDisk measure,
                                Duration read_patience)
     : folder_(folder),
-      path_(folder.path() / "recordings.db"),
+      path_(recordings_in(folder.path())),
       budget_bytes_(budget_bytes),
       measure_(std::move(measure)),
       salvager_(path_, measure_, read_patience),

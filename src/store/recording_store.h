@@ -6,6 +6,10 @@
 
 namespace tw {
 
+inline std::filesystem::path recordings_in(const std::filesystem::path& directory) {
+  return directory / "recordings.db";
+}
+
 /// Used by one thread, which may block for as long as the disk takes. It never throws: when the disk fails,
 /// tasks are refused. There is no file until the first piece comes.
 class RecordingStore {

@@ -1,3 +1,2 @@
 tidewater_tests(store tw_store)
-target_compile_definitions(store_test PRIVATE RELEASED_STORES="${CMAKE_CURRENT_SOURCE_DIR}"
-                                              OPERATIONS_DOC="${PROJECT_SOURCE_DIR}/docs/operations.md")
+target_compile_definitions(store_test PRIVATE RELEASED_STORES="${CMAKE_CURRENT_SOURCE_DIR}")

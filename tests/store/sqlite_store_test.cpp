@@ -10,6 +10,7 @@
 #include <random>
 
 #include "control/context.h"
+#include "store/backup.h"
 #include "store/memory_store.h"
 #include "store/sqlite.h"
 #include "store/wrecks.h"
@@ -723,10 +724,7 @@ TEST_F(SqliteStore, ItsFilesAreForItsOwnerAlone) {
   EXPECT_FALSE(is_open_to(directory / "results.db", fs::perms::others_all));
 }
 
-TEST_F(SqliteStore, TheDocumentedBackupEndsWhileResultsArriveAndRestores) {
-  const std::string docs = contents(OPERATIONS_DOC);
-  const std::size_t first = docs.find("VACUUM INTO '");
-  ASSERT_NE(first, std::string::npos);
+TEST_F(SqliteStore, ABackupEndsWhileResultsArriveAndRestores) {
   fill(3000);
   // Leaves a gap in the rowids, by which expiry finds its rows.
   for (std::uint64_t number = 0; number < 2000; ++number) run(store::Expire{copy_number(number).match});
@@ -735,11 +733,10 @@ TEST_F(SqliteStore, TheDocumentedBackupEndsWhileResultsArriveAndRestores) {
       for (std::uint64_t number = 3000; !stop.stop_requested(); ++number)
         run(store::Put{copy_number(number)});
     });
-    sqlite::Database(file, SQLITE_OPEN_READONLY)
-        .run_script(fmt::format("VACUUM INTO '{}'", (directory / "backup").string()));
+    back_up_database(file, directory / "backup");
   }
   store.reset();
-  fs::remove(directory / "results.commits");  // The manual empties the folder.
+  fs::remove(directory / "results.commits");  // The manual of 0.7 empties the folder.
   fs::rename(directory / "backup", file);
   reopen();
   EXPECT_EQ(held(copy_number(2999).match).result, copy_number(2999).result);
@@ -1055,12 +1052,10 @@ TEST_F(SqliteStore, F1251SuchALogKeepsADamagedEndForTheSalvage) {
   EXPECT_TRUE(damaged);
 }
 
-TEST_F(SqliteStore, F1252TheDocumentedBackupOfAStoppedRelayLeavesTheLogsFiles) {
+TEST_F(SqliteStore, F1252TheBackupOfAStoppedRelayLeavesTheLogsFiles) {
   fill(10);
   store.reset();
-  const bool only_reads = contents(OPERATIONS_DOC).find("sqlite3 -readonly /") != std::string::npos;
-  sqlite::Database(file, only_reads ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE)
-      .run_script(fmt::format("VACUUM INTO '{}'", (directory / "backup").string()));
+  back_up_database(file, directory / "backup");
   EXPECT_TRUE(fs::exists(log_of(file)));
   EXPECT_TRUE(fs::exists(log_index_of(file)));
 }
