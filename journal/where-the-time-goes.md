@@ -105,7 +105,7 @@ The machines were busy, and only regrouping had a long tail. So each needs less 
 
 ## After the second speed work
 
-a3e0c0ba's trained build and 0.7.0 ran in turn, six times each, on two EPYC machines whose speeds swung twofold. 29 of the 60 runs were void: 14 of the new build's, and 15 of 0.7.0's. [The manual](../docs/performance.md#what-to-plan-for) has all the others.
+a3e0c0ba's trained build and 0.7.0 ran in turn, six times each, on two EPYC machines whose speeds swung twofold. 29 of the 60 runs were void: 14 of the new build's, and 15 of 0.7.0's. [The manual of that day](figures-before-0.8.0.md#what-to-plan-for) has all the others.
 
 | Matches a paid core | Its median over 0.7.0's best | After the first work | The goal | Runs that held; 0.7.0's | Gap at p99, ms |
 |---|---|---|---|---|---|
