@@ -21,9 +21,9 @@ std::set<RelayId> drained_in(const MeshView& view) {
 
 }  // namespace
 
-ControlPlane::ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
+ControlPlane::ControlPlane(const Settings& settings, const std::shared_ptr<const Mesh>& mesh, GameList games,
                            ControlHost& host, Instant now)
-    : parts_(std::make_unique<Parts>(settings, std::move(mesh), std::move(games), host, now)) {}
+    : parts_(std::make_unique<Parts>(settings, mesh, std::move(games), host, now)) {}
 
 ControlPlane::~ControlPlane() = default;
 

@@ -69,8 +69,8 @@ class ControlPlane {
   };
 
   /// Makes no call to the host.
-  ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games, ControlHost& host,
-               Instant now);
+  ControlPlane(const Settings& settings, const std::shared_ptr<const Mesh>& mesh, GameList games,
+               ControlHost& host, Instant now);
   ~ControlPlane();
 
   /// To construct the shards with. Later views reach them as orders.

@@ -93,7 +93,7 @@ TEST(Creation, TakesTheBuildThatMoreSitesOfferUnlessTheBackendOrTheClientsNeedTh
     const auto view = std::make_shared<MeshView>(mesh, RelayId{1});
     for (RelayCondition& relay : view->relays)
       relay.games = std::make_shared<const std::vector<GameVersion>>(1, common->version());
-    context.view = [view] { return view; };
+    context.view = [view] { return std::shared_ptr<const MeshView>(view); };
     context.fetched = [&] { return GameList{common}; };
     return read_creation(match_with(R"("game": ")" + game + '"'), context, 0).game;
   };
