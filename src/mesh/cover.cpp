@@ -28,8 +28,8 @@ double busy_limit_in_real_time(double leading, double replay, double played) {
   constexpr double kLight = 0.008;
   constexpr double kHeavy = 0.012;
   constexpr double kHeavyReplay = 0.001;
-  constexpr double kLimitIfHeavy = 0.75;
-  constexpr double kLimitIfHeavyAndNew = 0.65;
+  constexpr double kLimitIfHeavy = 0.70;
+  constexpr double kLimitIfHeavyAndNew = 0.60;
   const double by_tick = (leading - kLight) / (kHeavy - kLight);
   const double weight = std::clamp(std::max(by_tick, replay / kHeavyReplay), 0.0, 1.0);
   return std::lerp(kBusyLimitInRealTime, std::lerp(kLimitIfHeavyAndNew, kLimitIfHeavy, played), weight);

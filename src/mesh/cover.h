@@ -12,7 +12,7 @@ namespace tw {
 /// What a thread's work may come to with a lost site's.
 inline constexpr double kBusyLimit = 0.72;
 /// The most that it can be: for light matches, on a thread that runs in real time.
-inline constexpr double kBusyLimitInRealTime = 0.82;
+inline constexpr double kBusyLimitInRealTime = 0.76;
 /// That limit, for matches that take `leading` cores to lead at no more than 60 ticks a second, and whose
 /// standbys could each give up `replay`. `played` goes from 0 to 1 as a thread's matches grow older.
 [[nodiscard]] double busy_limit_in_real_time(double leading, double replay, double played);

@@ -65,7 +65,7 @@ TEST_P(SimulatedSeed, AFullHouseOutlivesItsBusiestRelayAndASpell) {
   plan.weight = 12;
   const Figures figures = play(plan);
   EXPECT_THAT(figures.failures, IsEmpty());
-  EXPECT_THAT(figures.admitted, AllOf(Ge(80), Le(90)));
+  EXPECT_THAT(figures.admitted, AllOf(Ge(74), Le(84)));
   EXPECT_NEAR(figures.tick_us, plan.tick_us, 0.1 * plan.tick_us);
   EXPECT_GE(figures.calm.on_time, 0.999);
   EXPECT_EQ(figures.calm.moves, 0);
@@ -73,8 +73,8 @@ TEST_P(SimulatedSeed, AFullHouseOutlivesItsBusiestRelayAndASpell) {
   const Phase& kill = figures.kill.value();
   EXPECT_GT(kill.moves, 0);
   EXPECT_EQ(kill.sound_moves, 0);
-  EXPECT_GE(kill.busy, 0.63);
-  EXPECT_LE(kill.busiest, 0.74);
+  EXPECT_GE(kill.busy, 0.59);
+  EXPECT_LE(kill.busiest, 0.69);
   EXPECT_LE(kill.late_at_first, 0.05);
   EXPECT_GE(kill.on_time, 0.98);
   EXPECT_THAT(kill.first_wait, AllOf(Ge(50ms), Le(200ms)));

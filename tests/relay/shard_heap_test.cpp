@@ -24,7 +24,7 @@ void* wait_for_chunk(ShardHeap& heap) {
 TEST(ShardHeap, AFullShardKeepsLessInStock) {
   EXPECT_EQ(ShardHeap::stock_for(40, 0), 22U);
   EXPECT_EQ(ShardHeap::stock_for(40, 0.4), 22U);
-  EXPECT_EQ(ShardHeap::stock_for(40, 0.6), 16U);
+  EXPECT_EQ(ShardHeap::stock_for(40, 0.6), 12U);
   EXPECT_EQ(ShardHeap::stock_for(40, 0.8), 7U);
 }
 
