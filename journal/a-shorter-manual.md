@@ -14,12 +14,13 @@ since that had once made the manual unreadable. We kept every page and nearly ev
 | The rules of the simulator, the checker and the audit | `lab/sim/README.md`, `lab/check/README.md` and `audit/README.md` |
 | How to write a story, and to mark a known bug | `tests/README.md` |
 | Comparing builds, the simulated house, media, and most of a trial's report | `lab/README.md` and `lab/report/README.md` |
+| The `sqlite3` line for backups with its warnings, and deleting `layout` to give consent | The commands `backup`, `restore` and `give-up` |
 | The seeds that failed on 0.7.0, and the audit's sweep of 0.6.0 | [last-check-of-0.7.0.md](last-check-of-0.7.0.md#seeds) and [last-check-of-0.6.0.md](last-check-of-0.6.0.md), which had the sweep already |
 | Thresholds, internals and exceptions on which nobody acts | [rules-behind-the-manual-0.8.0.md](rules-behind-the-manual-0.8.0.md) |
 
 About 6,000 words only moved, to the READMEs of those who work on the code. The package does not install those.
 
-**What did not shrink.** `protocol.md` is a fifth of the manual, and each of its sentences is a field or a rule of an outside client. `promises.md` is the exact terms, and `tutorial.md` is mostly commands. All three stayed as they were.
+**What did not shrink.** `protocol.md` is a fifth of the manual, and each of its sentences is a field or a rule of an outside client. `promises.md` is the exact terms, and `tutorial.md` is mostly commands. None of the three was shortened.
 
 **How we looked for losses.** A script listed every name in code type that had left the manual, and was in no header, schema or README. That brought back the keys for secrets in files, the limit on file sizes,
 `give_up_seats` and the place of the licence notices. Another copied to the file of rules each old passage with a sentence that the new page does not cover, judged by shared words. It can miss a clause, and the old pages are at 3a2e421f.
