@@ -28,7 +28,7 @@ Four relays and their bots shared four cores of a Xeon, on a busy machine, and t
 Five earlier pairs, with a mean that did not start narrow, looked the same but for one run of the new mean. Its frames' gap was 228 ms at the median and 320 at p99, though all took office within 16 ms. The death was noticed late, and why was not traced.
 The gap at 10 µs did not fall with the frames'. It also waits for confirmation, which a stalled player delays.
 
-In full houses of Skyline Brawl on `card`, two runs with the old mean started 3 and 5 children in the takeover. Of 33 houses with the new mean, one started one.
+In full houses of Skyline Brawl on `card`, two runs with the old mean started 3 and 5 children in the takeover. Of 32 houses with the new mean, one started one.
 
 ## Left
 
