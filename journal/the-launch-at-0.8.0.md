@@ -30,3 +30,27 @@ It ran 7a2740b0 on Zen 4s. **Neither held.** Every result was read back, and the
 ## The third question, for 20 machines
 
 The half load is far worse than it was on 0aa5f055, but its hosts were gray three times as long. **Is that the hosts, or the new rules?** Only both builds in turn on the same machines can tell.
+
+These were Zen 5s, and each figure is one run. **It was mostly the hosts.** But the new rules are not shown to be better at half load.
+
+| | Half load, 5782fb59† | Half load, 1fa0721e | Full load, 1fa0721e |
+|---|---|---|---|
+| Live matches | 4,582 | 4,823 | **9,645**, all that were asked for |
+| Gray machine-seconds | 32% | 31% | 20% |
+| Resumptions of over a second | None | None | 85 |
+| Waits of a second on sound machines | 2 | 48 | 377 |
+| Needless moves | 2 | 26 | 866, of which 775 for `line` |
+| Takeovers | 2,228 | 3,574 | 4,158 |
+| Frames on time | 91% | 83% | 61% |
+| Time in matches that another machine founded | 35% | 33% | 35% |
+| `own_late_pct` on sound machines | 0.03 | 0.03 | 0.11 |
+
+† One machine was still ending the run before, so this is 19 machines with 19 parts' load.
+
+It is the first region to carry the launch's whole load, with 95 of 160 cores busy: 59%, where the plan allows 60. It still did not hold.
+
+## The fourth question, for 256 machines
+
+By the plan, the launch is tried only once a region holds, and none has. On these hosts none can, since every run so far was gray for over 5% of the time.
+But the owner also asks for a table of where the time goes **at full size**, and the last run of that size was before this round. A region now carries its share of the load, and the bill fits on the fastest machines.
+**Do 120,000 matches stay live at 48 sites through the death of the busiest, is every result read back, and where does the time go?** Only 256 machines carry that load. It is run once, to its end, and is expected to miss the terms.
