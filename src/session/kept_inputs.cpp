@@ -42,15 +42,21 @@ void KeptInputs::keep(const Origin& from, const up::Inputs& message) {
   Player& kept = of(from.player);
   const bool is_old =
       std::tie(from.ticket, message.first_open) < std::tie(kept.origin.ticket, kept.acks.first_open);
+  // A revoked ticket may get here before its successor has a link.
+  const auto drop = [&](const auto& is_outdated) {
+    std::erase_if(kept.inputs, [&](const Referee::Offer& offer) {
+      return offer.ticket <= from.ticket && is_outdated(offer);
+    });
+  };
   if (from.connection != kept.origin.connection || from.ticket != kept.origin.ticket) {
     if (is_old) return;
-    std::erase_if(kept.inputs, [&](const Referee::Offer& offer) {
+    drop([&](const Referee::Offer& offer) {
       return offer.connection != from.connection || offer.ticket != from.ticket;
     });
     kept.origin = from;
   }
   if (!is_old) {
-    kept.inputs.erase(kept.inputs.begin(), place_of(kept.inputs, message.first_open));
+    drop([&](const Referee::Offer& offer) { return offer.seq < message.first_open; });
     if (from.path.direct() || !kept.origin.path.direct() ||
         from.arrival > kept.origin.arrival + kDirectPreferred)
       kept.origin = from;

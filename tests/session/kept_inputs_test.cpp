@@ -81,6 +81,14 @@ TEST_F(Kept, AnEarlierTicketCannotDropWhatAnOfficeLeftForALaterOne) {
   EXPECT_THAT(seqs(), ElementsAre(3));
 }
 
+TEST_F(Kept, F1905AnEarlierTicketCannotDropWhatALaterOneSentByNoLink) {
+  kept_.keep_run({.connection = ConnectionId{2}, .ticket = 1}, {.first_open = {3}, .run = run_of(3, 5)});
+  receive(2, 0, 3);
+  EXPECT_THAT(seqs(), ElementsAre(2, 3, 4));
+  receive(50, 0, 51);
+  EXPECT_THAT(seqs(), ElementsAre(3, 4, 50));
+}
+
 TEST_F(Kept, AStragglerFromAnEarlierClientDropsNothing) {
   receive(9, 0, 11, ConnectionId{2});
   receive(3, 0, 5);
