@@ -21,7 +21,7 @@ class Changes {
     Tick last_seen;
     for (const auto& [epoch, seen] : heads) {
       // The inherited log may end as far back as a clock can run ahead of its commits.
-      spans_.emplace_back(last_seen - kOutageTicksMax, seen.first + margin);
+      if (epoch > Epoch{1}) spans_.emplace_back(last_seen - kOutageTicksMax, seen.first + margin);
       last_seen = seen.second;
     }
   }
