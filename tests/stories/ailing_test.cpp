@@ -1,5 +1,6 @@
 // A machine that is up but slow is judged once, and left. Sound ones are not, however far or busy.
 #include "lab/sim/lines.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -231,6 +232,22 @@ TEST(AnAilingRelay, FoundsAMatchThatPrefersItOnlyIfItsPlayersAreToComeByItsMachi
   // These can reach other entry relays after all.
   fleet.run_for(kEscape);
   EXPECT_NE(match.authority(), 2);
+  fleet.finish();
+}
+
+TEST(AnAilingRelay, F1907FoundsSuchAMatchThoughAMateHasRoom) {
+  Layout mated = with_entry_relays();
+  ++mated.sites[1].relays;
+  Fleet fleet(mated);
+  fleet.steal({2}, kNever, 0.25);
+  fleet.run_for(kEscape);
+  ASSERT_THAT(fleet.ailing(), ElementsAre(2));
+  MatchPlan plan = fleet.plan_at(1);
+  plan.prefer = "b1";
+  plan.entries = {"b1"};
+  const Fixture& match = fleet.host(plan);
+  ASSERT_TRUE(fleet.run_until([&] { return match.is_created(); }, 5s));
+  KNOWN_BUG("F1907") EXPECT_EQ(match.authority(), 2);
   fleet.finish();
 }
 

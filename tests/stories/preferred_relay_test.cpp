@@ -1,4 +1,5 @@
 // A match that is displaced comes back to the relay that it prefers, by one move, and not to a mate of it.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -57,6 +58,25 @@ TEST(APreferredRelay, F1852GetsItsMatchesBackAfterAPause) {
   ASSERT_THAT(story.authorities(), Each(Preferring::kPreferred));
   fault::pause(story, Preferring::kPreferred, 2s);
   story.expect_all_home(2);
+}
+
+TEST(APreferredRelay, GetsThemBackAfterADrain) {
+  Preferring story;
+  story.open();
+  fault::drain(story, Preferring::kPreferred, 10s);
+  story.run_for(10s);
+  story.expect_all_home(2);
+}
+
+TEST(APreferredRelay, F1908ThatKeepsStoppingDoesNotGetThemBackEachTime) {
+  Preferring story;
+  story.open();
+  for (int stop = 0; stop < 3; ++stop) {
+    fault::pause(story, Preferring::kPreferred, 1500ms);
+    story.run_for(15s);
+  }
+  KNOWN_BUG("F1908") EXPECT_THAT(story.moves(), Each(Le(4)));
+  story.conclude();
 }
 
 TEST(APreferredRelay, IsWaitedForWhenTheRestOfItsSiteIsBackFirst) {
