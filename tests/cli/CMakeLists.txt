@@ -3,7 +3,7 @@ target_compile_definitions(cli_test PRIVATE
   TIDEWATER_PROGRAM="$<TARGET_FILE:tidewater>" HEAVY_BRAWL="$<TARGET_FILE:heavy_brawl>")
 add_dependencies(cli_test tidewater heavy_brawl)
 
-foreach(release 0.2.1 0.5.0 e3251b80 0.6.0 0.7.0)
+foreach(release 0.2.1 0.5.0 e3251b80 0.6.0 0.7.0 0.8.0)
   file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/released-${release}.tar.xz
        DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/released/${release})
 endforeach()

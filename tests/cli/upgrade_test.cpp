@@ -2,6 +2,7 @@
 // four matches of Lantern that it played, their results, the first two recordings, and the feed's cursor
 // after those two. Since 0.5.0 there is also its mesh file, the id of a match that had expired, and the line
 // that ends its retention. Since 0.6.0 there is a request with a `creation_id`, and its match's id.
+// Since 0.8.0 that line has its check digits, and bots played in the matches.
 #include "recording/replay.h"
 #include "tests/cli/program.h"
 
@@ -22,7 +23,10 @@ class Upgrade : public Program, public testing::WithParamInterface<std::string> 
       const MeshFile old = read_mesh_file(released_ / "mesh.toml");
       file_.secret = old.secret;
       file_.token = old.token;
-      file_.expired_through = std::stoll(words_of("expired_through").at(0));
+      const std::string through = words_of("expired_through").at(0);
+      file_.expired_through = std::stoll(through);
+      if (const auto gap = through.find('_'); gap != std::string::npos)
+        file_.expiry_check = static_cast<std::uint32_t>(std::stoul(through.substr(gap + 1)));
     }
     write_mesh_file(file_, path_, IfExists::kReplace);
     fs::copy(released_ / "data", folder_ / "data", fs::copy_options::recursive);
@@ -98,7 +102,8 @@ TEST_F(GoingBack, IsRefusedOnAFolderThatALaterVersionHasWritten) {
 }
 
 // The commit was published between two releases, and its results.db is version 4.
-INSTANTIATE_TEST_SUITE_P(From, Upgrade, testing::Values("0.2.1", "0.5.0", "e3251b80", "0.6.0", "0.7.0"),
+INSTANTIATE_TEST_SUITE_P(From, Upgrade,
+                         testing::Values("0.2.1", "0.5.0", "e3251b80", "0.6.0", "0.7.0", "0.8.0"),
                          [](const auto& test) {
                            std::string name = test.param;
                            std::ranges::replace(name, '.', '_');
