@@ -1,11 +1,10 @@
 // A backup is a folder with copies of the databases and of `layout`. Its label is written last, so one that
 // lacks it was never finished.
-#include <grp.h>
-
 #include <fstream>
 #include <sstream>
 
 #include "cli/data_commands.h"
+#include "cli/folder_owner.h"
 #include "cli/output.h"
 #include "relay/layout_record.h"
 #include "store/backup.h"
@@ -40,10 +39,17 @@ void write_backup(const RelayEntry& relay, const fs::path& backup, bool without_
     write_durably(layout, layout_in(backup));
   }
   Json bytes = Json::object();
-  for (const fs::directory_entry& file : fs::directory_iterator(backup))
+  Json checksums = Json::object();
+  for (const fs::directory_entry& file : fs::directory_iterator(backup)) {
     bytes[file.path().filename()] = file.file_size();
-  std::istringstream label(api::to_text(
-      {{"relay", relay.name}, {"id", relay.id}, {"made_at_s", std::time(nullptr)}, {"bytes", bytes}}, 2));
+    checksums[file.path().filename()] = checksum_of(file);
+  }
+  std::istringstream label(api::to_text({{"relay", relay.name},
+                                         {"id", relay.id},
+                                         {"made_at_s", std::time(nullptr)},
+                                         {"bytes", bytes},
+                                         {"checksums", checksums}},
+                                        2));
   write_durably(label, backup / kLabel);
   Directory(backup / "..").sync();
 }
@@ -75,18 +81,12 @@ std::map<fs::path, std::ifstream> open_backup(const fs::path& backup, const Mesh
     files[name] = open_to_read(backup / name);
     if (label["bytes"][name.native()] != fs::file_size(backup / name))
       refuse(fmt::format("its {} is not of the size that was written", name.string()));
+    if (!label.contains("checksums") || !label["checksums"].contains(name.native()) ||
+        label["checksums"][name.native()] != checksum_of(backup / name))
+      refuse(fmt::format("its {} has changed since it was written", name.string()));
     if (name != layout_in({})) verify_backup(backup / name);
   }
   return files;
-}
-
-/// So that what root restores belongs to the relay, and so that root writes nowhere by the relay's links.
-void become_owner_of(fs::path folder) {
-  struct stat status {};
-  while (::stat(folder.c_str(), &status) != 0 && folder.has_relative_path()) folder = folder.parent_path();
-  if (::geteuid() != 0 || status.st_uid == 0) return;
-  if (::setgroups(0, nullptr) != 0 || ::setgid(status.st_gid) != 0 || ::setuid(status.st_uid) != 0)
-    fail_with_errno("cannot become the owner of " + folder.string());
 }
 
 fs::path unused_folder_in(const fs::path& data) {
@@ -132,7 +132,8 @@ void restore(const Target& target, const fs::path& backup, bool for_earlier_rele
   const fs::path aside = unused_folder_in(data);
   restore_database(copies.at(results_in({})), results_in(data), aside);
   // Recordings that are there are newer, and lost ones come back from nowhere else.
-  if (copies.contains(recordings_in({})) && (for_earlier_release || !fs::exists(recordings_in(data))))
+  const bool keeps_recordings = !for_earlier_release && fs::exists(recordings_in(data));
+  if (copies.contains(recordings_in({})) && !keeps_recordings)
     restore_database(copies.at(recordings_in({})), recordings_in(data), aside);
   // The folder's own `layout` knows of later changes, so it stays. An old one would claim to know the past.
   if (for_earlier_release) move_aside(layout_in(data), aside);
@@ -144,6 +145,10 @@ void restore(const Target& target, const fs::path& backup, bool for_earlier_rele
   fmt::print("Restored {}. Start it, and the other relays bring it up to date.\n", relay.name);
   if (fs::exists(aside))
     fmt::print("What it held is in {}. Keep that, unless other relays have it all.\n", aside.string());
+  if (copies.contains(recordings_in({})) && keeps_recordings) {
+    fmt::print("It keeps its own recordings. For the backup's instead, move {}* away and restore again.\n",
+               recordings_in(data).string());
+  }
   if (!has_layout && file.founded)
     fmt::print("If no relay still has its old folder, take `founded` out of the mesh file until then.\n");
 }

@@ -1,6 +1,7 @@
-// The operator's consent is still the deletion of `layout`. This gives it only where something is at stake,
-// and names that first.
+// An operator consents by deleting `layout`. This consents only where something is at stake, names that
+// first, and consents to nothing else.
 #include "cli/data_commands.h"
+#include "cli/folder_owner.h"
 #include "cli/output.h"
 #include "relay/start_guards.h"
 
@@ -52,6 +53,17 @@ Stakes stakes_while_stopped(const MeshFile& file, const RelayEntry& relay, const
   return stakes;
 }
 
+/// Leaves the record that a start with this file would write after a deletion, and so guards against any
+/// other file. A deletion would let the next start do anything.
+void begin_anew(const MeshFile& file, const RelayEntry& relay, const DataFolder& data) {
+  become_owner_of(fs::absolute(relay.data));
+  const Mesh mesh = file.mesh();
+  const LayoutRecord layout(data);
+  Lineage lineage{.refilling = false, .format = layout.read(mesh).format};
+  lineage.take_up(mesh, relay.id);
+  if (!layout.write(lineage)) fail_with_errno("cannot write " + layout_in(relay.data).string());
+}
+
 }  // namespace
 
 void give_up(const Target& target, bool agreed) {
@@ -74,7 +86,9 @@ void give_up(const Target& target, bool agreed) {
   flush_output();
   if (!agreed) throw std::runtime_error("nothing was changed. Add --yes to overrule it");
 
-  if (!fs::remove(layout_in(stakes.folder)) && !LayoutRecord(stakes.folder).is_deleted()) {
+  if (!is_running && stakes.folder == relay.data) {
+    begin_anew(file, relay, data);
+  } else if (!fs::remove(layout_in(stakes.folder)) && !LayoutRecord(stakes.folder).is_deleted()) {
     throw std::runtime_error(fmt::format("there is no {}. Make `data` lead to the folder that {} is using",
                                          layout_in(stakes.folder).string(), relay.name));
   }

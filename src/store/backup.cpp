@@ -1,8 +1,10 @@
 #include "store/backup.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <fstream>
+#include <vector>
 
 #include "store/commit_count.h"
 #include "store/directory.h"
@@ -58,6 +60,16 @@ void back_up_database(const fs::path& database, const fs::path& copy) {
   sync_or_fail(copy);
 }
 
+std::string checksum_of(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  std::vector<char> piece(1 << 20);
+  std::uint64_t sum = 0;
+  while (in.read(piece.data(), std::ssize(piece)).gcount() > 0)
+    sum = XXH3_64bits_withSeed(piece.data(), static_cast<std::size_t>(in.gcount()), sum);
+  if (!in.eof() || in.bad()) fail_on(file, "cannot be read");
+  return fmt::format("{:016x}", sum);
+}
+
 void verify_backup(const fs::path& copy) {
   try {
     sqlite::Database database(fs::absolute(copy), SQLITE_OPEN_READONLY);
@@ -74,7 +86,13 @@ void restore_database(std::istream& copy, const fs::path& database, const fs::pa
   const std::int64_t commits = std::max(noted_commits(database), commits_in(draft)) + 1;
   note_commits(database, commits);
   if (noted_commits(database) != commits) fail_on(database, "its count of commits cannot be written");
-  for (const fs::path& file : {database, log_of(database), log_index_of(database)}) move_aside(file, aside);
+  if (fs::exists(fs::symlink_status(database))) {
+    create_private_directory(aside);
+    move_database(database, aside / database.filename());
+    sync_or_fail(aside);
+  }
+  // A log that has lost its file must not pass for the copy's.
+  for (const fs::path& file : {log_of(database), log_index_of(database)}) move_aside(file, aside);
   fs::rename(draft, database);
   sync_or_fail(database.parent_path());
 }

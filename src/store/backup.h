@@ -3,12 +3,16 @@
 
 #include <filesystem>
 #include <istream>
+#include <string>
 
 namespace tw {
 
 /// Makes `copy`, durably, of what the database held at one instant. Its relay may be writing to it, and none
 /// of its files is changed.
 void back_up_database(const std::filesystem::path& database, const std::filesystem::path& copy);
+
+/// Of every byte. SQLite's own check does not look inside a result.
+std::string checksum_of(const std::filesystem::path& file);
 
 /// Reads the whole of such a copy, and throws if it is damaged.
 void verify_backup(const std::filesystem::path& copy);

@@ -54,6 +54,20 @@ fs::path log_index_of(const fs::path& file) {
   return file.string() + "-shm";
 }
 
+void move_database(const fs::path& file, const fs::path& to) {
+  fs::remove(log_index_of(file));
+  if (std::error_code no_log; fs::file_size(log_of(file), no_log) == 0) fs::remove(log_of(file));
+  // Wherever a crash leaves the file, its log is beside it. SQLite deletes a log that it finds beside no
+  // file.
+  std::error_code no_link;
+  fs::create_hard_link(log_of(file), log_of(to), no_link);
+  if (no_link && fs::exists(log_of(file))) fs::rename(log_of(file), log_of(to));
+  if (to.parent_path() != file.parent_path()) Directory(to.parent_path()).sync();
+  fs::rename(file, to);
+  fs::remove(log_of(file));
+  Directory(file.parent_path()).sync();
+}
+
 fs::path set_aside(const fs::path& file) {
   const std::set<std::uint64_t> numbers = wreck_numbers(file);
   const std::uint64_t newest = numbers.empty() ? 1 : *numbers.rbegin() + 1;
@@ -61,16 +75,7 @@ fs::path set_aside(const fs::path& file) {
   if (!fs::exists(file)) return wreck;
 
   delete_database(wreck);
-  fs::remove(log_index_of(file));
-  if (std::error_code no_log; fs::file_size(log_of(file), no_log) == 0) fs::remove(log_of(file));
-  // Wherever a crash leaves the file, its log is beside it. SQLite deletes a log that it finds beside no
-  // file.
-  std::error_code no_link;
-  fs::create_hard_link(log_of(file), log_of(wreck), no_link);
-  if (no_link && fs::exists(log_of(file))) fs::rename(log_of(file), log_of(wreck));
-  fs::rename(file, wreck);
-  fs::remove(log_of(file));
-  Directory(file.parent_path()).sync();
+  move_database(file, wreck);
 
   while (!are_within_bounds(file, wreck_numbers(file)) && delete_oldest_wreck(file)) {
   }

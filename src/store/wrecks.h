@@ -28,6 +28,8 @@ bool delete_oldest_wreck(const std::filesystem::path& file);
 std::filesystem::path log_of(const std::filesystem::path& file);
 std::filesystem::path log_index_of(const std::filesystem::path& file);
 
+/// Renames a database that is not open, and its log.
+void move_database(const std::filesystem::path& file, const std::filesystem::path& to);
 /// Deletes a database that is not open, and its log.
 void delete_database(const std::filesystem::path& file);
 

@@ -1,5 +1,7 @@
 // `tidewater backup` and `restore`.
+#include "store/backup.h"
 #include "store/sqlite_store.h"
+#include "store/wrecks.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -146,6 +148,41 @@ TEST_F(Backup, ThatIsDamagedOrUnfinishedIsRefusedBeforeAnythingIsMoved) {
   fs::remove(backup / "backup.json");
   EXPECT_THAT(refusal("restore", backup), HasSubstr("not a folder that"));
   EXPECT_FALSE(fs::exists(data() / "before-restore-1"));
+}
+
+TEST_F(Backup, F1966ARestoreThatStopsHalfwayPartsNoDatabaseFromItsLog) {
+  ASSERT_EQ(open_sqlite_store(data()).index(), 0U);
+  expect_success("backup", "paris-1");
+  const fs::path file = results_in(data());
+  const fs::path aside = data() / "aside";
+  std::ofstream(log_of(file)) << "confirmed results";
+  fs::create_directories(log_of(results_in(aside)));  // It stops where the log is to move.
+  std::ifstream copy(results_in(backup_of("paris-1")));
+  EXPECT_THROW(restore_database(copy, file, aside), std::runtime_error);
+  EXPECT_TRUE(fs::exists(file));
+  EXPECT_EQ(contents(log_of(file)), "confirmed results");
+}
+
+TEST_F(Backup, F1967WithOneWrongBitIsRefusedThoughSqliteFindsItSound) {
+  ASSERT_EQ(open_sqlite_store(data()).index(), 0U);
+  expect_success("backup", "paris-1");
+  const fs::path copy = results_in(backup_of("paris-1"));
+  std::string results = contents(copy);
+  results[4096 + 2048] ^= 1;
+  std::ofstream(copy) << results;
+  EXPECT_THAT(refusal("restore", backup_of("paris-1")), HasSubstr("results.db has changed"));
+}
+
+TEST_F(Backup, F1969SaysWhenItsRecordingsAreLeftOut) {
+  ASSERT_EQ(open_sqlite_store(data()).index(), 0U);
+  sqlite::Database(data() / "recordings.db", SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)
+      .run_script("CREATE TABLE file (commits); INSERT INTO file VALUES (1)");
+  expect_success("backup", "paris-1");
+  const auto says_so = HasSubstr("It keeps its own recordings");
+  EXPECT_THAT(run({"restore", backup_of("paris-1"), "--relay", "paris-1"}).output, says_so);
+  fs::remove(data() / "recordings.db");
+  EXPECT_THAT(run({"restore", backup_of("paris-1"), "--relay", "paris-1"}).output, testing::Not(says_so));
+  EXPECT_TRUE(fs::exists(data() / "recordings.db"));
 }
 
 TEST_F(Backup, RestoredByRootBelongsToTheFoldersOwner) {

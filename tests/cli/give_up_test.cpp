@@ -69,6 +69,25 @@ TEST_F(GiveUp, OverrulesARefusedStartAndNamesAllThatGoes) {
   start_relays();
 }
 
+TEST_F(GiveUp, F1965ConsentsToNoOtherFileThanTheOneThatItRead) {
+  leave_layout(
+      fmt::format("layout 2 known whole\nexpired 1790000005\nretention 86400\nroster 2\n{}end\n", kRelays));
+  EXPECT_THAT(consent(), testing::Not(HasSubstr("london-1")));
+  keep_only_paris();
+  ASSERT_THAT(refusal(), HasSubstr("london-1"));
+  EXPECT_THAT(run({"relay", "--name", "paris-1"}).output, HasSubstr("leaves out every relay"));
+}
+
+TEST_F(GiveUp, ByRootLeavesARecordThatTheRelayCanRead) {
+  constexpr uid_t kNobody = 65534;
+  leave_layout("rot");
+  if (::chown(layout().parent_path().c_str(), kNobody, kNobody) != 0) GTEST_SKIP() << "it needs root";
+  consent();
+  struct stat status {};
+  ASSERT_EQ(::stat(layout().c_str(), &status), 0);
+  EXPECT_EQ(status.st_uid, kNobody);
+}
+
 TEST_F(GiveUp, DeletesNoLayoutThatObjectsToNothing) {
   EXPECT_THAT(refusal("--yes"), HasSubstr("nothing to give up"));
   EXPECT_FALSE(fs::exists(layout().parent_path()));
