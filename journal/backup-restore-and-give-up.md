@@ -25,4 +25,4 @@ Consent is still the deletion of `layout`, which 0.7.0's manual gives and which 
 The command adds what the deletion lacked. For a stopped relay it runs the start's own guards, and lists every objection, a wait for removed relays and a damaged record. For a running one it shows the refusal that the deletion will overrule.
 If there is none it deletes nothing, and it never overrules a site's missing id or a lowered `version`.
 
-**Left.** A stopped relay's consent is not tied to the file that the command read, so an edit before the start is overruled too.
+At first a stopped relay's consent was not tied to the file that the command read. [Trying it](F1965-the-operators-commands-tried.md) showed that to be a loss, so there the command now replaces `layout`.
