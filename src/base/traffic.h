@@ -18,6 +18,4 @@ enum class Traffic : std::uint8_t {
   kSpare,  ///< Repeats, and copies on second paths: the receiver may have it already.
 };
 
-inline constexpr std::size_t kTrafficClasses = static_cast<std::size_t>(Traffic::kSpare) + 1;
-
 }  // namespace tw

@@ -50,7 +50,6 @@ class Budgets {
     all_.refill(elapsed, kFramesSaved, kFramesDebtMax);
   }
 
-  [[nodiscard]] bool paces_frames() const { return all_.rate > 0; }
   /// Frames may run into debt, the further the longer that they have waited. So the match that has waited
   /// longest goes first, and none waits for good.
   [[nodiscard]] bool admits_frames(std::uint64_t sent, Duration waited) const {
