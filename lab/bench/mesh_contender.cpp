@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "lab/bench/plain_match.h"
+#include "lab/report/report.h"
 #include "lab/trial/trial.h"
 
 namespace tw::bench {
@@ -103,7 +104,10 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
   venue.other_relay = load.relay;
   const api::Json report = lab::run_trial(scenario, {out, venue, &log, on_timing, false, load.on_ready});
   if (!report.at("violations").empty()) {
-    throw std::runtime_error("a promise was broken: see " + (out / "report.json").string());
+    std::ostringstream evidence;
+    lab::print_summary(report, evidence);
+    throw std::runtime_error(
+        fmt::format("a promise was broken: see {}\n{}", (out / "report.json").string(), evidence.str()));
   }
 
   const double receive_seconds = std::chrono::duration<double>(receive_cpu).count();

@@ -32,7 +32,7 @@ std::filesystem::path fresh_run_folder(const std::filesystem::path& results);
 void tidy_run_folder(const std::filesystem::path& folder);
 
 /// Runs a whole trial, checker included, on a stage of kServers.
-/// The trial's files stay in `out` unless it held. Throws if a promise was broken.
+/// The trial's files stay in `out` unless it held. Throws, with the evidence, if a promise was broken.
 MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration duration,
                               const std::filesystem::path& out);
 

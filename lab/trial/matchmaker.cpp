@@ -22,6 +22,15 @@ constexpr Duration kFarewell = 2s;
 /// For the feeds to tell the rest of a match's story.
 constexpr Duration kSettling = 3 * Watcher::kPeriod;
 
+bool was_told_saved(const Session& session) {
+  bool told = false;
+  session.diary.read([&](Instant /*at*/, const history::Entry& entry) {
+    const auto* const closed = std::get_if<down::Closed>(&entry);
+    told = told || (closed != nullptr && closed->why == down::Closed::Why::kSaved);
+  });
+  return told;
+}
+
 }  // namespace
 
 Matchmaker::Matchmaker(const Parts& parts, std::size_t players_per_match)
@@ -170,6 +179,8 @@ bool Matchmaker::tend(Match& match, Instant now) {
     parts_.swarm.order(match.record.match, Swarm::Dismiss{});
   }
   if (!(saved || given_up_) || now < match.gone_at + kSettling) return false;
+  if (!saved && std::ranges::none_of(match.record.sessions, was_told_saved))
+    never_saved_.insert(match.record.match);
   match.record.activity = std::move(activity_[match.record.match]);
   activity_.erase(match.record.match);
   parts_.archive.file(std::move(match.record));

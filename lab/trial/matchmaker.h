@@ -1,6 +1,7 @@
 #pragma once
 
 #include <queue>
+#include <set>
 #include <unordered_map>
 
 #include "lab/bots/swarm.h"
@@ -53,6 +54,8 @@ class Matchmaker {
   [[nodiscard]] const Progress& progress() const { return progress_; }
   [[nodiscard]] std::vector<std::size_t> led_by_relay() const;
   [[nodiscard]] const std::vector<MatchId>& created() const { return created_; }
+  /// Those that were given up before the API or any player had been told that they were saved.
+  [[nodiscard]] const std::set<MatchId>& never_saved() const { return never_saved_; }
 
  private:
   struct Match {
@@ -94,6 +97,7 @@ class Matchmaker {
   /// Apart from the matches, because a feed may tell of one before the reply that creates it has come.
   std::unordered_map<MatchId, std::vector<Activity>> activity_;
   std::vector<MatchId> created_;
+  std::set<MatchId> never_saved_;
   Progress progress_;
   bool winding_down_ = false;
   bool given_up_ = false;

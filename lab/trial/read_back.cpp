@@ -38,6 +38,20 @@ void ReadBack::add_to(TrialTotals& totals) const {
   }
 }
 
+std::vector<std::string> ReadBack::unread(const std::set<MatchId>& never_saved) const {
+  std::map<std::pair<bool, std::string>, std::vector<MatchId>> kinds;
+  for (const auto& [match, answer] : unread_) kinds[{never_saved.contains(match), answer}].push_back(match);
+  std::vector<std::string> sentences;
+  sentences.reserve(kinds.size());
+  for (const auto& [kind, matches] : kinds) {
+    sentences.push_back(fmt::format("{} results that {} were not read back, such as match {}'s: {}",
+                                    matches.size(),
+                                    kind.first ? "were never called saved" : "WERE CALLED SAVED",
+                                    to_string(matches.front()), kind.second));
+  }
+  return sentences;
+}
+
 void ReadBack::ask(Reading reading, Instant now) {
   const MatchId match = reading.match;
   backend_.call(
@@ -55,6 +69,8 @@ void ReadBack::ask(Reading reading, Instant now) {
         } else if (answer.status / 100 != 4 && answered - progressed_ < kPatience) {
           due_.emplace(answered + kReadRetryPause, std::move(reading));
           return;
+        } else {
+          unread_[reading.match] = answer.status == 0 ? "no answer" : answer.code();
         }
         archive_.amend(reading.match, std::move(reading.answers));
         --open_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/report/report.h"
 #include "lab/trial/backend.h"
 #include "lab/trial/roles.h"
@@ -15,6 +17,9 @@ class ReadBack {
   [[nodiscard]] bool done() const { return open_ == 0; }
   /// Counts the saved results, and makes a mishap of those in which the game broke.
   void add_to(TrialTotals& totals) const;
+  /// A sentence for each last answer that was no result. It tells the matches that anybody had been told were
+  /// saved from the rest, `never_saved`.
+  [[nodiscard]] std::vector<std::string> unread(const std::set<MatchId>& never_saved) const;
   /// The saved results that a standby's replay checked.
   [[nodiscard]] Share checked() const { return {checked_, saved_}; }
 
@@ -34,6 +39,7 @@ class ReadBack {
   std::size_t saved_ = 0;
   std::size_t checked_ = 0;
   std::map<EndReason, std::vector<MatchId>> broken_;
+  std::map<MatchId, std::string> unread_;  ///< With the last answer.
   Instant progressed_;
 };
 

@@ -163,6 +163,7 @@ class Trial {
       return reading.done() && archive_.idle();
     });
     reading.add_to(totals_);
+    std::ranges::move(reading.unread(matchmaker_.never_saved()), std::back_inserter(totals_.mishaps));
     checked_results_ = reading.checked();
   }
 

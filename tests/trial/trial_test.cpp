@@ -204,6 +204,24 @@ TEST_F(TrialTest, AGameThatBreaksMissesTheServiceLevel) {
   EXPECT_THAT(api::to_text(report["missed"]), HasSubstr("results say game_fault"));
 }
 
+TEST_F(TrialTest, F1945AResultThatIsNotReadBackIsNamedWithWhetherItWasCalledSaved) {
+  const Scenario scenario = parse_scenario(R"(seed = 1
+duration_s = 2
+warmup_s = 1
+mesh.sites = ["london", "amsterdam", "paris"]
+matches = { concurrent = 1, length_s = [30, 30], players = 2 }
+players = [{ name = "wired" }]
+faults = [{ at_s = 1, kind = "kill", target = "london", for_s = 1 },
+          { at_s = 1, kind = "kill", target = "paris", for_s = 1 }])",
+                                           "s.toml", Geography::modelled());
+  const api::Json report =
+      run_trial(scenario, {.out = dir, .venue = {.programs = PROGRAMS}, .log = &std::cout});
+  EXPECT_THAT(report["violations"], IsEmpty());
+  EXPECT_EQ(report["matches"]["lost"], 1);
+  EXPECT_THAT(api::to_text(report["missed"]),
+              HasSubstr("1 results that were never called saved were not read back"));
+}
+
 TEST_F(TrialTest, ABotThatCrashesEndsTheTrialWithTwoAndIsNamed) {
   std::ofstream(dir / "s.toml") << kBrittle << "matches.game_options = \"bot\"\n";
   EXPECT_EQ(ending_of(lab({"trial", dir / "s.toml", "--out", dir})), "exited with status 2");
