@@ -172,16 +172,22 @@ bool Parts::has_emptied() {
   return !placing && std::ranges::none_of(capacity_.reports(), owes_a_show);
 }
 
-void Parts::note_stranded_seats() {
-  const auto has_any = [](const report::Load& load) { return load.stranded > 0; };
-  if (said_stranded_ || drain_order_.gives_up_seats || std::ranges::none_of(capacity_.reports(), has_any))
-    return;
-  said_stranded_ = true;
+void Parts::note_stuck_drain() {
+  const MeshView& view = *watch.view();
+  const auto is_another_way_in = [&](const Relay& relay) {
+    return relay.entry && relay.id != context.self && view.of(relay).well();
+  };
+  const auto is_stuck = [&](const report::Load& load) {
+    return (load.stranded > 0 && !drain_order_.gives_up_seats) ||
+           (load.last_ways_in > 0 && std::ranges::none_of(view.mesh->relays, is_another_way_in));
+  };
+  if (said_stuck_ || std::ranges::none_of(capacity_.reports(), is_stuck)) return;
+  said_stuck_ = true;
   context.host.log(ControlHost::Severity::kWarning, "drain_waits for=\"" + drain_waits_for(status()) + '"');
 }
 
 void Parts::review_drain() {
-  note_stranded_seats();
+  note_stuck_drain();
   review_relief();
   const bool emptied = has_emptied();
   mesh_stop_.beat(emptied);

@@ -76,7 +76,8 @@ class Parts {
   void publish();
   void order_all(const Order& order);
   void review_drain();
-  void note_stranded_seats();
+  /// Says so once, if the drain may not end without the operator.
+  void note_stuck_drain();
   /// Whether nothing but its disk holds the drain up.
   bool has_emptied();
   [[nodiscard]] std::string drain_debt() const;
@@ -120,7 +121,7 @@ class Parts {
   Instant beat_at_;
   Instant published_at_ = kLongAgo;
   order::Drain drain_order_;  ///< The last that the shards were given.
-  bool said_stranded_ = false;
+  bool said_stuck_ = false;
   Instant drain_announced_at_ = kNever;
   Instant drain_began_at_ = kNever;  ///< When they last stopped taking seats.
   Instant emptied_at_ = kNever;

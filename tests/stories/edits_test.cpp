@@ -247,6 +247,24 @@ TEST(AnEntryRelay, ThatIsAPlayersLastWayInDrainsOnlyOnceThereIsAnother) {
   EXPECT_TRUE(story.run_until(both_gone, 10s));
 }
 
+TEST(AnEntryRelay, F1871ThatIsTheOnlyOneSaysWhatItsDrainNeedsAndEndsWithIt) {
+  Story story(with_spare_entries());
+  for (const Node other : {Node{2}, Node{4}, Node{5}}) story.machines[other]->crash();
+  Machine& only = *story.machines[1];
+  story.play(entering_by({"a2"}));
+  only.drain();
+  story.run_for(10s);
+  std::string waits_for;
+  story.machines[0]->ask(request::Inspect{.relay = only.relay().id}, [&](const Reply& reply) {
+    waits_for = std::get<reply::Inspected>(reply).inspection.drain_waits_for;
+  });
+  story.run_for(1s);
+  EXPECT_THAT(waits_for, testing::HasSubstr("new tickets still name this one: start another"));
+
+  story.machines[4]->start();
+  EXPECT_TRUE(story.run_until([&] { return !only.is_running(); }, 20s));
+}
+
 TEST(AnEntryRelay, DrainsThoughMatchesKeepBeginningAndEnding) {
   Story story(with_spare_entries());
   for (const Node spare : {Node{2}, Node{5}}) story.machines[spare]->crash();

@@ -15,7 +15,13 @@ std::string drain_waits_for(const reply::Status& status) {
     stranded += load.stranded;
     shows += load.counters.spectating.spools_owed;
   }
-  if (links > 0) return fmt::format("{} players to find another entry relay, or to leave", links);
+  if (links > 0) {
+    return fmt::format(
+        "{} players to find another entry relay, or to leave. While no other is in service, new tickets "
+        "still "
+        "name this one: start another, or stop creating matches that use entry relays",
+        links);
+  }
   if (status.draining && seats == 0 && shows > 0 && status.drain_debt.empty())
     return fmt::format("{} matches to be shown to their delayed spectators", shows);
   if (!status.draining || seats == 0) return status.drain_debt;
