@@ -96,12 +96,20 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [console.md](console.md) | The console and the playable demo |
 | [short-downloads.md](short-downloads.md) | A short recording's round trips |
 | [beacons-wait-for-the-beat.md](beacons-wait-for-the-beat.md) | What an idle joined relay costs |
+| [rolling-upgrades.md](rolling-upgrades.md) | Upgrading relay by relay, and the rules for a later release |
+| [backup-restore-and-give-up.md](backup-restore-and-give-up.md) | Commands in place of warnings |
 
 ## Matches per core
 
 | File | Decision |
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | A full house's cores and waits, beside their limits |
+| [the-limit-that-held.md](the-limit-that-held.md) | 82% tried and taken back, and what collapses on `card` |
+| [forks-in-a-takeover.md](forks-in-a-takeover.md) | A mean over 3 ms made takeovers fork |
+| [what-a-burst-waits-for.md](what-a-burst-waits-for.md) | The link's probe, then the price. Its refusals are true |
+| [the-plan-of-game-check.md](the-plan-of-game-check.md) | A plan from the relay's own limits |
+| [figures-of-0.8.0.md](figures-of-0.8.0.md) | Every run of the release, beside 0.7.0 and the first version |
+| [figures-before-0.8.0.md](figures-before-0.8.0.md) | Earlier releases' figures |
 | [density-beside-0.5.0.md](density-beside-0.5.0.md) | Every run behind 0.6.0's densities |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every run of 0.7.0 beside 0.6.0 |
 | [the-gap-to-0.5.0.md](the-gap-to-0.5.0.md) | Both builds profiled side by side |
@@ -162,6 +170,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [tried-again-reading-and-trunks.md](tried-again-reading-and-trunks.md) | The same for reading, trunks and pinning |
 | [tried-again-moves.md](tried-again-moves.md) | The same for moves, and what keeps a region from holding |
 | [checks-changed-for-the-region.md](checks-changed-for-the-region.md) | Ten loosened stories counted again, and a narrowed promise that was a regression |
+| [a-shorter-manual.md](a-shorter-manual.md) | What left the manual for 0.8.0, and where it went |
+| [rules-behind-the-manual-0.8.0.md](rules-behind-the-manual-0.8.0.md) | The finer rules that left it then |
 | [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
 | [card.md](card.md) | Delivering players' packets as a network card would |
 | [fleet-one-command.md](fleet-one-command.md) | A fleet as one command on each machine, and one region on 20 real ones |
@@ -192,4 +202,9 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [judging-the-launch.md](judging-the-launch.md) | The launch's terms, and its bill |
 | [one-region.md](one-region.md) | One region on real machines, by those terms |
 | [the-region-again.md](the-region-again.md) | The same beside 0.7.0, and with the moves mended |
+| [the-preferred-relay.md](the-preferred-relay.md) | A match comes back to the relay that it prefers |
+| [tried-the-preferred-relay.md](tried-the-preferred-relay.md) | The same, tried on real relays, and what it leaves |
+| [a-wavering-queue.md](a-wavering-queue.md) | How a trunk's rate cost players seconds |
+| [the-launch-at-0.8.0.md](the-launch-at-0.8.0.md) | A crossing, five regions and one run at full size |
+| [scale-before-0.8.0.md](scale-before-0.8.0.md) | Earlier releases' figures of scale |
 | [small-summaries.md](small-summaries.md) | Summaries that can be fetched from 256 machines |
