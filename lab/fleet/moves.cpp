@@ -27,6 +27,7 @@ bool leads_home(const Succession& move, const Scenario& scenario, const Course& 
   const auto found = course.origins.find(move.match);
   if (found == course.origins.end()) return false;
   const Origin& origin = found->second;
+  if (move.predecessor == origin.preferred && origin.preferred != origin.first_authority) return false;
   const City to = scenario.city_of(move.successor);
   return move.successor == origin.preferred || move.successor == origin.first_authority ||
          (to != scenario.city_of(move.predecessor) &&

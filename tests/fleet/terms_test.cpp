@@ -166,6 +166,13 @@ TEST_F(Terms, AMatchThatWasBornElsewhereMayGoToTheRelayThatItPrefers) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
+TEST_F(Terms, F1925AMatchThatLeavesTheRelayThatItPrefersIsNotGoingHome) {
+  parts[0].course.origins["m"] = {kLondon, scenario.city_of(kLondon), kParis};
+  move(10s, kLondon, kParis, "placement");
+  move(20s, kParis, kLondon, "placement");
+  EXPECT_THAT(missed(), ElementsAre("moves between sound machines but to go home: 1"));
+}
+
 TEST_F(Terms, ASummaryThatIsCutToFitKeepsEveryCount) {
   Dice dice(1);
   Tally& part = parts[kLondon];
