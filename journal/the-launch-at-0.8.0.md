@@ -54,3 +54,25 @@ It is the first region to carry the launch's whole load, with 95 of 160 cores bu
 By the plan, the launch is tried only once a region holds, and none has. On these hosts none can, since every run so far was gray for over 5% of the time.
 But the owner also asks for a table of where the time goes **at full size**, and the last run of that size was before this round. A region now carries its share of the load, and the bill fits on the fastest machines.
 **Do 120,000 matches stay live at 48 sites through the death of the busiest, is every result read back, and where does the time go?** Only 256 machines carry that load. It is run once, to its end, and is expected to miss the terms.
+
+It ran d094e38d, untrained, on Zen 3s or 4s, for 477 core-hours. The eight regions had the mean measured round trip between each two, of 60 to 431 ms, and 19 to 44 ms inside. Three regions' own means were 65 to 118 ms, and I capped them at 44, since a region's one figure also applies inside each site.
+
+**It collapsed, and far worse than I expected.** I had guessed that it would look like the region on Zen 4s: a quarter of the load refused, and some thousands of long waits.
+
+| | This run | [The last of this size](the-launch-again.md), on faster machines |
+|---|---|---|
+| Mean live matches, of those asked for | 72,784 of 122,000 | 108,619 of 107,520 and the surge |
+| Results read back | 189,149 of 189,154 | All 229,160 |
+| Takeovers | 849,455 | About 16,600 |
+| Slow resumptions | Over 2,126, since 12 summaries lost some moves | 126 |
+| Frames that seemed to lack an acknowledged input | 14 | None |
+| Waits of a second; the longest | 1.2 million; 182 s | 163,395; 43 s |
+| `own_late_pct` | 8.1 | 0.13 |
+| Busy cores; stolen | 1,415; 207 | 1,456 |
+| Packets a second | 8.7 million | 8.1 million |
+
+The storm was already on when the warm-up ended, with 90,400 matches live, 4,900 takeovers a second, and 2.5 standbys for each match. No fault had yet struck. It went on at 63,000 matches.
+[The storm](the-storm-at-full-size.md) and [the convictions](what-the-full-launch-convicted.md) have entries of their own, and [the table](where-the-time-goes.md#at-full-size) is with the others.
+
+**What I would do differently.** The plan's gate was right that the run would miss, but no region had shown this storm, so only the full size could find it. I should have looked at the load after the warm-up, when 300 core-hours could still have been saved, though the table needed the ending.
+The same machines should also have run 0.7.0. The budget had no room for that, so the run alone cannot say whether the machines or this round's changes made the difference.

@@ -1,6 +1,6 @@
 # Where the time goes
 
-The first sections are from before the speed work. The last two are from after it.
+The first sections are from before the speed work, and [the last](#at-full-size) is the run at full size after it.
 
 **This is four relays on one machine, and not the launch.** The last run at full size is in [the-launch-again.md](the-launch-again.md): 108,600 matches filled 1,456 of 2,048 cores, and eight machines whose hosts took their cores had 78% of the long waits.
 Nothing has since changed what a match costs, so a repeat would spend 400 core-hours to show that again. This table chooses what to speed up. It is to be made again on real machines, with a region and then the launch.
@@ -125,3 +125,29 @@ Four void runs had violations. Only their first lines were kept, since those mac
 | 0.7.0, twice | 19 and 25% | 161 and 21, of which those shown were `fairness` | That release has no such rule |
 | a3e0c0ba, Crates on AF_XDP | 17% | An input that was delivered 141 ms after its tick was due lost that tick | [F343](violations-on-starved-hosts.md) |
 | 0.7.0, Crates on AF_XDP | 5% | "head 1553 of epoch 1 lacks player 5's seq 1539 at tick 1551, which was already acknowledged" | F1860, **not traced**. The checker's rule for that had just changed, and 0.7.0 had never shown it |
+
+## At full size
+
+[One run](the-launch-at-0.8.0.md#the-fourth-question-for-256-machines) of `launch.toml` on 256 machines of 8 cores, with d094e38d. It was asked for 122,000 matches, and **collapsed**, so this is where the time goes in an overload.
+
+**Beside the limit.** A tick needs at least 18 µs on AF_XDP, as counted above, which is 925 matches a busy core. The mean of 72,784 live matches would need 79 cores. The relays took 657, which is 8.3 times the limit.
+Bots took 515 more, and tunnels and the rest 243. In the region that carried its load, the relays took 4.3 times the limit.
+
+Times are seconds from each phase's start, by machine. Shares are percent of those machines' cores up to the 90%, by the kernel's counts. The least time for a resumption is the silence that proves a death and a round of votes, about 0.15 s.
+
+| Phase | Half | 90% | Last | Computing | Kernel and sending | Disk | Stolen | Idle | The last one, by its meters |
+|---|---|---|---|---|---|---|---|---|---|
+| Ramp to full load | Never | | | 37 | 28 | 0.2 | 10 | 25 | Refused |
+| A surge starts | 5.7 | 6.9 | 15 | 43 | 31 | 0.1 | 9 | 17 | Waiting for others |
+| Play resumes after the site's death | 21 | 41 | 55 | 31 | 27 | 0.1 | 10 | 32 | Waiting for others |
+| Its matches are whole | 21 | 59 | 144 | 34 | 30 | 0.1 | 9 | 28 | More work: 261 matches, where the median had 97 |
+| The site is back | 2.5 | 45 | 72 | 26 | 27 | 0.1 | 19 | 28 | Gray: its host took 73% |
+| All matches end and are saved | 14 | 16 | Never | 30 | 23 | 0.3 | 12 | 34 | Five matches had no result |
+
+| Single requests | Typical | Slowest 1% |
+|---|---|---|
+| A creation | 0.32 s | 13.5 s |
+| Ending a match and reading its result | 4.1 s | 104 s |
+| A wired player's verdict, beyond the round trips | 0.14 s | 6.9 s |
+
+A sixth to a third of the cores were idle in every phase, while resumptions took a hundred times their least. So less work for each machine would not be enough, and the cure is in how they coordinate: [the storm](the-storm-at-full-size.md) says what they waited for.
