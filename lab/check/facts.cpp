@@ -32,6 +32,7 @@ class DiaryReader {
   void read(const Diary& diary) {
     const std::size_t first_frame = facts_.provisional.size();
     diary.read_by_kind([this](Instant at, const auto& entry) { this->take(at, entry); });
+    if (!closed_as_saved_ && is_final_by_the_api(stay_.confirmed)) credit_to_the_result(confirmed_at_);
     const HeldBack held_back(facts_, player_);
     for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) {
       frame.untimed = stay_.untimed;
@@ -170,13 +171,22 @@ class DiaryReader {
     // A client that never had the final frame takes its last verdicts from the result: as it closes, or with
     // the final state if that came by itself.
     const bool had_final = stay_.confirmed == closed.final_tick;
-    const Instant from_result_at = had_final ? confirmed_at_ : at;
-    // These all came at other times than frames, so none came with a final state that a frame carried.
+    credit_to_the_result(had_final ? confirmed_at_ : at);
+    if (frames_ >= kFramesToCatchUp && had_final) events_through_ = closed.final_tick;
+    closed_as_saved_ = true;
+  }
+
+  /// A client closes a round trip after it has the final state, and its bot may be stopped in between.
+  [[nodiscard]] bool is_final_by_the_api(Tick tick) const {
+    return std::ranges::any_of(facts_.history.answers, [&](const ResultAnswer& answer) {
+      return answer.status == ResultAnswer::Status::kSaved && answer.final_tick == tick;
+    });
+  }
+
+  /// Only verdicts that came at other times than frames, so none with a final state that a frame carried.
+  void credit_to_the_result(Instant judged_at) {
     for (const InputSeq seq : judged_after_frame_) {
-      if (inputs_[seq.value].judged_at == from_result_at) inputs_[seq.value].judged_with.reset();
-    }
-    if (frames_ >= kFramesToCatchUp && stay_.confirmed == closed.final_tick) {
-      events_through_ = closed.final_tick;
+      if (inputs_[seq.value].judged_at == judged_at) inputs_[seq.value].judged_with.reset();
     }
   }
 
@@ -189,6 +199,7 @@ class DiaryReader {
   std::size_t frames_ = 0;
   std::array<Tick, kFramesPerEventBatchMax> confirmed_before_{};  ///< Each of the last frames.
   bool any_confirmed_ = false;
+  bool closed_as_saved_ = false;
   Instant confirmed_at_ = kLongAgo;
   Instant delivering_since_ = kNever;
   ViewHash newest_view_ = 0;

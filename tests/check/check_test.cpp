@@ -171,6 +171,31 @@ TEST_F(Checker, OnceCatchesALatePlayersInputMissingFromItsOwnNextFrame) {
   expect_broken(Promise::kOnce, "head 101 of epoch 1 lacks player 1's seq 94");
 }
 
+/// Player 1's last frame rightly lacks its last three inputs. It is stopped before its client has closed.
+TEST_F(Checker, F1970VerdictsThatCameWithALoneFinalStateBelongToNoFrameThoughTheClientNeverClosed) {
+  constexpr std::uint32_t kHead = 190;
+  const auto end_with = [&](std::uint32_t confirmed, Instant state_at, Instant verdicts_at) {
+    play(1);
+    erase_from<Provisional>(1, due(kHead + 1));
+    erase_from<Confirmed>(1, due(kHead + 1));
+    erase_from<Judged>(1, due(kHead + 1));
+    lines_[1].emplace_back(state_at, Confirmed{{confirmed}, view_at(confirmed, everything)});
+    for (std::uint32_t seq = kHead - kTicksToConfirm - 1; seq < kLastTick - 1; ++seq)
+      lines_[1].emplace_back(verdicts_at, Judged{{seq}, {Fate::kApplied, kLateTicks}});
+    lines_[1].emplace_back(due(400), Stopped{});
+  };
+  end_with(kLastTick, due(260), due(260));
+  EXPECT_TRUE(check().violations.empty());
+
+  const std::string evidence = "head 190 of epoch 1 lacks player 1's seq 186";
+  end_with(kLastTick, due(260), due(261));
+  expect_broken(Promise::kOnce, evidence);
+  end_with(kLastTick, due(kHead), due(kHead));
+  expect_broken(Promise::kOnce, evidence);
+  end_with(kLastTick - 1, due(260), due(260));
+  expect_broken(Promise::kOnce, evidence);
+}
+
 /// Player 1 hears a successor from tick 90 on. Player 0 hears only the old authority, whose last frame is
 /// head 100.
 class Deposed : public Checker {
