@@ -14,11 +14,11 @@
 #include "config/mesh_file.h"
 #include "config/secret_reader.h"
 #include "config/toml_reader.h"
+#include "mesh/names.h"
 
 namespace tw {
 namespace {
 
-constexpr std::size_t kMeshNameBytesMax = 48;
 constexpr std::size_t kTokensMax = 64;
 constexpr std::size_t kGamesMax = 32;
 constexpr std::size_t kSitesMax = 255;
@@ -62,13 +62,8 @@ std::vector<TomlTable> tables_up_to(const TomlTable& top, std::string_view key, 
 }
 
 std::string read_name(const TomlTable& table, std::string_view key) {
-  const auto is_allowed = [](char c) {
-    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '-' ||
-           c == '_' || c == '.';
-  };
   std::string name = table.text(key);
-  if (name.empty() || name.size() > kMeshNameBytesMax || !std::ranges::all_of(name, is_allowed) ||
-      name.front() == '.') {
+  if (!is_mesh_name(name)) {
     table.fail(key,
                fmt::format("must be 1 to {} ASCII letters, digits, '-', '_' or '.', and not start with '.'",
                            kMeshNameBytesMax));

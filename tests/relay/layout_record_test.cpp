@@ -272,8 +272,9 @@ TEST_F(LayoutFile, OfRelease040OnOneSiteMeansOneCopyOfEachResult) {
   EXPECT_THAT(start_with(mesh).value(), testing::HasSubstr("(site-7)"));
 }
 
-TEST_F(LayoutFile, ThatIsEmptyOrCutShortProvesNothingAndGivesNothingUp) {
-  for (const char* text : {"", "7 site-7", "layout 2 known whole\nroster 2\n8 site-8 site-8\n"}) {
+TEST_F(LayoutFile, ThatIsEmptyRottenOrCutShortProvesNothingAndGivesNothingUp) {
+  for (const char* text : {"", "7 site-7", "layout 2 known whole\nroster 2\n8 site-8 site-8\n",
+                           "layout 2 known whole\nroster 2\n8 site-8 site\xa3\nend\n"}) {
     holds(text);
     const Mesh alone = sites_from(8);
     control::Custody custody(kSelf, record_.read(alone), alone, 1);
