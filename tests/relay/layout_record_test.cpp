@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "control/custody/custody.h"
+#include "relay/site_ids.h"
 #include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
@@ -270,6 +271,18 @@ TEST_F(LayoutFile, OfRelease040OnOneSiteMeansOneCopyOfEachResult) {
   EXPECT_EQ(start_with(mesh), std::nullopt);
   mesh.relays.erase(mesh.relays.begin());
   EXPECT_THAT(start_with(mesh).value(), testing::HasSubstr("(site-7)"));
+}
+
+TEST_F(LayoutFile, F1872WhoseSiteRotsToAnotherNameDoesNotPassForARenaming) {
+  const Mesh mesh = sites_from(5);
+  ASSERT_EQ(start_with(mesh), std::nullopt);
+  ASSERT_EQ(objection_to_site_ids(mesh, record_.read(mesh).current), std::nullopt);
+  std::string text;
+  std::getline(std::ifstream(scratch_.path / "layout"), text, '\0');
+  text.at(text.find("site-6\n")) ^= 1;
+  holds(text);
+  const std::optional<std::string> objection = objection_to_site_ids(mesh, record_.read(mesh).current);
+  KNOWN_BUG("F1872") EXPECT_EQ(objection, std::nullopt);
 }
 
 TEST_F(LayoutFile, ThatIsEmptyRottenOrCutShortProvesNothingAndGivesNothingUp) {
