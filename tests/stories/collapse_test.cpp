@@ -1,6 +1,7 @@
 // A small case of a fleet's collapse: trunks are allowed half as many datagrams again as they need, and one
 // fault must not make them need more.
 #include "lab/sim/lines.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -102,6 +103,66 @@ TEST(Collapse, NorWhereTrunksAreAllowedLessThanTheyWereSending) {
 
 TEST_OVER_SEEDS(Collapse, NorWhereTheExcessIsDropped) {
   outlast_a_pause(0.8, 0ms);
+}
+
+/// Six relays whose lines count datagrams, and queue the excess for seconds.
+class DeepQueues : public Stage {
+ public:
+  DeepQueues() : Stage(six_sites()) {
+    run_for(1s);
+    for (std::size_t count = 0; count < kMatches; ++count, run_for(37ms)) {
+      const std::size_t site = count % kRelays;
+      request::Create wanted = lobby(1);
+      wanted.players[0].rtt_ms = {{mesh->sites[site].name, 5}};
+      machines[site]->ask(wanted, [this, site](const Reply& reply) {
+        guests.emplace_back(*this, std::get<reply::Created>(reply).tickets[0],
+                            Visitor::Line{layout.sites[site].place});
+      });
+    }
+    run_for(3s);
+    for (Node relay = 0; relay < kRelays; ++relay) calm_.push_back(network.datagrams(relay).offered);
+    run_for(1s);
+    for (Node relay = 0; relay < kRelays; ++relay)
+      calm_[relay] = network.datagrams(relay).offered - calm_[relay];
+  }
+
+  void allow(double share_of_calm, Duration span) {
+    for (Node relay = 0; relay < kRelays; ++relay)
+      network.set_line(relay,
+                       {.buffer = 3s, .datagrams_s = share_of_calm * static_cast<double>(calm_[relay])});
+    run_for(span);
+  }
+  std::uint64_t dropped_in(Duration span) {
+    const auto so_far = [&] {
+      std::uint64_t sum = 0;
+      for (Node relay = 0; relay < kRelays; ++relay) sum += network.datagrams(relay).dropped;
+      return sum;
+    };
+    const std::uint64_t before = so_far();
+    run_for(span);
+    return so_far() - before;
+  }
+
+ private:
+  static constexpr Node kRelays = 6;
+  static constexpr std::size_t kMatches = 36;
+
+  static Layout six_sites() {
+    Layout layout = prop_region();
+    layout.sites = {{{0, 0}}, {{8, 0}}, {{0, 12}}, {{14, 8}}, {{20, 22}}, {{-14, 10}}};
+    return layout;
+  }
+
+  std::vector<std::uint64_t> calm_;
+};
+
+// Without the lean spell, nothing is dropped. See journal/the-storm-at-full-size.md.
+TEST(Collapse, EndsWhenTheLinesHaveRoomAgain) {
+  DeepQueues fleet;
+  fleet.allow(0.2, 25s);
+  fleet.allow(1.3, 20s);
+  const std::uint64_t dropped = fleet.dropped_in(2s);
+  KNOWN_BUG("F1911") EXPECT_EQ(dropped, 0U);
 }
 
 }  // namespace
