@@ -171,6 +171,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [tried-again-moves.md](tried-again-moves.md) | The same for moves, and what keeps a region from holding |
 | [checks-changed-for-the-region.md](checks-changed-for-the-region.md) | Ten loosened stories counted again, and a narrowed promise that was a regression |
 | [a-shorter-manual.md](a-shorter-manual.md) | What left the manual for 0.8.0, and where it went |
+| [last-check-of-0.8.0.md](last-check-of-0.8.0.md) | The last check of 0.8.0: scripts, upgrades and records under faults |
+| [seeds-of-0.8.0.md](seeds-of-0.8.0.md) | Its fresh seeds, and the code's size |
 | [rules-behind-the-manual-0.8.0.md](rules-behind-the-manual-0.8.0.md) | The finer rules that left it then |
 | [two-builds.md](two-builds.md) | Measuring a tick with its child and kernel, and comparing two builds |
 | [card.md](card.md) | Delivering players' packets as a network card would |
@@ -206,5 +208,8 @@ wrong guesses and its test. The ids of open bugs are in the [README](../README.m
 | [tried-the-preferred-relay.md](tried-the-preferred-relay.md) | The same, tried on real relays, and what it leaves |
 | [a-wavering-queue.md](a-wavering-queue.md) | How a trunk's rate cost players seconds |
 | [the-launch-at-0.8.0.md](the-launch-at-0.8.0.md) | A crossing, five regions and one run at full size |
+| [the-storm-at-full-size.md](the-storm-at-full-size.md) | Why that run collapsed, and stayed so |
+| [what-the-full-launch-convicted.md](what-the-full-launch-convicted.md) | Its 14 convicted frames, and five lost matches |
+| [tried-again-narrow-links.md](tried-again-narrow-links.md) | Narrow links and slow machines, tried by somebody else |
 | [scale-before-0.8.0.md](scale-before-0.8.0.md) | Earlier releases' figures of scale |
 | [small-summaries.md](small-summaries.md) | Summaries that can be fetched from 256 machines |
