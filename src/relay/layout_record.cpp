@@ -51,7 +51,7 @@ std::optional<Roster> read_roster(std::istream& words, const std::function<bool(
     std::uint16_t id = 0;
     std::string name;
     std::string site;
-    if (!(words >> id >> name >> site) || !is_mesh_name(name) || !is_mesh_name(site)) return std::nullopt;
+    if (!(words >> id >> name >> site) || !is_mesh_name(site)) return std::nullopt;
     if (wanted(RelayId{id})) roster.add(site, {RelayId{id}, name});
   }
   return roster.sites.empty() ? std::nullopt : std::optional(std::move(roster));

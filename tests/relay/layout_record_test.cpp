@@ -246,6 +246,13 @@ TEST_F(LayoutFile, OfRelease060IsReadWhole) {
   EXPECT_EQ(record_.read(sites_from(7)), lineage);
 }
 
+TEST_F(LayoutFile, KeepsARosterWhoseRemovedRelayIsKnownOnlyByItsId) {
+  Lineage lineage{Roster::of(sites_from(7)), {Roster::of(sites_from(7))}, Lineage::Past::kKnown, false};
+  lineage.former.front().add("site-6", {RelayId{6}, "#6"});
+  ASSERT_TRUE(record_.write(lineage));
+  EXPECT_EQ(record_.read(sites_from(7)).former, lineage.former);
+}
+
 TEST_F(LayoutFile, TwoHomesCannotLeaveAtOnceNorInTwoRestartsBeforeRepairIsDone) {
   ASSERT_TRUE(record_.write({Roster::of(sites_from(1)), {}, Lineage::Past::kKnown, false}));
   EXPECT_THAT(start_with(sites_from(3)).value(), testing::HasSubstr("(site-1, site-2)"));
