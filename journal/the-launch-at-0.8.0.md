@@ -75,4 +75,4 @@ The storm was already on when the warm-up ended, with 90,400 matches live, 4,900
 [The storm](the-storm-at-full-size.md) and [the convictions](what-the-full-launch-convicted.md) have entries of their own, and [the table](where-the-time-goes.md#at-full-size) is with the others.
 
 **What I would do differently.** The plan's gate was right that the run would miss, but no region had shown this storm, so only the full size could find it. I should have looked at the load after the warm-up, when 300 core-hours could still have been saved, though the table needed the ending.
-The same machines should also have run 0.7.0. The budget had no room for that, so the run alone cannot say whether the machines or this round's changes made the difference.
+The same machines should also have run 0.7.0. The budget had no room for that, so the run alone cannot say whether the machines or this round's changes made the difference. A small version of the collapse strikes 0.7.0's relays too.

@@ -137,7 +137,7 @@ Times are seconds from each phase's start, by machine. Shares are percent of tho
 
 | Phase | Half | 90% | Last | Computing | Kernel and sending | Disk | Stolen | Idle | The last one, by its meters |
 |---|---|---|---|---|---|---|---|---|---|
-| Ramp to full load | Never | | | 37 | 28 | 0.2 | 10 | 25 | Refused |
+| Ramp to full load | Never | | | 37 | 28 | 0.2 | 10 | 25 | A tie: 244 never got there |
 | A surge starts | 5.7 | 6.9 | 15 | 43 | 31 | 0.1 | 9 | 17 | Waiting for others |
 | Play resumes after the site's death | 21 | 41 | 55 | 31 | 27 | 0.1 | 10 | 32 | Waiting for others |
 | Its matches are whole | 21 | 59 | 144 | 34 | 30 | 0.1 | 9 | 28 | More work: 261 matches, where the median had 97 |
