@@ -6,7 +6,7 @@ Only the machines' summaries were fetched. The histories of those matches were w
 | | Proved | Inferred |
 |---|---|---|
 | 14 frames that "lack" an acknowledged input | The checker said that of right frames, behind long queues. It is mended (F1970). | That the launch's 14 were such frames. |
-| 5 matches with no result | Each was created with both standbys in Frankfurt. | That they still were when it died, and why they were put there (F1971, open). |
+| 5 matches with no result | Each was created with both standbys in Frankfurt. Slow members of a cell cause that, in 0.7.0 too (F1971, open). | That they still were when it died, and that this was the launch's cause. |
 
 ## The 14 frames
 
@@ -84,10 +84,42 @@ A second relay of a used site fills in when no other site is in reach. That is [
 
 A relay that leaves an invitation unanswered for 400 ms, or fails to catch up, is avoided for 1.2 s. While it counts as up, no relay outside the cell is asked in its place, so that congestion gains a thread no peers.
 `TwoCells.NoLoadOrFailedInvitationTakesASeatOutOfTheCell` holds placement to that. So when the cell's other members are all being avoided, `choose_standby` has no answer, and `seek_site_mates` takes that for "no further site in reach".
-This is read from the code, and I did not provoke it. The only other way there is that all 46 other sites seemed down or had refused.
+That was first read from the code, and is provoked below. The only other way there is that all 46 other sites seemed down or had refused.
 
 The summaries name the first seats of 65,409 matches that had long waits. Of those, 88 were created with two seats at one site, at least 21 of them in Frankfurt. Such a match is not `whole`, its creation says so, and its authority keeps looking for a third site.
 Three of the five seem to have stayed so for 19 s.
 
 The launch's aim, to lose no match with a site, is therefore missed, and F710's argument does not excuse it: a third site existed.
-The likely mend is to ask a spare at an unused site before a site mate, since either is a new peer. It was not tried. It changes where seats go in an overload, which needs a run at scale to judge.
+
+### Provoking F1971
+
+A story has eight sites of two relays each. A match is created at site a. Its cell's members at c and d answer probes, but whatever is sent to their shards is dropped. The other 14 relays are well. After 5 s, site b dies.
+
+| Seeds 1 to 5 | Created on only two sites | Still so after 5 s | Not saved once site b is dead |
+|---|---|---|---|
+| 0.7.0 | 5 | 3 | 3 |
+| 0.8.0 | 5 | 3 | 3 |
+| With the mend | 0 | 0 | 0 |
+
+So the cause is as it was read, and it is not new: 0.7.0 fails on the same seeds. No site needs to seem down, since the mend finds its spare in the same view of the mesh.
+I did not trace how two of the matches found a third site. The story drops datagrams where the launch queued them, so it shows that this way exists, and not that the launch took it.
+
+### A mend, not landed
+
+[tried/a-spare-at-an-unused-site.patch](tried/a-spare-at-an-unused-site.patch) has the story and the mend. Wherever a group of several seats was about to invite a site mate, it first invites the nearest spare at an unused site. If there is none, the site mate is asked as before.
+
+| Option | |
+|---|---|
+| Let `choose_standby` leave the cell whenever its members are avoided | Not built. Any slow member would gain a thread a peer, which `NoLoadOrFailedInvitationTakesASeatOutOfTheCell` forbids. |
+| Seat no site mate while an avoided member is up | Not built. The match would stay a pair for as long as the overload lasts. |
+| **Ask a spare only in a site mate's place** | Built. It sends an invitation only where one would have been sent anyway. |
+
+It breaks none of the 1,440 mesh, control and story tests, and `NoLoadOrFailedInvitationTakesASeatOutOfTheCell` is unchanged. Simulator seeds 1 to 350 broke no promise. There was no time for more, and I did not count how many of them reach the new choice.
+
+Before it can land, it needs these:
+
+- **A run in overload, at scale.** When spares are slow too, a match asks one after another, each for 400 ms, and in a large mesh never runs out of them. It may stay a pair where it had three seats, and its thread may gain many more peers than site mates would have been.
+  Count seats by site, pairs, failed creations and each thread's peers, with and without it.
+- **A decision on distance.** The nearest spare may be across an ocean, and is still taken before a site mate.
+- **A way out for a group that already has two seats at one site.** It has three seats, so it asks for no fill-in, and goes on asking only the slow members. With the mend it can get there only while no spare is usable.
+- The rest of CI: 2,000 seeds, the other kinds of seed, the tests on real relays, the sanitizers and clang-tidy. And a story for each of the two other callers, a drain and a pair that has lost its lease.
