@@ -1,7 +1,7 @@
 # The plan that `game check` prints
 
 **Problem.** The plan was `4 × the game's time + 18 µs + 6 or 3 for each player`, times a usable share of 0.7 and a further 0.8 that made it agree with trials. It knew neither admission's limits nor why a game's time counts more than once.
-It gave 121 matches of Skyline Brawl on AF_XDP and 34 of Breach, where full houses held 146 and 40 under limits that have since risen. The manual's own example, a step of 100 µs, was 2.2 times too dear.
+It gave 121 matches of Skyline Brawl on AF_XDP and 34 of Breach, where full houses held 146 and 40 under the same limits. The manual's own example, a step of 100 µs, was 2.2 times too dear.
 
 **Method.** A full house holds what admission lets in, so the thing to predict is what admission books. A throwaway build printed its books: the cost of leading, and of standing by.
 Three real relays played for 14 s with the full house's players. One led every match on a core of its own, and the standbys shared another. `game check` ran straight afterwards on the first core.
@@ -44,6 +44,6 @@ The usable share is now admission's own: `busy_limit_in_real_time()` moved to `m
 
 **Where it is wrong.** Two of the later rows are 37 and 38% too dear. The game of 25 µs booked less to lead than plain Brawl had, so the machine was in a fast spell. The game of 1 MB burns time without touching memory, which the model cannot see.
 Only the game's part is timed on the studio's machine. The relay's own 100 µs are a constant, so a much slower machine holds fewer than planned.
-[The release's figures](figures-of-0.8.0.md) have the plan beside full houses on the same machine.
+[Beside full houses on the same machines](figures-of-0.8.0.md#the-plan-of-game-check-beside-it), the plan was 14% under to 11% over their medians.
 
 **Not tried.** Running a small relay inside `game check` would time everything, but needs sockets, bots and half a minute. Measuring the refill, by timing a fixed working set between steps, would replace the weakest guess.
