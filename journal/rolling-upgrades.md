@@ -104,3 +104,8 @@ All 36 results read back from every relay, and all 36 recordings replayed under 
 The simulator ran with the patch too, changed so that the line rose at a random time amid each seed's faults. It broke no promise in 1,000 plain seeds, 200 with joined relays and 200 with entry relays.
 
 Not tried: AF_XDP, gateways, more than one real joined relay, a large mesh, and a release that drops format 1.
+
+## A test that raced
+
+`OverwrittenModule.IsPlayedOnlyOnceEnoughSitesHaveIt` failed once under the address sanitizer. It expected the old build after two of three relays had restarted. But the third then has the rare build, and fetches the new one: its log showed that 80 ms after the second relay began to serve.
+From then on three sites have the new build, and a creation rightly takes it. So either build is right at that step. The test now demands at every step that the match becomes whole on all three sites, and still demands the old build at the first and the new one at the last.

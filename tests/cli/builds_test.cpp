@@ -61,7 +61,11 @@ TEST_F(OverwrittenModule, IsPlayedOnlyOnceEnoughSitesHaveIt) {
     start_relays();
     const api::Answer created = client(relay).create(lobby_near("paris"));
     ASSERT_TRUE(created.ok()) << relay << created.body;
-    EXPECT_EQ(created.body.at("game") == old_build, relay != all_.back()) << relay;
+    // Once two sites have the new build, the third fetches it, before or after this creation.
+    if (relay != all_[1]) {
+      EXPECT_EQ(created.body.at("game") == old_build, relay == all_.front()) << relay;
+    }
+    EXPECT_TRUE(eventually([&] { return look_up(created.body.at("match"))["whole"] == true; })) << relay;
     EXPECT_EQ(finish(created.body.at("match")).at("game"), created.body.at("game"));
   }
 }
